@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::Environment;
+use xalog_proto::HistoryPoint;
 
 use crate::{
     CoordinatorId, StoreKey, epochs::EpochHistory, id::TransactionId, pins::PinTable, table::Participants,
@@ -23,6 +24,18 @@ const RECORD_CAPACITY: usize = 128;
 pub(crate) struct Point {
     pub incarnation: u64,
     pub synced_position: u64,
+}
+
+impl Point {
+    /// Returns `None` for the default.
+    pub fn to_history_point(self, store_id: [u8; 16]) -> Option<HistoryPoint> {
+        let Self { incarnation, synced_position } = self;
+        (self != Self::default()).then(|| HistoryPoint {
+            store_id: store_id.into(),
+            incarnation,
+            synced_position,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

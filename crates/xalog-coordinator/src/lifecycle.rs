@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use tokio::{sync::mpsc, task::JoinSet};
 use xalog_log::{Log, LogError, LogOptions, Watermark};
 use xalog_platform::Environment;
+use xalog_proto::HistoryPoint;
 
 use crate::{
     CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
@@ -234,6 +235,16 @@ impl Coordinator {
             Some(state.stores.get(&pins.find_only_store(endpoint).filter(is_enforced)?)?.store_id)
         };
         Ok(endpoints.iter().map(find_store_id).collect())
+    }
+
+    /// The newest history point that a stopped coordinator has seen of each of `stores`, if any. Changes nothing.
+    pub async fn list_logged_points(
+        directory: &Path,
+        stores: &[StoreKey],
+    ) -> Result<Vec<HistoryPoint>, OpenError> {
+        let state = read_logged_state(directory).await?.unwrap_or_default();
+        let find_point = |key| state.points.get(key)?.to_history_point(state.stores.get(key)?.store_id);
+        Ok(stores.iter().filter_map(find_point).collect())
     }
 
     /// Stops the background work and unlocks the directory. Like a crash, this decides nothing:

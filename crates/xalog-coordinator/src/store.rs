@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use xalog_client::{Client, ClientError, ClientOptions, HandshakeHook};
-use xalog_proto::{GetStoreInfoRequest, HistoryPoint, Session};
+use xalog_proto::{GetStoreInfoRequest, Session};
 
 use crate::{
     CoordinatorOptions, StoreKey,
@@ -46,6 +46,8 @@ pub(crate) struct Store {
     pub served_scan_count: AtomicU64,
     /// Why the latest round of recovery work failed.
     pub last_error: Mutex<Option<String>>,
+    /// The latest refusal of a resolution's request that the store's own state has caused.
+    pub last_refusal: Mutex<Option<String>>,
     pub work_signal: Notify,
     pub connection_signal: Notify,
     /// Signals every waiter that [`Self::is_available`] may have changed.
@@ -65,6 +67,7 @@ impl Store {
             scan_request_count: AtomicU64::new(1),
             served_scan_count: AtomicU64::new(0),
             last_error: Mutex::default(),
+            last_refusal: Mutex::default(),
             work_signal: Notify::new(),
             connection_signal: Notify::new(),
             availability_signal: Notify::new(),
@@ -194,10 +197,8 @@ impl HandshakeHook for StoreHandshake {
     fn adjust_request(&self, request: &mut GetStoreInfoRequest) {
         request.session = Some(self.session.clone());
         let point = self.store.upgrade().map(|store| store.get_newest_point());
-        if let Some(Point { incarnation, synced_position }) = point.filter(|&point| point != Point::default())
-        {
-            request.known_point =
-                Some(HistoryPoint { store_id: self.store_id.into(), incarnation, synced_position });
+        if let Some(point) = point.and_then(|point| point.to_history_point(self.store_id)) {
+            request.known_point = Some(point);
         }
     }
 

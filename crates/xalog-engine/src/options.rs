@@ -98,6 +98,8 @@ pub struct EngineOptions {
     pub agreed_sequence: u64,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
     pub has_mirrors: bool,
+    /// Accepts a rollback of a vote from before an accepted loss. A fleet restore sets it, having compared the stores.
+    pub trusts_rollbacks: bool,
 }
 
 impl Default for EngineOptions {
@@ -122,6 +124,7 @@ impl Default for EngineOptions {
             incarnation: None,
             agreed_sequence: 0,
             has_mirrors: false,
+            trusts_rollbacks: false,
         }
     }
 }

@@ -29,9 +29,9 @@ const COPIED_CUT_PROPERTY: &str = "copied-cut";
 const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
 /// The manifest property that holds [`StoreCut::name`] and [`StoreCut::fleet_store_ids`], separated by spaces.
 /// It is empty once the operator has accepted a loss of this store alone.
-const RESTORED_CUT_PROPERTY: &str = "restored-cut";
+pub(crate) const RESTORED_CUT_PROPERTY: &str = "restored-cut";
 /// When [`RESTORED_CUT_PROPERTY`] was set, in milliseconds of Unix time.
-const RESTORE_TIME_PROPERTY: &str = "restore-time";
+pub(crate) const RESTORE_TIME_PROPERTY: &str = "restore-time";
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {
@@ -130,7 +130,7 @@ async fn decide_branches(
 ) -> Result<()> {
     let random = environment.scheduler.generate_random();
     let incarnation = Some(Incarnation::generate_id(manifest.get_incarnation_floor(), random));
-    let options = EngineOptions { incarnation, ..EngineOptions::default() };
+    let options = EngineOptions { incarnation, trusts_rollbacks: true, ..EngineOptions::default() };
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
     let open_engine =
         move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);

@@ -16,6 +16,7 @@ pub mod group;
 pub mod grpc;
 mod handshake;
 mod history;
+mod loss_record;
 mod merged_calls;
 mod mirror;
 mod mirror_set;

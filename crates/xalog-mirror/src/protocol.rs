@@ -15,6 +15,7 @@ use crate::{
     group::Heartbeat,
 };
 pub use crate::{
+    loss_record::LossRecord,
     snapshot::{FileEntry, Snapshot},
     space_report::SpaceReport,
     state::{Member, Membership, MembershipVersion},
@@ -159,6 +160,7 @@ pub struct ReplicaStatus {
     /// A node that had all of the copy's records has begun to replace it with a snapshot.
     pub is_discarded: bool,
     pub incarnations: Vec<Incarnation>,
+    pub loss: LossRecord,
     /// Random for each start of a group's member. `None` from a mirror, which never leads.
     pub process_id: Option<u64>,
 }

@@ -105,6 +105,8 @@ impl World {
         let mut copy = self.fork(deployment.random.random());
         (copy.disk, copy.model, copy.may_lack_tables) = (disk, model, may_lack_tables);
         copy.model.tolerated_codes.clear();
+        // The copy has lost nothing, and the model knows every decision.
+        copy.options.trusts_rollbacks = true;
         copy.verify_recovery_and_rebuild()?;
         self.coverage.add_count("total", "crash schedules", 1);
         Ok(())

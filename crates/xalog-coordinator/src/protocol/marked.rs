@@ -5,10 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::time::{Instant, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{Request, Xid};
+use xalog_proto::{ErrorCode, Request, Xid};
 
 use crate::{
     Decision, StoreKey, TransactionError,
@@ -41,7 +41,16 @@ impl Transport for Shared {
             .clone();
         let id = request.get_xid().and_then(|xid| self.id.decode_xid(xid));
         let stream = id.map_or(&store.get_streams()[0], |id| store.get_stream(id));
-        Some(stream.client.send_request(request).boxed())
+        let response = stream.client.send_request(request);
+        let record_refusal = move |error: &ClientError| {
+            if matches!(
+                error.get_code(),
+                Some(ErrorCode::StorageFull | ErrorCode::DataCorrupted | ErrorCode::StaleStore)
+            ) {
+                *store.last_refusal.lock() = Some(error.to_string());
+            }
+        };
+        Some(response.inspect_err(record_refusal).boxed())
     }
 }
 

@@ -10,6 +10,9 @@ use crate::{
     inquiry::{Answer, CommitRule, Evidence, Verdict, weigh_evidence},
 };
 
+const OPERATOR_COMMIT_REASON: &str = "an operator has committed a branch, and none is rolled back";
+const NO_COMMIT_REASON: &str = "its manager has committed no branch on these stores";
+
 /// The name of a store, and its response unless it gave none.
 pub type StoreAnswer<'a> = (&'a str, Option<&'a GetTransactionResponse>);
 
@@ -33,6 +36,18 @@ pub struct Assessment {
 }
 
 impl Assessment {
+    /// For one that release 0.2.0 has saved. Only its `reason` shows that it follows an operator's decision.
+    pub fn infer_heuristic_fields(&mut self) {
+        let is_inferred = [OPERATOR_COMMIT_REASON, NO_COMMIT_REASON].contains(&self.reason.as_str());
+        if is_inferred && !self.is_presumed_abort && !self.is_proven {
+            self.is_heuristic = true;
+            self.heuristic_decisions = match self.is_split {
+                true => vec![Decision::Commit, Decision::Rollback],
+                false => Vec::from_iter(self.decision),
+            };
+        }
+    }
+
     /// Adopts the manager's `decision`, which an operator has looked up. Fails with the decision that the stores
     /// show, if that is the other one.
     pub fn override_decision(&mut self, decision: Decision, reason: String) -> Result<(), Decision> {
@@ -200,12 +215,8 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         Verdict::Implied(Decision::Commit) => {
             "every participant of this one-sync transaction has voted".into()
         }
-        Verdict::Heuristic(Decision::Commit) => {
-            "an operator has committed a branch, and none is rolled back".into()
-        }
-        Verdict::Heuristic(_) | Verdict::PresumedAbort => {
-            "its manager has committed no branch on these stores".into()
-        }
+        Verdict::Heuristic(Decision::Commit) => OPERATOR_COMMIT_REASON.into(),
+        Verdict::Heuristic(_) | Verdict::PresumedAbort => NO_COMMIT_REASON.into(),
         _ => causes.map(|(_, text)| &text[..]).collect::<Vec<_>>().join("; "),
     };
 

@@ -29,23 +29,31 @@ impl Shared {
         let ask_store = |&store: &StoreKey| self.get_branch(id, store).map(move |result| (store, result));
         let mut results: FuturesUnordered<_> = stores.iter().map(ask_store).collect();
         let (mut missing_stores, mut rolled_back_store) = (Vec::new(), None);
+        let (mut has_open_branch, mut has_accepted_loss) = (false, false);
         while let Some((store, result)) = results.next().await {
             if shows_marked_vote(&result) {
                 return Ok(Decision::Commit);
             }
-            match Answer::from_branch_result(result) {
-                None => missing_stores.push(store),
-                Some(Answer { evidence: Evidence::Committed | Evidence::Released, .. }) => {
-                    return Ok(Decision::Commit);
-                }
-                Some(Answer { evidence: Evidence::RolledBack, may_have_lost_records: false, .. }) => {
-                    rolled_back_store = Some(store)
-                }
-                Some(_) => {}
+            let Some(answer) = Answer::from_branch_result(result) else {
+                missing_stores.push(store);
+                continue;
+            };
+            match answer.evidence {
+                Evidence::Committed | Evidence::Released => return Ok(Decision::Commit),
+                Evidence::RolledBack => rolled_back_store = Some(store),
+                Evidence::Heuristic(_) => has_open_branch = true,
+                Evidence::NotVoted | Evidence::Inconclusive => has_open_branch |= answer.is_listed,
             }
+            has_accepted_loss |= answer.may_have_lost_records;
         }
         if !missing_stores.is_empty() {
             return Err(Undecided::Unanswered(missing_stores));
+        }
+        if has_accepted_loss && !has_open_branch {
+            let xid = self.id.encode_xid(id);
+            tracing::warn!(%xid, "an accepted loss of data has discarded a commit on every participant");
+            self.recovery_results.discarded_xids.lock().push(xid);
+            return Ok(Decision::Rollback);
         }
         let Some(store) = rolled_back_store else { return Ok(Decision::Commit) };
         let store = self.stores.get_or_create_store(store);

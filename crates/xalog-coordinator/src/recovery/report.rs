@@ -1,6 +1,10 @@
 //! What recovery has done, and what it is waiting for.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
+    time::Duration,
+};
 
 use tokio::time::{sleep, timeout};
 use xalog_proto::{BranchState, Xid};
@@ -21,7 +25,11 @@ pub struct RecoveryReport {
     pub forgotten_heuristic_count: u64,
     pub unresolved: Vec<UnresolvedTransaction>,
     pub unreachable: Vec<UnreachableNode>,
+    /// Nodes that were scanned, and for which an unresolved transaction waits, each with its latest error.
+    pub refusing: Vec<UnreachableNode>,
     pub conflicts: Vec<OutcomeConflict>,
+    /// Logged commits that no participant has after an accepted loss of data. They are lost, but atomic.
+    pub discarded_xids: Vec<Xid>,
 }
 
 impl RecoveryReport {
@@ -100,6 +108,22 @@ impl Shared {
         unreachable
     }
 
+    fn list_refusing_nodes(
+        &self,
+        unresolved: &[UnresolvedTransaction],
+        unreachable: &[UnreachableNode],
+    ) -> Vec<UnreachableNode> {
+        let mut keys: BTreeSet<_> =
+            unresolved.iter().flat_map(|transaction| &transaction.pending_stores).collect();
+        keys.retain(|&&key| unreachable.iter().all(|node| node.store != Some(key)));
+        let describe_store = |key| {
+            let store = self.stores.stores.read().get(key)?.clone();
+            let reason = store.last_error.lock().clone().or_else(|| store.last_refusal.lock().clone())?;
+            Some(UnreachableNode { endpoint: store.get_endpoint(), store: Some(store.key), reason })
+        };
+        keys.into_iter().filter_map(describe_store).collect()
+    }
+
     /// Omits what callers are still working on.
     fn list_unresolved_transactions(&self) -> Vec<UnresolvedTransaction> {
         let mut unresolved = BTreeMap::new();
@@ -163,8 +187,10 @@ impl Coordinator {
             committed_branch_count: recovery_results.committed_branch_count.load(Ordering::Relaxed),
             rolled_back_branch_count: recovery_results.rolled_back_branch_count.load(Ordering::Relaxed),
             forgotten_heuristic_count: recovery_results.forgotten_heuristic_count.load(Ordering::Relaxed),
+            refusing: shared.list_refusing_nodes(&unresolved, &unreachable),
             unresolved,
             unreachable,
+            discarded_xids: recovery_results.discarded_xids.lock().clone(),
             conflicts: recovery_results.conflicts.lock().values().flatten().cloned().collect(),
         }
     }

@@ -16,6 +16,7 @@ pub(crate) struct RecoveryResults {
     pub rolled_back_branch_count: AtomicU64,
     pub forgotten_heuristic_count: AtomicU64,
     pub conflicts: Mutex<BTreeMap<TransactionId, Vec<OutcomeConflict>>>,
+    pub discarded_xids: Mutex<Vec<Xid>>,
     pub unadopted_xids: Mutex<BTreeMap<StoreKey, Vec<Xid>>>,
 }
 

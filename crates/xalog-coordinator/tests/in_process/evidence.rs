@@ -52,6 +52,10 @@ async fn released_commit_stays_in_doubt_on_a_restored_store_until_an_operator_de
         assert_eq!(list_unresolved_xids(&second).await, std::slice::from_ref(&xid), "is_marked {is_marked}");
         tokio::time::sleep(3 * SHORT_WAIT).await;
         assert_eq!(cluster.nodes[1].get_state(&xid).await, Some(Prepared));
+        if is_marked {
+            let is_named = |node: &UnreachableNode| node.reason.contains("STALE_STORE");
+            wait_until(async || second.recover(TIMEOUT).await.refusing.iter().any(is_named)).await;
+        }
 
         cluster.nodes[1].decide(&xid, Decision::Commit, Some("the other store has the row")).await;
         forget_branch(&cluster.nodes[1], &xid).await;

@@ -26,6 +26,7 @@ mod epoch_gaps;
 mod execute;
 pub mod first_vote;
 mod large_record;
+mod lost_decisions;
 mod prefetch;
 pub mod queries;
 pub mod read_barrier;
@@ -81,7 +82,10 @@ impl Node {
             Request::Execute(request) => self.execute(request, client, presence).await,
             Request::Prepare(request) => self.prepare(request).await,
             Request::Commit(request) => self.commit(request).await,
-            Request::Rollback(request) => self.roll_back(request).await,
+            Request::Rollback(request) => {
+                self.check_rollback_after_loss(&request)?;
+                self.roll_back(request).await
+            }
             Request::Recover(request) => self.recover(request),
             Request::Read(request) => self.read(request, client).await,
             Request::ReleaseOutcomes(request) => {

@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
+mod accepted_loss;
 mod backup;
 mod branches;
 mod completions;

@@ -8,14 +8,14 @@ use serde_json::{Value, json};
 use tracing::Level;
 use xalog_coordinator::{
     Coordinator, CoordinatorId, CoordinatorOptions, Decision, OpenError, RecoveryReport, StoreKey,
-    resolver::watch_nodes,
+    UnreachableNode, resolver::watch_nodes,
 };
 use xalog_proto::Xid;
 
 use crate::{
     arguments::{TlsArguments, parse_duration, split_endpoint_list},
+    commands::accepted_loss::check_accepted_losses,
     commands::daemon::{LogFormat, start_logging},
-    commands::fleet_backup::check_served_cuts,
     exit_status::ExitStatus,
     output::{escape_bytes, format_state, print_line, print_table},
 };
@@ -116,9 +116,7 @@ fn format_json(coordinator_id: CoordinatorId, report: &RecoveryReport) -> Value 
             "is_unprovable": transaction.is_unprovable,
         })
     });
-    let unreachable = report.unreachable.iter().map(|node| {
-        json!({ "endpoint": node.endpoint, "store": node.store.map(|key| key.to_string()), "reason": node.reason })
-    });
+    let format_node = |node: &UnreachableNode| json!({ "endpoint": node.endpoint, "store": node.store.map(|key| key.to_string()), "reason": node.reason });
     let conflicts = report.conflicts.iter().map(|conflict| {
         json!({
             "xid": conflict.xid.to_string(),
@@ -135,7 +133,9 @@ fn format_json(coordinator_id: CoordinatorId, report: &RecoveryReport) -> Value 
         "rolled_back_branch_count": report.rolled_back_branch_count,
         "forgotten_heuristic_count": report.forgotten_heuristic_count,
         "unresolved": Value::from_iter(unresolved),
-        "unreachable": Value::from_iter(unreachable),
+        "unreachable": Value::from_iter(report.unreachable.iter().map(format_node)),
+        "refusing": Value::from_iter(report.refusing.iter().map(format_node)),
+        "discarded_xids": Value::from_iter(report.discarded_xids.iter().map(Xid::to_string)),
         "conflicts": Value::from_iter(conflicts),
     })
 }
@@ -157,11 +157,16 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
         "Coordinator {coordinator_id}: branches committed {}, rolled back {}, matching heuristic decisions {}",
         report.committed_branch_count, report.rolled_back_branch_count, report.forgotten_heuristic_count
     ))?;
-    let rows = report.unreachable.iter().map(|node| {
-        let store = node.store.map(|key| key.to_string()).unwrap_or_default();
-        [node.endpoint.clone().unwrap_or_default(), store, escape_bytes(node.reason.as_bytes())]
-    });
-    print_section("Nodes that were not scanned", ["ENDPOINT", "STORE", "REASON"], rows.collect())?;
+    for (title, nodes) in [
+        ("Nodes that were not scanned", &report.unreachable),
+        ("Nodes that refused a request", &report.refusing),
+    ] {
+        let rows = nodes.iter().map(|node| {
+            let store = node.store.map(|key| key.to_string()).unwrap_or_default();
+            [node.endpoint.clone().unwrap_or_default(), store, escape_bytes(node.reason.as_bytes())]
+        });
+        print_section(title, ["ENDPOINT", "STORE", "REASON"], rows.collect())?;
+    }
     let rows = report.unresolved.iter().take(MAX_UNRESOLVED_ROW_COUNT).map(|transaction| {
         let decision = transaction.decision.map_or("unknown".into(), |decision| decision.to_string());
         let stores: Vec<String> = transaction.pending_stores.iter().map(StoreKey::to_string).collect();
@@ -176,6 +181,8 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
     let rows: Vec<_> = rows.collect();
     let title = format!("Unresolved transactions ({} of {})", rows.len(), report.unresolved.len());
     print_section(&title, ["XID", "DECISION", "WAITING_FOR"], rows)?;
+    let rows = report.discarded_xids.iter().map(|xid| [xid.to_string()]);
+    print_section("Commits that the accepted loss has discarded on every store", ["XID"], rows.collect())?;
     let rows = report.conflicts.iter().map(|conflict| {
         let prefix = if conflict.is_heuristic { "heuristically_" } else { "" };
         let state = format!("{prefix}{}", format_state(conflict.branch_state));
@@ -204,10 +211,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ..CoordinatorOptions::default()
     };
     if !options.accepted_loss_stores.is_empty() {
-        let store_ids = Coordinator::list_pinned_store_ids(directory, &endpoints, &options).await;
-        let (store_ids, client_options) =
-            (store_ids.map_err(convert_open_error)?, arguments.tls.build_client_options()?);
-        check_served_cuts(&endpoints, store_ids, &client_options, arguments.timeout).await?;
+        let client_options = arguments.tls.build_client_options()?;
+        check_accepted_losses(directory, &endpoints, &options, &client_options, arguments.timeout).await?;
     }
     let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;
@@ -231,8 +236,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         )));
     }
     if !report.is_complete() {
-        return Err(ExitStatus::Unreachable
-            .with_message("recovery is incomplete; run this again when every node is up"));
+        let remedy = match report.refusing.first() {
+            Some(node) => format!("after this is resolved: {}", escape_bytes(node.reason.as_bytes())),
+            None => "when every node is up".into(),
+        };
+        return Err(
+            ExitStatus::Unreachable.with_message(format!("recovery is incomplete; run this again {remedy}"))
+        );
     }
     Ok(())
 }

@@ -9,11 +9,12 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_client::{Client, find_leader_address};
+use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
 use xalog_mirror::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
 
 use super::{
+    check_restored_cuts,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
     in_doubt::assess_in_doubt_transactions,
 };
@@ -83,6 +84,15 @@ async fn run_on_stores<T, E: Into<anyhow::Error>>(
     Ok(values.into_values().collect())
 }
 
+/// A cut of a fleet that is restored in part would replace the one that can complete the restore.
+async fn check_fleet_is_consistent(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<()> {
+    let get_status = async |store: &SourceStore<'_>| {
+        AdminClient::new(&store.leader_address, options.clone())?.get_status().await
+    };
+    let statuses = run_on_stores(stores, stores.iter().map(get_status)).await?;
+    check_restored_cuts(stores.iter().map(|store| store.endpoint).zip(&statuses))
+}
+
 /// Returns the longest time for which a node held commits.
 async fn take_consistent_cut(
     stores: &[SourceStore<'_>],
@@ -136,6 +146,8 @@ pub async fn back_up_fleet(
             check_has_index(&summary)
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
+        // A node that is replaced after this check loses its snapshot, which fails the cut.
+        check_fleet_is_consistent(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {

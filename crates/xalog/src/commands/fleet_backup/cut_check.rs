@@ -1,11 +1,7 @@
 //! Checks that the stores of a restored fleet belong together. Each machine restores its store alone, so only
 //! a command that reaches them all can tell.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result};
-use futures::future::join_all;
-use xalog_client::{AdminClient, Client, ClientOptions};
+use anyhow::Result;
 use xalog_proto::NodeStatus;
 
 use crate::{exit_status::ExitStatus, output::escape_bytes};
@@ -48,25 +44,4 @@ pub fn check_restored_cuts<'a>(nodes: impl Iterator<Item = (&'a str, &'a NodeSta
         }
     }
     Ok(())
-}
-
-/// [`check_restored_cuts`] for the stores at `endpoints`. Also fails if one does not serve, and so cannot be checked.
-/// `store_ids` has the expected store of each endpoint, where that is known.
-pub async fn check_served_cuts(
-    endpoints: &[String],
-    store_ids: Vec<Option<[u8; 16]>>,
-    options: &ClientOptions,
-    timeout: Duration,
-) -> Result<()> {
-    let fetch_status = async |(endpoint, store_id): (&String, Option<[u8; 16]>)| {
-        let options = ClientOptions { expected_store_id: store_id.map(Vec::from), ..options.clone() };
-        Client::new(endpoint, options.clone())?.wait_until_ready(timeout).await?;
-        AdminClient::new(endpoint, options)?.get_status().await
-    };
-    let statuses = join_all(endpoints.iter().zip(store_ids).map(fetch_status))
-        .await
-        .into_iter()
-        .collect::<Result<Vec<_>, _>>();
-    let statuses = statuses.context("cannot check that every store serves the same cut")?;
-    check_restored_cuts(endpoints.iter().map(String::as_str).zip(&statuses))
 }

@@ -52,10 +52,15 @@ impl FleetManifest {
         let checksum = fields.remove(CHECKSUM_FIELD_NAME);
         let value = Value::Object(fields);
         ensure!(
-            checksum.is_none_or(|checksum| checksum == compute_checksum(value.clone())),
+            checksum.as_ref().is_none_or(|checksum| *checksum == compute_checksum(value.clone())),
             "checksum mismatch"
         );
-        Ok(serde_json::from_value(value)?)
+        let mut manifest: Self = serde_json::from_value(value)?;
+        if checksum.is_none() {
+            let transactions = manifest.in_doubt_transactions.iter_mut();
+            transactions.for_each(|transaction| transaction.assessment.infer_heuristic_fields());
+        }
+        Ok(manifest)
     }
 
     /// Names the cut together with its decisions, which the operator's flags may have changed.

@@ -155,3 +155,15 @@ async fn a_backup_with_a_damaged_last_record_restores_its_earlier_records() {
     let first_segment = fixture.node.process.data_directory.join("log/head-000000000000.segment");
     assert!(first_segment.exists(), "no segment is restored");
 }
+
+#[tokio::test]
+async fn an_export_that_meets_a_damaged_value_names_the_step_that_lets_it_resume() {
+    let mut fixture = Fixture::start_with_backup().await;
+    flip_bits(find_bytes(&fixture.node.process.data_directory, "segment", "live-value"), &[1]);
+    let client = fixture.node.crash_and_restart();
+    let path = fixture.node.directory.path().join("rows.jsonl");
+    let export_rows = || fixture.node.run_command(&["export", path.to_str().unwrap()]);
+    export_rows().assert_failure(8, "overwrite or delete");
+    try_put(&client, "a-slot", "value").await.unwrap();
+    export_rows().assert_success();
+}

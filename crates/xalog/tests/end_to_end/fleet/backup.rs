@@ -308,7 +308,7 @@ async fn a_coordinator_whose_log_is_newer_than_the_cut_splits_no_transaction() {
     // The log keeps this commit, because no node acknowledges it.
     fleet.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
     let xid = prepared.get_xid().to_string();
-    prepared.commit().await.unwrap();
+    prepared.log_commit().await.unwrap();
     coordinator.close().await;
     drop(coordinator);
 
@@ -317,7 +317,8 @@ async fn a_coordinator_whose_log_is_newer_than_the_cut_splits_no_transaction() {
     let store_ids = [0, 1].map(|node_index| fleet.get_store_id(node_index)).join(",");
     let result =
         run_xalog(&["resolve", "--directory", directory.to_str().unwrap(), "--accept-data-loss", &store_ids]);
-    assert!(result.exit_code == Some(9) && result.stdout.contains(&xid), "{result:?}");
+    let discarded_xids = result.stdout.split_once("discarded on every store").map_or("", |(_, rest)| rest);
+    assert!(result.exit_code == Some(0) && discarded_xids.contains(&xid), "{result:?}");
     let coordinator = open_coordinator().await;
     coordinator.begin().execute_and_commit(build_branches("new")).await.unwrap();
     coordinator.close().await;

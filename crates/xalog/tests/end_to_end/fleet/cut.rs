@@ -239,6 +239,132 @@ async fn status_fails_if_a_second_restore_from_one_cut_leaves_out_a_store_that_h
     fleet.run_command(&["status"]).assert_success();
 }
 
+#[tokio::test]
+async fn a_backup_does_not_replace_the_cut_with_a_fleet_that_is_restored_in_part() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    fleet.commit_everywhere("later").await;
+    serve_restored_store(&mut fleet, 0, "restored-0").await;
+    fleet.back_up().assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
+    serve_restored_store(&mut fleet, 1, "restored-1").await;
+    assert_eq!(fleet.find_key("later").await, [0usize; 0]);
+    fleet.back_up().assert_success();
+}
+
+/// The store has a backup of its own.
+async fn start_mirrored_store() -> Fleet {
+    let directory = create_directory();
+    let mut options =
+        ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    options.serve_arguments = vec!["--segment-size=64KiB".into()];
+    let fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
+    fleet.wait_until_ready().await;
+    run_xalog(&["backup", &fleet.get_backup_flag(), "--endpoint", &fleet.get_endpoint(0)]).assert_success();
+    fleet
+}
+
+/// Serves `directory`, which must then know of an accepted loss that follows the vote of `booking`.
+async fn assert_loss_is_kept(fleet: &mut Fleet, directory: PathBuf) {
+    fleet.cluster.nodes[0].data_directory = directory;
+    fleet.cluster.nodes[0].restart().unwrap();
+    fleet.wait_until_ready().await;
+    let client = AdminClient::new(&fleet.get_endpoint(0), build_client_options()).unwrap();
+    let response = client.get_transaction(create_xid("booking")).await.unwrap();
+    assert!(response.branches[0].precedes_accepted_loss, "{response:?}");
+    assert!(client.get_status().await.unwrap().restored_cut.is_some());
+}
+
+#[tokio::test]
+async fn a_short_catch_up_adopts_the_accepted_loss_that_the_mirror_knows() {
+    let mut fleet = start_mirrored_store().await;
+    fleet.prepare_branch("booking", 0).await;
+    let path = fleet.cluster.nodes[0].data_directory.clone();
+    fleet.cluster.nodes[0].kill().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
+    assert_loss_is_kept(&mut fleet, path).await;
+    let path = fleet.cluster.nodes[0].mirrors[0].data_directory.join("log").join(MANIFEST_FILE_NAME);
+    wait_until("the mirror knows of the loss", async || {
+        let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+        manifest.get_accepted_loss_bound() > 0
+    })
+    .await;
+    let path = fleet.get_path("restored");
+    run_xalog(&["restore", &fleet.get_backup_flag(), "--data-directory", path.to_str().unwrap()])
+        .assert_success();
+    assert_loss_is_kept(&mut fleet, path).await;
+}
+
+#[tokio::test]
+async fn a_catch_up_from_an_old_mirror_keeps_the_accepted_loss() {
+    let mut fleet = start_mirrored_store().await;
+    // The mirror is then several segments ahead, and sends a snapshot.
+    for index in 0..20 {
+        try_put(&fleet.create_client(0), &format!("row-{index}"), vec![0; 50_000]).await.unwrap();
+    }
+    fleet.prepare_branch("booking", 0).await;
+    fleet.restore_backup("restored", &[]).assert_success();
+    let path = fleet.get_path("restored");
+    assert_loss_is_kept(&mut fleet, path).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolve_accepts_no_loss_that_the_store_has_not_accepted() {
+    let mut fleet = Fleet::start(1, &[]).await;
+    let (coordinator_path, old_path) = (fleet.get_path("coordinator"), fleet.get_path("old"));
+    fleet.cluster.nodes[0].kill().unwrap();
+    let copy = std::process::Command::new("cp")
+        .arg("-R")
+        .args([&fleet.cluster.nodes[0].data_directory, &old_path])
+        .status();
+    assert!(copy.unwrap().success());
+    fleet.cluster.nodes[0].start().unwrap();
+    fleet.wait_until_ready().await;
+    let resolve_with = |fleet: &Fleet, flag: &str, value: &str| {
+        fleet.run_command(&["resolve", "--directory", coordinator_path.to_str().unwrap(), flag, value])
+    };
+    resolve_with(&fleet, "--coordinator-id", "0123456789abcdef").assert_success();
+
+    fleet.cluster.nodes[0].data_directory = old_path.clone();
+    fleet.cluster.nodes[0].restart().unwrap();
+    fleet.wait_until_ready().await;
+    let store_id = fleet.get_store_id(0);
+    resolve_with(&fleet, "--accept-data-loss", &store_id).assert_failure(4, "`xalog accept-data-loss`");
+    fleet.cluster.nodes[0].kill().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", old_path.to_str().unwrap()]).assert_success();
+    fleet.cluster.nodes[0].start().unwrap();
+    fleet.wait_until_ready().await;
+    resolve_with(&fleet, "--accept-data-loss", &store_id).assert_success();
+}
+
+#[tokio::test]
+async fn only_an_operator_or_a_fleet_restore_rolls_back_a_foreign_vote_from_before_an_accepted_loss() {
+    let mut fleet = Fleet::start(1, &[]).await;
+    for name in ["forgotten", "undecided"] {
+        fleet.prepare_branch(name, 0).await;
+    }
+    let node = &mut fleet.cluster.nodes[0];
+    node.kill().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", node.data_directory.to_str().unwrap()])
+        .assert_success();
+    node.start().unwrap();
+    fleet.wait_until_ready().await;
+    let client = fleet.create_client(0);
+    let roll_back = |name| {
+        client.rollback(xalog_proto::RollbackRequest {
+            xid: Some(create_branch_xid(name, 0)),
+            ..Default::default()
+        })
+    };
+    assert_refused(roll_back("forgotten").await, xalog_proto::ErrorCode::InvalidState);
+    fleet.prepare_branch("later", 0).await;
+    roll_back("later").await.unwrap();
+    fleet.decide_branch("rollback", "forgotten", 0);
+    assert!(roll_back("forgotten").await.unwrap().heuristic);
+
+    fleet.back_up().assert_success();
+    fleet.restore_backup("restored", &["--rollback=1:undecided:"]).assert_success();
+}
+
 /// An open bug: see `journal/bugs/k19-restoring-one-store-splits-transactions.md`.
 #[tokio::test]
 #[should_panic(expected = "the transaction is split")]

@@ -122,6 +122,14 @@ async fn restore_follows_the_manager_against_a_heuristic_decision_and_reports_th
         fleet.decide_branch(heuristic, "booking", 0);
         fleet.back_up().assert_success();
         fleet.restore_backup("restored", &[flag, "1:booking:"]).assert_failure(9, "has split");
+
+        // The same backup as release 0.2.0 describes it.
+        let mut manifest: serde_json::Value = fleet.read_manifest_without_checksum().parse().unwrap();
+        let transaction = manifest["in_doubt_transactions"][0].as_object_mut().unwrap();
+        transaction.retain(|name, _| !name.contains("heuristic"));
+        std::fs::write(fleet.get_path("backup/fleet.json"), manifest.to_string()).unwrap();
+        fleet.restore_backup("earlier", &[flag, "1:booking:"]).assert_failure(9, "has split");
+
         fleet.serve_restored_stores().await;
         assert_eq!(fleet.find_key("booking").await, [expected_node_index]);
     }

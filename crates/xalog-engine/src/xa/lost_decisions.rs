@@ -1,0 +1,41 @@
+//! Keeps a manager's presumed abort from a vote whose commit the store may have lost.
+//!
+//! A manager forgets a transaction once every store has acknowledged its commit. If a restored store then lists
+//! the branch again, the manager takes it for an orphan. xalog's coordinator asks the other participants instead.
+
+use xalog_proto::{BranchState, COORDINATOR_FORMAT_ID, ErrorCode, RollbackCondition, RollbackRequest};
+
+use crate::{
+    format::branch_id::BranchId, node::Node, request_error::RequestError, state::branches::BranchLookup,
+    xa::transaction_lookup::precedes_accepted_loss,
+};
+
+impl Node {
+    /// Needs no lock until the rollback: a branch cannot become prepared before a loss that is already accepted.
+    pub(super) fn check_rollback_after_loss(&self, request: &RollbackRequest) -> Result<(), RequestError> {
+        if request.xid.as_ref().is_none_or(|xid| xid.format_id == COORDINATOR_FORMAT_ID)
+            || request.heuristic_reason.is_some()
+            || request.condition() == RollbackCondition::UnlessVoted
+            || self.options.trusts_rollbacks
+        {
+            return Ok(());
+        }
+        let manifest = self.log.get_manifest();
+        if manifest.get_accepted_loss_bound() == 0 {
+            return Ok(());
+        }
+        let id = BranchId::from_request(request.xid.as_ref())?;
+        match self.state.branches.lock_shard(&id).find_branch(&id) {
+            Some(BranchLookup::Prepared { sequence }) if precedes_accepted_loss(&manifest, sequence) => {
+                let message = format!(
+                    "branch {id} was prepared before an accepted loss of data, which may include its commit; an \
+                     operator must decide it with `xalog commit` or `xalog rollback`"
+                );
+                let mut refusal = RequestError::new(ErrorCode::InvalidState, message);
+                refusal.error.set_state(BranchState::Prepared);
+                Err(refusal)
+            }
+            _ => Ok(()),
+        }
+    }
+}

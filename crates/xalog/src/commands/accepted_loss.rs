@@ -1,0 +1,55 @@
+//! What `resolve --accept-data-loss` checks before the decision log forgets how far the stores had come.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use xalog_client::{AdminClient, Client, ClientError, ClientOptions};
+use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_proto::{GetTransactionResponse, HistoryPoint, Xid};
+
+use crate::{commands::fleet_backup::check_restored_cuts, exit_status::ExitStatus};
+
+/// Such a store would present its branches as evidence, although it may have lost their decisions.
+fn has_unaccepted_loss(response: &GetTransactionResponse, point: &HistoryPoint) -> bool {
+    match response.intact_history.iter().find(|own| own.incarnation == point.incarnation) {
+        Some(own) => own.synced_position < point.synced_position,
+        None => response.loss_time_unix_s == 0,
+    }
+}
+
+/// Also fails if a store does not serve, and so cannot be checked.
+pub async fn check_accepted_losses(
+    directory: &Path,
+    endpoints: &[String],
+    options: &CoordinatorOptions,
+    client_options: &ClientOptions,
+    timeout: Duration,
+) -> Result<()> {
+    let store_ids = Coordinator::list_pinned_store_ids(directory, endpoints, options).await?;
+    let points = Coordinator::list_logged_points(directory, &options.accepted_loss_stores).await?;
+    let query_store = async |(endpoint, store_id): (&String, Option<[u8; 16]>)| {
+        let options = ClientOptions { expected_store_id: store_id.map(Vec::from), ..client_options.clone() };
+        Client::new(endpoint, options.clone())?.wait_until_ready(timeout).await?;
+        let client = AdminClient::new(endpoint, options)?;
+        // The response for any XID describes the store's history.
+        let xid = Xid { global_transaction_id: vec![0], ..Xid::default() };
+        Ok::<_, ClientError>((client.get_status().await?, client.get_transaction(xid).await?))
+    };
+    let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
+    let responses = responses.context("cannot check that every store serves the same cut")?;
+    let stores = || endpoints.iter().map(String::as_str).zip(&responses);
+    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)))?;
+    for (endpoint, (_, response)) in stores() {
+        if points
+            .iter()
+            .any(|point| point.store_id == response.store_id && has_unaccepted_loss(response, point))
+        {
+            return Err(ExitStatus::Refused.with_message(format!(
+                "{endpoint} lacks records that this coordinator has seen, and has not accepted that loss; stop the \
+                 node, and return to its current disk or run `xalog accept-data-loss`"
+            )));
+        }
+    }
+    Ok(())
+}

@@ -16,6 +16,9 @@ use crate::{
     state::{ReplicaState, Role},
 };
 
+/// The starts and elections that a lost history is assumed to have had at most.
+const MAX_LOST_START_COUNT: u64 = 1 << 20;
+
 pub fn create_mirror(environment: &Environment, data_directory: &Path) -> Result<()> {
     if ReplicaState::read(environment, data_directory)?.is_some() {
         return Err(LogError::NotEmpty(data_directory.into()).into());
@@ -113,7 +116,10 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
     check_cut_resolved(&replica)?;
     let clock_counter =
         (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
-    let counter = clock_counter.max(get_epoch_counter(directory.get_manifest().get_incarnation_floor()) + 1);
+    // An unset clock does not exceed the starts of the lost history.
+    let counter_step = if clock_counter < MAX_LOST_START_COUNT { MAX_LOST_START_COUNT } else { 1 };
+    let counter =
+        clock_counter.max(get_epoch_counter(directory.get_manifest().get_incarnation_floor()) + counter_step);
     directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
     directory.set_property(STALE_PROPERTY, None)?;
     if let Some(mut state) = state {

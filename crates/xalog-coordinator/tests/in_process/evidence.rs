@@ -18,6 +18,14 @@ async fn list_unresolved_xids(coordinator: &Coordinator) -> Vec<Xid> {
     report.unresolved.into_iter().map(|transaction| transaction.xid).collect()
 }
 
+fn accept_loss_with_unset_clock(data_directory: &std::path::Path) {
+    let scheduler = SimulatedScheduler::new(0);
+    // To the year 1995.
+    scheduler.adjust_unix_time(-1_000_000_000_000);
+    xalog_mirror::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, data_directory)
+        .unwrap();
+}
+
 fn build_lost_log_options(cluster: &Cluster, previous: &Coordinator) -> CoordinatorOptions {
     std::fs::remove_dir_all(cluster.get_coordinator_directory()).unwrap();
     CoordinatorOptions { coordinator_id: Some(previous.get_id()), ..build_release_options() }
@@ -185,10 +193,7 @@ async fn lookup_knows_that_a_vote_precedes_a_loss_that_was_accepted_with_a_clock
     let xid: Xid = "1:foreign:".parse().unwrap();
     cluster.nodes[0].prepare_put(&xid).await;
     let backup = cluster.copy_disk(0);
-    let scheduler = SimulatedScheduler::new(0);
-    // To the year 1995.
-    scheduler.adjust_unix_time(-1_000_000_000_000);
-    xalog_mirror::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, &backup).unwrap();
+    accept_loss_with_unset_clock(&backup);
     cluster.nodes[0].replace_directory(backup).await;
 
     let client = AdminClient::new(&cluster.get_endpoints()[0], Default::default()).unwrap();
@@ -214,4 +219,22 @@ async fn watcher_asks_neither_of_two_endpoints_that_serve_one_store() {
     let watcher = resolver::watch_nodes(&endpoints, &options, &|_, _| ());
     tokio::time::timeout(10 * SHORT_WAIT, watcher).await.unwrap_err();
     assert_eq!(cluster.list_states(&xid).await, [Prepared, Prepared, Unspecified]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock() {
+    let mut cluster = Cluster::start(1).await;
+    let backup = cluster.copy_disk(0);
+    for _ in 0..2 {
+        cluster.nodes[0].stop().await;
+        cluster.nodes[0].start().await;
+    }
+    let known_point =
+        cluster.nodes[0].create_client().get_store_info(Default::default()).await.unwrap().point;
+    accept_loss_with_unset_clock(&backup);
+    cluster.nodes[0].replace_directory(backup).await;
+
+    let request = xalog_proto::GetStoreInfoRequest { known_point, ..Default::default() };
+    cluster.nodes[0].create_client().get_store_info(request).await.unwrap_err();
+    assert_eq!(cluster.nodes[0].create_client().read_value("k").await.unwrap(), None);
 }

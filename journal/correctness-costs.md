@@ -1,6 +1,6 @@
 # What the correctness fixes cost on the request path
 
-One node and a group show no cost beyond the noise. Under Narayana, median throughput is 4% and 8% lower and median p99 is 13% and 17% higher. The likely cause is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
+A node without mirrors writes 46% more bytes since it [copies its newest batch](#the-copy-of-the-newest-batch). The earlier fixes cost one node and a group nothing beyond the noise. Under Narayana, median throughput is 4% and 8% lower and median p99 is 13% and 17% higher. The likely cause is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
 
 ## Method
 
@@ -50,9 +50,21 @@ Cells list the runs in order. Latencies are in ms; CPU for a booking and idle sy
 
 No other booking failed. The throughput ranges of the two commits overlap in every workload, and 3d62c6f's one-node runs span 171,000 to 257,000, so a cost of 10% could hide in the noise. Under Narayana, every run of 3d62c6f has a longer gap than every run of a1a6512, and with Zipf 0.7 a higher p99.
 
+## The copy of the newest batch
+
+0efec45 and aa9b368 alternated three times on the same kind of VM, built without LTO, with idle syncs of 186 to 320 µs. aa9b368 adds [the copy](bugs/k2-damaged-last-batch-is-cut.md), the mirrors' space reports and other fixes. The commands are those above, with the group for 15 s, and `group.toml --concurrency 1 --duration 8s` on one node. Every audit passed.
+
+| Workload | Figure | 0efec45 | aa9b368 | Change of the median |
+|---|---|---|---|---|
+| One node | Branches/s | 152,781, 181,909, 188,409 | 162,812, 168,354, 161,610 | -10% |
+| | p99 | 15.6, 14.0, 12.9 | 13.6, 14.9, 13.2 | -3% |
+| | Bytes written to the disk for a booking | 3,282, 3,189, 3,192 | 4,680, 4,666, 4,676 | +46% |
+| One node, one booking in flight | p50 | 0.87, 0.84, 0.78 | 0.90, 0.82, 0.86 | +3% |
+| One group, interactive | Bookings/s | 33,464, 33,335, 34,914 | 33,034, 35,792, 30,604 | -1% |
+
 ## Not measured
 
-- Commits after 3d62c6f.
+- The commits between 3d62c6f and 0efec45, and those after aa9b368.
 - A request that only writes and does not prepare, which [now waits for a follower](bugs/replaced-leader-answers-writes.md). The interactive mode sends its writes with the prepare, which always waited.
 - Java work whose writes are [no longer deferred](bugs/k91-deferred-write-skew.md), and PostgreSQL under the new decision log.
 - Failover and transfer times, although a mirror now takes three syncs instead of two to write its state.

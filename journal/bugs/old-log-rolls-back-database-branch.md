@@ -6,7 +6,7 @@ Scripts: none; the PostgreSQL case of jta/lost-log-with-id-file
 - **Found by:** a model, while it fixed the lost log for xalog's branches.
 - **Symptom:** the decision log is lost, or replaced by an older copy, while PostgreSQL lacks a commit that xalog has, or the reverse. The manager rolls the remaining branch back.
 - **Cause:** a missing record was proof of a rollback for every branch with the manager's name.
-- **Fix:** the log holds positive evidence. The IDs of both managers have a sequence number: Narayana's a counter for each process, Atomikos's a time. Each run keeps the range of those that it has begun, which is durable before a transaction's first prepare. Recovery presumes a rollback only inside a range, in every resource. A lost log has none, and a copy lacks every transaction that began after it. Those stay in doubt, unless a xalog sibling is decided. Cost: up to one more sync of the log in each two-phase commit. Atomikos has no orphan filter, so the client replaces its recovery manager's instance by reflection.
+- **Fix:** the log holds positive evidence. The IDs of both managers have a sequence number: Narayana's a counter for each process, and Atomikos's [one that the client generates](atomikos-fast-clock-claims-later-runs.md). Each run keeps the range of those that it has begun, which is durable before a transaction's first prepare. Recovery presumes a rollback only inside a range, in every resource. A lost log has none, and a copy lacks every transaction that began after it. Those stay in doubt, unless a xalog sibling is decided. Cost: up to one more sync of the log in each two-phase commit. Atomikos has no orphan filter, so the client replaces its recovery manager's instance by reflection.
 - **Options that lost:**
   - Listing only Narayana's processes, the first fix, missed a copy from the middle of a run.
   - Reserving numbers in advance saves the sync, but a copy of an idle log then claims the next transactions, however late they come.
@@ -15,6 +15,5 @@ Scripts: none; the PostgreSQL case of jta/lost-log-with-id-file
   - Asking xalog for a committed sibling of a database's branch would stop that database's recovery while any node is down, and misses the case below.
 - **Still open:**
   1. A copy that was taken while the transaction ran, if a branch is still in doubt at the restore. In execution A, the JVM prepares PostgreSQL and xalog, fails to log the decision, rolls back PostgreSQL and dies. In B, the log is copied after the prepares; the JVM logs the commit, commits PostgreSQL and dies, and the copy is restored. The log, the node and PostgreSQL's list of prepared branches are equal in both, because PostgreSQL keeps no outcome. A needs a rollback and B a commit. Only an operator for every crash would be safe.
-  2. A directory from before the upgrade looks like the first import, which claims every earlier transaction. xalog's branches name their run and stay in doubt, but a database's XID does not show which release made it. Claiming none would need an operator after each upgrade of a busy application. Ending the claim at the old files' modification time was not built: a plain copy resets that, and the old release's undecided transactions are later than its last write.
-  3. Atomikos's ranges are times, so a clock that steps back into a lost run makes a later run claim its transactions.
+  2. Under Narayana, a directory from before the upgrade looks like the first import, which claims every earlier transaction. xalog's branches name their run and stay in doubt, but a database's XID does not show which release made it. Claiming none would need an operator after each upgrade of a busy application. Ending the claim at the old files' modification time was not built: a plain copy resets that, and the old release's undecided transactions are later than its last write.
 - **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.knownBugCopyFromTheMiddleOfABookingSplitsIt` shows the first open case.

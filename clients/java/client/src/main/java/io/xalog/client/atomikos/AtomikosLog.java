@@ -31,20 +31,19 @@ import java.util.regex.Pattern;
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
 final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private static final String KEY_PREFIX = "transaction/";
-    /** A transaction's ID ends with its sequence number: 13 digits of the time of its creation, and 5 of a counter. */
-    private static final int NUMBER_DIGIT_COUNT = 18;
-    private static final long NUMBERS_PER_MILLISECOND = 100_000;
-    /** An ID does not name its run, so all runs share one series. */
-    private static final String SERIES = "time";
+    /** The series of Atomikos's own IDs, which a previous log may have decided, and that of the generated ones. */
+    private static final String TIME_SERIES = "time";
+    private static final String GENERATED_SERIES = "generated";
 
     private final DecisionLog log;
     private final TransactionRanges ranges;
     private final String managerName = Configuration.getConfigProperties().getTmUniqueName();
     /** The length tells booking-1 from booking-10. */
     private final Pattern transactionIdPattern =
-            Pattern.compile(Pattern.quote(managerName) + "\\d{" + NUMBER_DIGIT_COUNT + "}");
+            Pattern.compile(Pattern.quote(managerName) + "\\d{" + TransactionIdGenerator.DIGIT_COUNT + "}");
     private final OltpLogImp writer = new OltpLogImp();
     private final CoordinatorObserver observer = new CoordinatorObserver(this);
+    private final GuardedRecoveryManager otherResourcesManager = new GuardedRecoveryManager(this);
     private final Set<String> earlierTransactionIds;
     /** By transaction ID. */
     private final Map<String, Set<String>> deliveredResourceNames = new ConcurrentHashMap<>();
@@ -52,6 +51,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private final ReadWriteLock decisionLock = new ReentrantReadWriteLock();
     /** The transactions of which recovery has rolled back a branch. Guarded by decisionLock. */
     private final Set<String> excludedTransactionIds = new HashSet<>();
+    private volatile boolean isClosed;
 
     private AtomikosLog(DecisionLog log) {
         this.log = log;
@@ -79,14 +79,14 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         }
     }
 
-    /** It has the decisions of all earlier transactions only if it exists, and no later log has been lost. */
+    /** It has the decisions of Atomikos's own IDs only if it exists, and no later log has been lost. */
     private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
         for (PendingTransactionRecord record : PreviousAtomikosLog.readRecords()) {
             records.put(KEY_PREFIX + record.id, new AtomikosRecord(record, null).encodeRecord());
         }
         if (!PreviousAtomikosLog.listVersions().isEmpty() && !RunHistory.mayReplaceLostLog(log)) {
-            TransactionRanges.addImportedRange(records, SERIES, System.currentTimeMillis() * NUMBERS_PER_MILLISECOND);
+            TransactionRanges.addImportedRange(records, TIME_SERIES, Long.MAX_VALUE);
         }
         return records;
     }
@@ -96,25 +96,31 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     }
 
     void addTransaction(String transactionId) {
-        ranges.addTransaction(SERIES, parseSequenceNumber(transactionId));
+        long number = TransactionIdGenerator.parseNumber(transactionId);
+        ranges.addTransaction(getSeries(number), number);
     }
 
     void syncTransaction(String transactionId) throws IOException {
-        ranges.syncTransaction(SERIES, parseSequenceNumber(transactionId));
+        long number = TransactionIdGenerator.parseNumber(transactionId);
+        ranges.syncTransaction(getSeries(number), number);
     }
 
     boolean containsTransaction(String transactionId) {
-        return hasOwnName(transactionId) && ranges.containsTransaction(SERIES, parseSequenceNumber(transactionId));
+        if (!hasOwnName(transactionId)) {
+            return false;
+        }
+        long number = TransactionIdGenerator.parseNumber(transactionId);
+        return ranges.containsTransaction(getSeries(number), number);
     }
 
-    private static long parseSequenceNumber(String transactionId) {
-        return Long.parseLong(transactionId.substring(transactionId.length() - NUMBER_DIGIT_COUNT));
+    private static String getSeries(long number) {
+        return number < TransactionIdGenerator.MIN_NUMBER ? TIME_SERIES : GENERATED_SERIES;
     }
 
     /** Each of Atomikos's scans calls this before it visits the resources. */
     @Override
     public Collection<PendingTransactionRecord> getIndoubtTransactionRecords() throws LogReadException {
-        GuardedRecoveryManager.installManager(this);
+        otherResourcesManager.installManager();
         return super.getIndoubtTransactionRecords();
     }
 
@@ -140,17 +146,20 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
                 super.getExpiredPendingCommittingTransactionRecordsAt(Long.MAX_VALUE));
     }
 
-    /** Requires that the resources have no prepared branch of these committing transactions any more. */
-    void recordDelivery(Collection<PendingTransactionRecord> records, List<String> resourceNames) {
+    /**
+     * Requires that the node has no prepared branch of these committing transactions any more. Another resource's
+     * listing proves nothing: a PostgreSQL standby lists its prepared branches only after its promotion.
+     */
+    void recordDelivery(Collection<PendingTransactionRecord> records, String nodeResourceName) {
         for (PendingTransactionRecord record : records) {
             deliveredResourceNames.computeIfAbsent(record.id, id -> ConcurrentHashMap.newKeySet())
-                    .addAll(resourceNames);
+                    .add(nodeResourceName);
         }
     }
 
     /**
-     * Atomikos calls this once the registered resources have no branch, but a pool may register late or close early. A
-     * commit stays until each of its own resources has been scanned. An imported one names none, and stays for ever.
+     * Atomikos calls this once the registered resources list no branch. A commit is deleted only if all its resources
+     * are nodes that have it. Any other stays for ever, unless its own thread finishes it.
      */
     @Override
     public void forgetTransactionRecords(Collection<PendingTransactionRecord> records) {
@@ -165,10 +174,8 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         return names != null && deliveredResourceNames.getOrDefault(transactionId, Set.of()).containsAll(names);
     }
 
-    /** Whether a record waits for a resource that it names. */
-    boolean hasUndeliveredRecords() {
-        return log.listRecords(KEY_PREFIX).keySet().stream()
-                .anyMatch(id -> findResourceNames(id) != null && !isDelivered(id));
+    boolean hasRecords() {
+        return !log.listRecords(KEY_PREFIX).isEmpty();
     }
 
     private List<String> findResourceNames(String transactionId) {
@@ -220,8 +227,13 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         }
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     @Override
     public void close() {
+        isClosed = true;
         log.close();
     }
 

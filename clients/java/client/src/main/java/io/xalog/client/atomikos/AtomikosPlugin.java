@@ -47,6 +47,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
     @Override
     public void afterInit() {
         if (adapter != null) {
+            TransactionIdGenerator.installGenerator();
             adapter.observeTransactions();
             listResources().forEach(resource -> resource.startRecovery(adapter));
         }

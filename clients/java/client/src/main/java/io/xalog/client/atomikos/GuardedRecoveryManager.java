@@ -1,32 +1,29 @@
 package io.xalog.client.atomikos;
 
-import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.xa.XARecoveryManager;
 import java.lang.System.Logger.Level;
-import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
-import java.util.List;
-import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
 /**
- * Atomikos's recovery of XA resources, which asks the log before each rollback, and reports each complete scan to it.
- * If the log has not seen a transaction begin, the decision is in a log that is lost, newer or another JVM's.
+ * Atomikos's recovery of XA resources, which asks the log before each rollback. If the log has not seen a transaction
+ * begin, the decision is in a log that is lost, newer or another JVM's.
  */
 final class GuardedRecoveryManager extends XARecoveryManager {
     private static final System.Logger LOGGER = System.getLogger(GuardedRecoveryManager.class.getName());
 
     private final AtomikosLog log;
 
+    /** Takes the lock of Configuration, which a shutdown holds while it waits for a scan. So no scan may call it. */
     GuardedRecoveryManager(AtomikosLog log) {
         super(Configuration.getConfigProperties().getTmUniqueName());
         this.log = log;
@@ -37,18 +34,10 @@ final class GuardedRecoveryManager extends XARecoveryManager {
      * run before each scan, because Atomikos's JTA plugin installs its own at some point of init(). That one cannot
      * roll back in its first scan.
      */
-    static void installManager(AtomikosLog log) {
+    void installManager() {
         XARecoveryManager installedManager = getInstance();
-        if (installedManager == null
-                || installedManager instanceof GuardedRecoveryManager guarded && guarded.log == log) {
-            return;
-        }
-        try {
-            Field instanceField = XARecoveryManager.class.getDeclaredField("instance");
-            instanceField.setAccessible(true);
-            instanceField.set(null, new GuardedRecoveryManager(log));
-        } catch (ReflectiveOperationException exception) {
-            throw new IllegalStateException("cannot replace XARecoveryManager.instance; use Atomikos 6.0", exception);
+        if (installedManager != null && installedManager != this) {
+            PrivateFields.setField(XARecoveryManager.class, "instance", null, this);
         }
     }
 
@@ -67,22 +56,7 @@ final class GuardedRecoveryManager extends XARecoveryManager {
         };
         XAResource guardedResource = (XAResource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {XAResource.class}, handler);
-        boolean isDelivered = super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
-        if (isDelivered && !committing.isEmpty()) {
-            log.recordDelivery(committing, listAliases(resourceName));
-        }
-        return isDelivered;
-    }
-
-    /** Includes resourceName. Atomikos scans only one of the resources of each resource manager. */
-    private static List<String> listAliases(String resourceName) {
-        RecoverableResource scannedResource = Configuration.getResource(resourceName);
-        // Every AtomikosResource is scanned, and its thread must not wait for a database's connection.
-        Stream<String> aliases = scannedResource == null || scannedResource instanceof AtomikosResource ? Stream.empty()
-                : Configuration.getResources().stream()
-                        .filter(scannedResource::isSameRM)
-                        .map(RecoverableResource::getName);
-        return Stream.concat(Stream.of(resourceName), aliases).toList();
+        return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
     }
 
     /** After the exception, Atomikos keeps the branch as pending, and tries again in each scan. */

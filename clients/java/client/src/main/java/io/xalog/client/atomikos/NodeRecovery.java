@@ -1,6 +1,5 @@
 package io.xalog.client.atomikos;
 
-import com.atomikos.icatch.TransactionService;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
 import com.atomikos.recovery.PendingTransactionRecord;
@@ -23,7 +22,6 @@ final class NodeRecovery {
 
     private final String resourceName;
     private final XAResource resource;
-    private final TransactionService service = Configuration.getTransactionService();
     private final AtomikosLog log;
     private final XARecoveryManager manager;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(task -> {
@@ -49,10 +47,13 @@ final class NodeRecovery {
     }
 
     synchronized boolean hasPendingBranches() {
-        return !scanNode() || manager.hasPendingXids(resourceName) || log.hasUndeliveredRecords();
+        return !scanNode() || manager.hasPendingXids(resourceName) || log.hasRecords();
     }
 
-    /** Returns true if the node has received the commit of every expired transaction in the log. */
+    /**
+     * Returns true if the node has received the commit of every expired transaction in the log. Must take none of
+     * Atomikos's locks, because its shutdown holds them when it calls this.
+     */
     synchronized boolean scanNode() {
         try {
             long startMillis = System.currentTimeMillis();
@@ -60,9 +61,12 @@ final class NodeRecovery {
             // Until it expires, a transaction of this run is left to its thread, which reports heuristic outcomes.
             Collection<PendingTransactionRecord> committing =
                     log.getExpiredPendingCommittingTransactionRecordsAt(startMillis);
-            // Throws once Atomikos has begun to close the log, which a later run may then change.
-            service.getCompositeCoordinator("");
-            return manager.recover(resource, startMillis, committing, inDoubt, resourceName);
+            // A later run may change a closed log.
+            if (log.isClosed() || !manager.recover(resource, startMillis, committing, inDoubt, resourceName)) {
+                return false;
+            }
+            log.recordDelivery(committing, resourceName);
+            return true;
         } catch (XAException | LogReadException | RuntimeException exception) {
             LOGGER.log(Level.WARNING, "recovery of resource " + resourceName + " will be retried: " + exception);
             return false;

@@ -4,7 +4,6 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
-import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
@@ -20,13 +19,11 @@ import javax.transaction.xa.Xid;
 final class NarayanaAdapter extends ManagerAdapter {
     private static NarayanaAdapter instance;
 
-    private final XalogObjectStore store;
-    /** Narayana moves a record that it cannot load to a type that its own filters ignore. */
-    private final XAResourceOrphanFilter expiredRecordFilter = this::checkExpiredRecord;
+    private final ExpiredRecordFilter expiredRecordFilter;
 
     private NarayanaAdapter(XalogObjectStore store) {
         super(XATxConverter.FORMAT_ID, store.getLog());
-        this.store = store;
+        expiredRecordFilter = new ExpiredRecordFilter(store.getLog());
     }
 
     /** Narayana opens its object store once, so the adapter lasts as long as the JVM. */
@@ -40,25 +37,16 @@ final class NarayanaAdapter extends ManagerAdapter {
         return instance;
     }
 
-    XAResourceOrphanFilter getExpiredRecordFilter() {
-        return expiredRecordFilter;
-    }
-
-    private Vote checkExpiredRecord(Xid xid) {
-        boolean hasRecord = xid.getFormatId() == XATxConverter.FORMAT_ID
-                && store.hasExpiredRecord(new XidImple(xid).getTransactionUid());
-        return hasRecord ? Vote.LEAVE_ALONE : Vote.ABSTAIN;
-    }
-
-    /** The rule of XARecoveryModule, without its orphanSafetyInterval. */
+    /** The rule of XARecoveryModule, without its orphanSafetyInterval. The caller weighs the ProcessHistory. */
     @Override
     protected boolean lacksRecord(Xid xid) {
         List<Vote> votes = jtaPropertyManager.getJTAEnvironmentBean().getXaResourceOrphanFilters().stream()
+                .filter(filter -> !(filter instanceof ProcessHistory))
                 .map(filter -> filter.checkXid(xid))
                 .toList();
         // In this order, because Narayana writes the expired record before it removes the original.
         return votes.contains(Vote.ROLLBACK) && !votes.contains(Vote.LEAVE_ALONE)
-                && checkExpiredRecord(xid) != Vote.LEAVE_ALONE;
+                && expiredRecordFilter.checkXid(xid) != Vote.LEAVE_ALONE;
     }
 
     @Override

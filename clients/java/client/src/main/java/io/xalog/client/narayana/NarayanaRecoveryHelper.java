@@ -46,8 +46,8 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         RecoveryManager manager = RecoveryManager.manager();
         try {
             XARecoveryModule module = findRecoveryModule(manager);
-            module.addXAResourceOrphanFilter(NarayanaAdapter.getInstance().getExpiredRecordFilter());
-            module.addXAResourceOrphanFilter(XalogObjectStore.getSharedHistory());
+            // It has them already, unless the application has replaced the list of filters since the store opened.
+            XalogObjectStore.listOrphanFilters().forEach(module::addXAResourceOrphanFilter);
             helpers.forEach(module::addXAResourceRecoveryHelper);
         } finally {
             CountDownLatch scanEnd = new CountDownLatch(1);

@@ -17,14 +17,17 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Imports the records of the object store that an application used before {@link XalogObjectStore}. */
 final class PreviousObjectStore {
@@ -66,18 +69,31 @@ final class PreviousObjectStore {
 
     /**
      * For the stores that keep each record in a file below root. Such a store has the decisions of earlier processes
-     * only if it was used, and no later log has been lost.
+     * only if this manager used it, and no later log has been lost.
      */
     private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
         // Opening a store creates root, so only this directory shows that it has held decisions.
         boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
         importStore(log, type, idFile, () -> {
             Map<String, byte[]> records = readFiles(root);
-            if (wasUsed && !RunHistory.mayReplaceLostLog(log)) {
+            if (wasUsed && isOwnStore(log, idFile) && !RunHistory.mayReplaceLostLog(log)) {
                 ProcessHistory.addImportRecord(records);
             }
             return records;
         });
+    }
+
+    /** Release 0.1 left no ID file, so a store without one counts as this manager's unless it shows another. */
+    private static boolean isOwnStore(DecisionLog log, Path idFile) throws IOException {
+        return Files.exists(idFile) || !containsFile(idFile.getParent(), "xalog-*.{id,id.imported}")
+                && !containsFile(log.getPath().getParent(), "xalog-*.decisions.imported", log.getPath() + ".imported");
+    }
+
+    private static boolean containsFile(Path directory, String glob, String... ignoredPaths) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+            return StreamSupport.stream(files.spliterator(), false)
+                    .anyMatch(file -> !List.of(ignoredPaths).contains(file.toString()));
+        }
     }
 
     /** type is null for the default store. Any other is imported once, even if it is named after the first start. */

@@ -10,10 +10,15 @@ import com.arjuna.ats.arjuna.state.InputObjectState;
 import com.arjuna.ats.arjuna.state.OutputObjectState;
 import com.arjuna.ats.internal.arjuna.common.UidHelper;
 import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
+import com.arjuna.ats.jta.common.JTAEnvironmentBean;
+import com.arjuna.ats.jta.common.jtaPropertyManager;
+import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter;
 import io.xalog.client.log.DecisionLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -57,6 +62,11 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             Runtime.getRuntime().addShutdownHook(new Thread(() ->
                     log.flushUpdates().completeOnTimeout(null, EXIT_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()));
             sharedLog = log;
+            // An XARecoveryModule opens the store before it copies this list, whoever starts the recovery.
+            JTAEnvironmentBean settings = jtaPropertyManager.getJTAEnvironmentBean();
+            List<XAResourceOrphanFilter> filters = new ArrayList<>(settings.getXaResourceOrphanFilters());
+            filters.addAll(listOrphanFilters());
+            settings.setXaResourceOrphanFilters(filters);
         }
         return sharedLog;
     }
@@ -66,12 +76,13 @@ public final class XalogObjectStore implements ObjectStoreAPI {
         return sharedHistory;
     }
 
-    DecisionLog getLog() {
-        return log;
+    /** Requires {@link #openSharedLog}. */
+    static synchronized List<XAResourceOrphanFilter> listOrphanFilters() {
+        return List.of(new ExpiredRecordFilter(sharedLog), sharedHistory);
     }
 
-    boolean hasExpiredRecord(Uid uid) {
-        return currentState(uid, EXPIRED_TYPE) != StateStatus.OS_UNKNOWN;
+    DecisionLog getLog() {
+        return log;
     }
 
     static String buildKey(Uid uid, String type) {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
+import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.Ports;
 import io.xalog.testing.XalogNode;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Kills the nodes, the manager's JVM or both with SIGKILL, while bookings across two nodes, and across a node
@@ -60,10 +62,12 @@ class CrashRecoveryTest extends ParticipantsFixture {
         });
 
         assertOutcomes(target == Target.NODES);
-        // Narayana cannot learn that a PostgreSQL branch committed before the crash, so that record stays.
-        long expectedRecordCount = manager == Manager.NARAYANA && target != Target.NODES ? 1 : 0;
-        waitUntil("the log has " + expectedRecordCount + " records",
-                () -> countRecords(manager) == expectedRecordCount);
+        if (manager == Manager.NARAYANA) {
+            // Narayana cannot learn that a PostgreSQL branch committed before the crash, so that record stays.
+            long expectedRecordCount = target == Target.NODES ? 0 : 1;
+            waitUntil("Narayana's log has " + expectedRecordCount + " records",
+                    () -> countRecords(manager) == expectedRecordCount);
+        }
     }
 
     @ParameterizedTest
@@ -90,6 +94,9 @@ class CrashRecoveryTest extends ParticipantsFixture {
     @EnumSource
     void commitsOutlastARunInWhichTheDatabaseIsNotRegistered(Manager manager) throws Exception {
         crashInBookings(manager);
+        if (manager == Manager.ATOMIKOS) {
+            removeHooksFromAtomikosRecords();
+        }
         jvmOptions.add("-D" + ManagerProcess.OMIT_DATABASE_PROPERTY + "=true");
         try (ChildProcess jvm = startManager(manager)) {
             runStep(jvm, "scan");
@@ -99,19 +106,41 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertRestartFinishesEveryBooking(manager);
     }
 
+    /** Like a standby before its promotion, another database answers, and lists none of the branches. */
+    @Test
+    void atomikosCommitsOutlastAnEmptyListing() throws Exception {
+        crashInBookings(Manager.ATOMIKOS);
+        removeHooksFromAtomikosRecords();
+        String otherUrl = postgres.getJdbcUrl().replaceFirst("(:\\d+/)\\w*", "$1template1");
+        try (ChildProcess jvm = startManager(Manager.ATOMIKOS, otherUrl)) {
+            runStep(jvm, "scan");
+            waitUntil("the log has deleted the other commits", () -> countRecords(Manager.ATOMIKOS) <= 4);
+        }
+        assertEquals(5, queryCount("pg_prepared_xacts"));
+        assertRestartFinishesEveryBooking(Manager.ATOMIKOS);
+    }
+
     /** That is how a restart with a clock that is behind sees them. */
     @Test
     void atomikosCommitsRecordsThatExpireInTheFuture() throws Exception {
         crashInBookings(Manager.ATOMIKOS);
+        replaceInAtomikosRecords("|COMMITTING|", "|COMMITTING|1");
+        assertRestartFinishesEveryBooking(Manager.ATOMIKOS);
+    }
+
+    /** A hook is a resource other than xalog too, and would keep every record. */
+    private void removeHooksFromAtomikosRecords() throws IOException {
+        replaceInAtomikosRecords(" HookResource", "");
+    }
+
+    private void replaceInAtomikosRecords(String oldText, String newText) throws IOException {
         try (DecisionLog log = DecisionLog.openLog(resolveLog(Manager.ATOMIKOS))) {
             for (Map.Entry<String, byte[]> record : log.listRecords("transaction/").entrySet()) {
                 String text = new String(record.getValue(), UTF_8);
-                ApplicationFixture.assertContains("|COMMITTING|", text);
-                log.writeRecords(Map.of("transaction/" + record.getKey(),
-                        encode(text.replace("|COMMITTING|", "|COMMITTING|1"))));
+                ApplicationFixture.assertContains(oldText, text);
+                log.writeRecords(Map.of("transaction/" + record.getKey(), encode(text.replace(oldText, newText))));
             }
         }
-        assertRestartFinishesEveryBooking(Manager.ATOMIKOS);
     }
 
     private void assertRestartFinishesEveryBooking(Manager manager) throws Exception {
@@ -151,8 +180,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
 
     @Test
     void secondImportOfAnOldStoreDoesNotReplaceALostLog() throws Exception {
-        Files.createDirectories(directory.resolve(
-                "log/ShadowNoFileLockStore/defaultStore/StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction"));
+        createOldStore();
         crashInBookings(Manager.NARAYANA);
         Files.delete(resolveLog(Manager.NARAYANA));
         assertScansDecideNothing(startManager(Manager.NARAYANA));
@@ -166,12 +194,37 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertScansDecideNothing(restartWithoutTheLog(Manager.NARAYANA));
     }
 
+    /** The old log may be another manager's, or a copy from before the upgrade. The import is later by any clock. */
     @Test
-    void secondImportOfAtomikosOwnLogDoesNotReplaceALostLog() throws Exception {
-        Files.createFile(Files.createDirectory(directory.resolve("log")).resolve("tmlog0.log"));
+    void firstImportOfAtomikosOwnLogDoesNotReplaceALostLog() throws Exception {
         crashInBookings(Manager.ATOMIKOS);
-        Files.delete(resolveLog(Manager.ATOMIKOS));
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        Files.createFile(Files.createDirectory(directory.resolve("log")).resolve("tmlog0.log"));
         assertScansDecideNothing(startManager(Manager.ATOMIKOS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ShadowNoFileLockStore/xalog-other.id", "xalog-other.decisions.imported"})
+    void oldStoreOfAnotherManagerDoesNotReplaceALostLog(String otherManagersFile) throws Exception {
+        crashInBookings(Manager.NARAYANA);
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        createOldStore();
+        Files.createFile(directory.resolve("log").resolve(otherManagersFile));
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
+    }
+
+    private void createOldStore() throws IOException {
+        Files.createDirectories(directory.resolve("log/ShadowNoFileLockStore/defaultStore")
+                .resolve(ApplicationFixture.TRANSACTION_DIRECTORY));
+    }
+
+    @Test
+    void narayanaRecoveryThatPrecedesTheRegistrationDecidesNothingOfALostLog() throws Exception {
+        crashInBookings(Manager.NARAYANA);
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        jvmOptions.add("-D" + Manager.OMIT_REGISTRATION_PROPERTY + "=true");
+        jvmOptions.add("-DObjectStoreEnvironmentBean.objectStoreType=" + XalogObjectStore.class.getName());
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
 
     private void assertScansDecideNothing(ChildProcess jvm) throws Exception {
@@ -240,7 +293,11 @@ class CrashRecoveryTest extends ParticipantsFixture {
     }
 
     private ChildProcess startManager(Manager manager) throws IOException {
-        List<String> arguments = List.of(manager.name(), directory.resolve("log").toString(), postgres.getJdbcUrl(),
+        return startManager(manager, postgres.getJdbcUrl());
+    }
+
+    private ChildProcess startManager(Manager manager, String jdbcUrl) throws IOException {
+        List<String> arguments = List.of(manager.name(), directory.resolve("log").toString(), jdbcUrl,
                 nodes.get(0).getEndpoint(), nodes.get(1).getEndpoint());
         return startJvm(ManagerProcess.class, arguments);
     }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.objectstore.StoreManager;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
+import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -113,6 +115,7 @@ final class DefaultSettingsProcess {
             case "clear-async-prepare" -> arjPropertyManager.getCoordinatorEnvironmentBean().setAsyncPrepare(false);
             case "crash-in-prepare" -> manager.getTransaction().enlistResource(new HookResource(CRASH, null));
             case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
+            case "close-beside-scans" -> closeAtomikosBesideScans();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown command " + command);
         }
@@ -168,6 +171,27 @@ final class DefaultSettingsProcess {
             public void afterCompletion(int status) {
             }
         });
+    }
+
+    /** The nodes' threads start scans while the shutdown's own recovery pass is in its first resource. */
+    private void closeAtomikosBesideScans() throws Exception {
+        Thread closingThread = Thread.currentThread();
+        List<RecoverableResource> nodeResources = List.copyOf(Configuration.getResources());
+        nodeResources.forEach(resource -> Configuration.removeResource(resource.getName()));
+        registerResource("slow", new HookResource(null, null) {
+            private static final long serialVersionUID = 1L;
+
+            @Override
+            public Xid[] recover(int flags) {
+                if (Thread.currentThread() == closingThread) {
+                    long delayMillis = Configuration.getConfigProperties().getRecoveryDelay();
+                    LockSupport.parkNanos(Duration.ofMillis(10 * delayMillis).toNanos());
+                }
+                return super.recover(flags);
+            }
+        });
+        nodeResources.forEach(Configuration::addResource);
+        ((UserTransactionManager) manager).close();
     }
 
     private Void waitForRollback() throws Exception {

@@ -1,8 +1,10 @@
 package io.xalog.client.managers;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.xalog.testing.ChildProcess;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,15 @@ class InterruptionTest extends ApplicationFixture {
         assertEquals("ok", runCommands(startApplication(manager, "jvm", "booking"),
                 "connect begin " + writes + " interrupt commit check-interrupt-status"));
         waitForOutcome(VALUE);
+    }
+
+    @Test
+    void atomikosClosesWhileItsNodesAreScanned() throws Exception {
+        Map<String, String> properties = new HashMap<>(Manager.ATOMIKOS.getRequiredProperties("booking"));
+        properties.put("com.atomikos.icatch.recovery_delay", "100");
+        ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", properties);
+        assertEquals("ok", assertTimeoutPreemptively(Duration.ofMinutes(2),
+                () -> runCommands(jvm, "register init connect close-beside-scans")));
     }
 
     @Test

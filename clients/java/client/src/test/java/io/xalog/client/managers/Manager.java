@@ -34,7 +34,9 @@ enum Manager {
             System.setProperty("RecoveryEnvironmentBean.periodicRecoveryPeriod", "1");
             System.setProperty("RecoveryEnvironmentBean.recoveryBackoffPeriod", "1");
             System.setProperty("JTAEnvironmentBean.orphanSafetyInterval", "1000");
-            NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
+            if (!Boolean.getBoolean(OMIT_REGISTRATION_PROPERTY)) {
+                NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
+            }
             XARecoveryModule module = XARecoveryModule.getRegisteredXARecoveryModule();
             module.addXAResourceRecoveryHelper(new XAResourceRecoveryHelper() {
                 @Override
@@ -104,6 +106,8 @@ enum Manager {
         }
     };
 
+    /** Starts Narayana's recovery of the other resources alone. */
+    static final String OMIT_REGISTRATION_PROPERTY = "xalog.test.omitRegistration";
     /** Atomikos recovers a transaction only after this timeout, which also limits a healthy one. */
     private static final String ATOMIKOS_TIMEOUT_MILLIS = "10000";
 

@@ -69,6 +69,8 @@ struct TransactionDescription {
     format_id: i32,
     /// `None` if no branch is in doubt.
     prepare_time_unix_ms: Option<i64>,
+    /// The greatest age of a vote, by the clock of its own store. `None` if no such store has reported its clock.
+    vote_age_ms: Option<i64>,
     /// Empty unless xalog's coordinator has listed them.
     participants: Vec<StoreKey>,
     /// Empty unless the transaction is marked.
@@ -84,7 +86,7 @@ fn is_coordinator_format(format_id: i32) -> bool {
 }
 
 impl TransactionDescription {
-    fn new(format_id: i32, oldest_vote: Option<&InDoubtBranch>) -> Self {
+    fn new(format_id: i32, oldest_vote: Option<&InDoubtBranch>, vote_age_ms: Option<i64>) -> Self {
         let own_vote = oldest_vote.filter(|_| is_coordinator_format(format_id));
         let context = own_vote.map_or(&[][..], |vote| &vote.coordinator_context);
         let voters = decode_marked_context(context).filter(|_| format_id == FORMAT_ID).unwrap_or_default();
@@ -93,6 +95,7 @@ impl TransactionDescription {
         Self {
             format_id,
             prepare_time_unix_ms: oldest_vote.map(|vote| vote.prepare_time_unix_ms),
+            vote_age_ms,
             participants,
             voters,
         }
@@ -105,6 +108,17 @@ impl TransactionDescription {
 
     fn may_precede(&self, time_unix_s: i64) -> bool {
         self.prepare_time_unix_ms.unwrap_or(0) < time_unix_s.saturating_mul(1000)
+    }
+
+    /// Compares both the times and the ages, so that neither an offset between two clocks nor a later step of one
+    /// suffices to hide an expiry.
+    fn may_have_expired(&self, response: &GetTransactionResponse) -> bool {
+        let horizon_unix_s = response.outcome_horizon_unix_s;
+        let is_older = |(now_ms, age_ms): (i64, i64)| {
+            now_ms.saturating_sub(age_ms) < horizon_unix_s.saturating_mul(1000)
+        };
+        self.may_precede(horizon_unix_s)
+            || (horizon_unix_s > 0 && response.time_unix_ms.zip(self.vote_age_ms).is_some_and(is_older))
     }
 
     /// Whether the store is an old or restored copy that may lack records of the transaction.
@@ -149,7 +163,7 @@ impl TransactionDescription {
                 )
             } else if may_have_lost_records {
                 (lost_answer, LOSS_PREDICATE)
-            } else if self.format_id != FORMAT_ID && self.may_precede(response.outcome_horizon_unix_s) {
+            } else if self.format_id != FORMAT_ID && self.may_have_expired(response) {
                 (lost_answer, "may have discarded an expired outcome")
             } else if are_participants_known {
                 (Evidence::NotVoted.into(), "has not voted")
@@ -167,6 +181,12 @@ fn list_started_branches(response: &GetTransactionResponse) -> impl Iterator<Ite
     response.branches.iter().filter(|branch| !branch.was_unknown)
 }
 
+fn find_oldest_vote(response: &GetTransactionResponse) -> Option<&InDoubtBranch> {
+    list_started_branches(response)
+        .filter_map(|branch| branch.in_doubt.as_ref())
+        .min_by_key(|vote| vote.prepare_time_unix_ms)
+}
+
 /// Whether `answer` is a cause of `verdict`.
 fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
     let Some(answer) = answer else { return verdict == Verdict::Unanswered };
@@ -182,10 +202,13 @@ fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
 /// be simultaneous, or all have been requested after some release was seen.
 pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment {
     let list_responses = || answers.iter().filter_map(|(_, response)| *response);
-    let votes =
-        list_responses().flat_map(list_started_branches).filter_map(|branch| branch.in_doubt.as_ref());
-    let description =
-        TransactionDescription::new(xid.format_id, votes.min_by_key(|vote| vote.prepare_time_unix_ms));
+    let oldest_vote =
+        list_responses().filter_map(find_oldest_vote).min_by_key(|vote| vote.prepare_time_unix_ms);
+    let get_vote_age = |response: &GetTransactionResponse| {
+        Some(response.time_unix_ms?.saturating_sub(find_oldest_vote(response)?.prepare_time_unix_ms))
+    };
+    let vote_age_ms = list_responses().filter_map(get_vote_age).max();
+    let description = TransactionDescription::new(xid.format_id, oldest_vote, vote_age_ms);
 
     let mut described_answers: Vec<(Option<Answer>, String)> = Vec::new();
     for &(name, response) in answers {
@@ -288,6 +311,7 @@ mod tests {
             outcome_horizon_unix_s: PREPARE_TIME_UNIX_S + i64::from(has_word("expired")),
             loss_time_unix_s: PREPARE_TIME_UNIX_S + i64::from(has_word("restored")),
             intact_history: vec![HistoryPoint { store_id: Vec::new(), incarnation: 1, synced_position }],
+            time_unix_ms: Some((PREPARE_TIME_UNIX_S + 7200) * 1000),
         })
     }
 
@@ -340,15 +364,26 @@ mod tests {
         }
     }
 
-    /// See `journal/bugs/k20-unproven-decisions.md`.
-    #[test]
-    #[should_panic(expected = "the expired commit is taken for no branch")]
-    fn expired_commit_is_doubted_although_the_clock_of_the_vote_is_ahead() {
+    /// The store of the vote had a clock that was one hour ahead. It still has if `is_still_ahead`.
+    fn assert_expired_commit_is_doubted(is_still_ahead: bool) {
         let mut responses =
             [build_response(0, "prepared", &[]), build_response(1, "expired", &[])].map(Option::unwrap);
         responses[0].branches[0].in_doubt.as_mut().unwrap().prepare_time_unix_ms += 3_600_000;
+        *responses[0].time_unix_ms.as_mut().unwrap() += 3_600_000 * i64::from(is_still_ahead);
         let answers = responses.each_ref().map(|response| ("node", Some(response)));
         let assessment = assess_transaction(&Xid::default(), &answers);
         assert_eq!(assessment.decision, None, "the expired commit is taken for no branch");
+    }
+
+    #[test]
+    fn expired_commit_is_doubted_although_the_clock_of_the_vote_is_ahead() {
+        assert_expired_commit_is_doubted(true);
+    }
+
+    /// See `journal/bugs/k20-unproven-decisions.md`.
+    #[test]
+    #[should_panic(expected = "the expired commit is taken for no branch")]
+    fn expired_commit_is_doubted_although_the_clock_of_the_vote_has_been_set_back_since() {
+        assert_expired_commit_is_doubted(false);
     }
 }

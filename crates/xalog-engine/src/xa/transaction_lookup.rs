@@ -155,6 +155,7 @@ pub(crate) fn find_transaction(
         outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
         loss_time_unix_s: get_loss_time_unix_s(manifest),
         intact_history: list_intact_history(manifest, last_sequence),
+        time_unix_ms: None,
     })
 }
 
@@ -183,6 +184,7 @@ impl Node {
             result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
         let current_horizon = self.retention_clock.get_outcome_horizon().into();
         response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
+        response.time_unix_ms = Some(self.environment.scheduler.get_unix_time_ms());
         Ok(response)
     }
 }

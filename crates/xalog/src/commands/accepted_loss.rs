@@ -4,11 +4,14 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use xalog_client::{AdminClient, Client, ClientError, ClientOptions};
+use xalog_client::{AdminClient, Client, ClientOptions};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
-use xalog_proto::{GetTransactionResponse, HistoryPoint, Xid};
+use xalog_proto::{GetTransactionResponse, HistoryPoint};
 
-use crate::{commands::fleet_backup::check_restored_cuts, exit_status::ExitStatus};
+use crate::{
+    commands::fleet_backup::{check_restored_cuts, describe_store},
+    exit_status::ExitStatus,
+};
 
 /// Such a store would present its branches as evidence, although it may have lost their decisions.
 fn has_unaccepted_loss(response: &GetTransactionResponse, point: &HistoryPoint) -> bool {
@@ -31,10 +34,7 @@ pub async fn check_accepted_losses(
     let query_store = async |(endpoint, store_id): (&String, Option<[u8; 16]>)| {
         let options = ClientOptions { expected_store_id: store_id.map(Vec::from), ..client_options.clone() };
         Client::new(endpoint, options.clone())?.wait_until_ready(timeout).await?;
-        let client = AdminClient::new(endpoint, options)?;
-        // The response for any XID describes the store's history.
-        let xid = Xid { global_transaction_id: vec![0], ..Xid::default() };
-        Ok::<_, ClientError>((client.get_status().await?, client.get_transaction(xid).await?))
+        describe_store(&AdminClient::new(endpoint, options)?).await
     };
     let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;

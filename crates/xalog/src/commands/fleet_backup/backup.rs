@@ -14,7 +14,7 @@ use xalog_engine::Environment;
 use xalog_mirror::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
 
 use super::{
-    check_restored_cuts,
+    check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
     in_doubt::assess_in_doubt_transactions,
 };
@@ -84,13 +84,15 @@ async fn run_on_stores<T, E: Into<anyhow::Error>>(
     Ok(values.into_values().collect())
 }
 
-/// A cut of a fleet that is restored in part would replace the one that can complete the restore.
-async fn check_fleet_is_consistent(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<()> {
-    let get_status = async |store: &SourceStore<'_>| {
-        AdminClient::new(&store.leader_address, options.clone())?.get_status().await
+/// Fails for a fleet that is restored in part, whose cut would replace the one that can complete the restore.
+/// Returns the time on each store's clock.
+async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<Vec<Option<i64>>> {
+    let query_store = async |store: &SourceStore<'_>| {
+        describe_store(&AdminClient::new(&store.leader_address, options.clone())?).await
     };
-    let statuses = run_on_stores(stores, stores.iter().map(get_status)).await?;
-    check_restored_cuts(stores.iter().map(|store| store.endpoint).zip(&statuses))
+    let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
+    check_restored_cuts(stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status)))?;
+    Ok(responses.iter().map(|(_, response)| response.time_unix_ms).collect())
 }
 
 /// Returns the longest time for which a node held commits.
@@ -147,18 +149,23 @@ pub async fn back_up_fleet(
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
         // A node that is replaced after this check loses its snapshot, which fails the cut.
-        check_fleet_is_consistent(&stores, &transport.0).await?;
+        let clock_times = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
             let report = backup.copy_snapshot(progress).await?;
             check_has_index(&report.summary).map(|()| report)
         });
-        anyhow::Ok((pause, cut_time, run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?))
+        anyhow::Ok((
+            pause,
+            cut_time,
+            clock_times,
+            run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?,
+        ))
     }
     .await;
     join_all(backups.into_iter().map(StoreBackup::close)).await;
-    let (pause, cut_time, reports) = result?;
+    let (pause, cut_time, clock_times, reports) = result?;
     paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
     let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
@@ -169,7 +176,7 @@ pub async fn back_up_fleet(
         last_record: summary.last_sequence,
     });
     let stores: Vec<_> = entries.collect();
-    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths).await?;
+    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &clock_times).await?;
     let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();

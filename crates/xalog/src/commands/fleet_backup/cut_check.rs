@@ -2,9 +2,18 @@
 //! a command that reaches them all can tell.
 
 use anyhow::Result;
-use xalog_proto::NodeStatus;
+use xalog_client::{AdminClient, ClientError};
+use xalog_proto::{GetTransactionResponse, NodeStatus, Xid};
 
 use crate::{exit_status::ExitStatus, output::escape_bytes};
+
+/// The response for any XID describes the store's history and its clock.
+pub async fn describe_store(
+    client: &AdminClient,
+) -> Result<(NodeStatus, GetTransactionResponse), ClientError> {
+    let xid = Xid { global_transaction_id: vec![0], ..Xid::default() };
+    Ok((client.get_status().await?, client.get_transaction(xid).await?))
+}
 
 /// Fails if one store was restored from a cut that another, although it is part of it, does not serve.
 pub fn check_restored_cuts<'a>(nodes: impl Iterator<Item = (&'a str, &'a NodeStatus)>) -> Result<()> {

@@ -43,10 +43,11 @@ fn collect_responses(
     Ok(responses)
 }
 
-/// `paths` has the backup directory of each of `stores`.
+/// `paths` has the backup directory of each of `stores`, and `clock_times` the time on its clock at one instant.
 pub async fn assess_in_doubt_transactions(
     stores: &[StoreEntry],
     paths: &[PathBuf],
+    clock_times: &[Option<i64>],
 ) -> Result<Vec<InDoubtTransaction>> {
     let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
     for (store, xids) in stores.iter().zip(read_stores(paths, OfflineStore::list_in_doubt_xids).await?) {
@@ -60,10 +61,14 @@ pub async fn assess_in_doubt_transactions(
     let xids: Arc<[Xid]> = transactions.values().map(|(xid, _)| xid.clone()).collect();
     let responses = read_stores(paths, move |store| collect_responses(store, &xids)).await?;
     let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
+        let add_time = |(responses, &time_unix_ms): (&Vec<Arc<GetTransactionResponse>>, _)| {
+            GetTransactionResponse { time_unix_ms, ..GetTransactionResponse::clone(&responses[index]) }
+        };
+        let responses: Vec<_> = responses.iter().zip(clock_times).map(add_time).collect();
         let answers: Vec<_> = stores
             .iter()
             .zip(&responses)
-            .map(|(store, responses)| (&store.endpoint[..], Some(&*responses[index])))
+            .map(|(store, response)| (&store.endpoint[..], Some(response)))
             .collect();
         InDoubtTransaction { xid: xid.to_string(), assessment: assess_transaction(&xid, &answers), branches }
     };

@@ -7,6 +7,6 @@ mod in_doubt;
 mod restore;
 
 pub use backup::back_up_fleet;
-pub use cut_check::check_restored_cuts;
+pub use cut_check::{check_restored_cuts, describe_store};
 pub use directory::{FleetDirectory, FleetManifest, StoreEntry};
 pub use restore::{FleetRestoreArguments, restore_fleet};

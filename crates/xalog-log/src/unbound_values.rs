@@ -19,18 +19,25 @@ use crate::{
 };
 
 const BLOCKS_PER_GROUP: usize = 64;
+const SEGMENT_LOCK_COUNT: usize = 127;
 
 /// The CRC of each block whose batch has been verified.
 pub(crate) struct VerifiedBlocks {
     /// By the location of the group's first block. A CRC of 0 stands for an unverified block.
     groups: Cache<Location, [u32; BLOCKS_PER_GROUP]>,
+    /// One for several segments. The reads that need one batch wait for the first, instead of each verifying it.
+    segment_locks: [Mutex<()>; SEGMENT_LOCK_COUNT],
     /// Only one thread at a time buffers a batch above [`MAX_SMALL_BATCH_LENGTH`].
     large_batch_lock: Mutex<()>,
 }
 
 impl Default for VerifiedBlocks {
     fn default() -> Self {
-        Self { groups: Cache::new(MAX_VERIFIED_GROUP_COUNT), large_batch_lock: Mutex::default() }
+        Self {
+            groups: Cache::new(MAX_VERIFIED_GROUP_COUNT),
+            segment_locks: std::array::from_fn(|_| Mutex::default()),
+            large_batch_lock: Mutex::default(),
+        }
     }
 }
 
@@ -71,6 +78,11 @@ impl LogDirectory {
         }
         if mode == ReadMode::CachedOnly {
             return Err(ReadError::WouldBlock);
+        }
+        let _segment_guard =
+            self.verified_blocks.segment_locks[location.segment.0 as usize % SEGMENT_LOCK_COUNT].lock();
+        if self.is_in_verified_blocks(location, checksum, mode)? {
+            return Ok(true);
         }
         let (start, header) = self.find_preceding_header(location)?;
         let (length, index) = (header.get_batch_length(), (location.offset - start.offset) as usize);
@@ -136,3 +148,48 @@ impl LogDirectory {
 
 pub(crate) const UNVERIFIABLE_BATCH_REASON: &str =
     "a batch from before format version 3 is damaged, so any value in it could be misplaced";
+
+#[cfg(test)]
+mod tests {
+    use std::{path::Path, sync::Barrier, thread};
+
+    use xalog_platform::{
+        simulated_disk::{IoKind, SimulatedDisk},
+        simulated_scheduler::SimulatedScheduler,
+    };
+
+    use super::*;
+    use crate::{RecordBuffer, batch::BatchBuilder, create_log, segment::SegmentId};
+
+    #[tokio::test]
+    async fn concurrent_reads_verify_a_batch_once() {
+        const BLOCK_COUNT: usize = 4000;
+        const THREAD_COUNT: usize = 8;
+        let (disk, path) = (SimulatedDisk::new(1), Path::new("/log"));
+        let environment = SimulatedScheduler::new(1).create_environment(&disk);
+        create_log(&environment, path).unwrap();
+        let directory = LogDirectory::open(&environment, path).unwrap();
+        let start = Location { segment: SegmentId::from_sealed_number(0), offset: 0 };
+        let mut batch = BatchBuilder::new(directory.get_identity().salt, start, 1, Vec::new());
+        batch.seed = ChecksumSeed::UNBOUND;
+        let mut record = RecordBuffer::from_metadata(Vec::new());
+        record.extend_payload(&vec![7; BLOCK_COUNT * BLOCK_SIZE]);
+        batch.push_record(&record, 1);
+        let bytes = batch.finish(1);
+        disk.write_file(directory.get_segment_path(start.segment), &bytes);
+        directory.add_sealed_segment(start.segment, bytes.len() as u32).unwrap();
+
+        let (location, barrier) =
+            (start.advance_by((BLOCK_COUNT * BLOCK_SIZE) as u32), Barrier::new(THREAD_COUNT));
+        let verify_checksum = || {
+            barrier.wait();
+            assert!(
+                directory.verify_unbound_checksum(location, &[7; 4], ReadMode::Blocking, |_| false).unwrap()
+            );
+        };
+        thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| drop(scope.spawn(verify_checksum))));
+        // The search for the header reads each block once.
+        let read_count = disk.get_operation_count(Some(IoKind::Read));
+        assert!(read_count < 2 * BLOCK_COUNT as u64, "{read_count} reads");
+    }
+}

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{replication::ACCEPTED_LOSS_PROPERTY, segment::SegmentId};
 
-/// The format version with which the log was created. Versions 1 and 2 did not record it.
+/// The format version with which the log was created. Versions 1 and 2 did not record it; see
+/// [`crate::LogDirectory::infer_creation_version`].
 pub const CREATION_VERSION_PROPERTY: &str = "creation-version";
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const MANIFEST_FILE_NAME: &str = "manifest";

@@ -171,6 +171,10 @@ pub(crate) fn recover_node(
         log.require_records(required_sequence);
         let source = if must_rebuild { StateSource::WholeLog } else { StateSource::Checkpoint(replays) };
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
+        if options.incarnation.is_none() {
+            // The check has found no replica file, which every copy of a store keeps for good.
+            log.get_directory().infer_creation_version()?;
+        }
         progress.report_locked();
         reserve.load_files()?;
         match assemble_node(&environment, data_directory, &options, progress, log, reserve.clone(), source) {

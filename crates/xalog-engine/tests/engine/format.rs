@@ -240,7 +240,18 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
     }
 }
 
-/// Known bug: the store cannot prove that no outcome has expired under an earlier release.
+/// Release 0.2.0 saved a horizon before any outcome expired, so a store that it created has lost none.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_version_2_created_reports_the_rollback_of_an_unknown_xid() {
+    let mut node = open_fixture(2);
+    node.roll_back("never started", None).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(get_code(node.commit("never started").await), ErrorCode::AlreadyDecided);
+        node = node.lose_power().await;
+    }
+}
+
+/// Known bug: the store cannot prove that no outcome has expired under release 0.1.0.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a recorded rollback is not reported")]
 async fn an_upgraded_store_without_retention_reports_the_rollback_of_an_unknown_xid() {

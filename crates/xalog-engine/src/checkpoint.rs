@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
@@ -36,6 +36,9 @@ use crate::{
 };
 
 pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+/// Replaces a damaged or missing checkpoint at a start. Whoever replaces or removes the checkpoint must first remove
+/// this file: after a failover, the segments that it names may be others of the same names.
+pub const CHECKPOINT_COPY_FILE_NAME: &str = "checkpoint.copy";
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
@@ -102,6 +105,8 @@ pub struct PublishedCheckpoint {
     /// The value of [`Checkpointer::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
+    /// The file's content, while a backup or a mirror's snapshot has it. All of them share one buffer.
+    pub shared_bytes: Mutex<Weak<Vec<u8>>>,
     /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
     pub stalled_count: u64,
     pub time: Instant,
@@ -160,8 +165,25 @@ fn remove_if_present(file_system: &dyn FileSystem, path: &Path) -> Result<(), Lo
 }
 
 pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -> Result<(), LogError> {
+    remove_if_present(file_system, &index_directory.join(CHECKPOINT_COPY_FILE_NAME))?;
     remove_if_present(file_system, &index_directory.join(CHECKPOINT_FILE_NAME))?;
     file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)
+}
+
+/// Returns whether there was a copy, which is now the checkpoint. It may be damaged too.
+pub fn restore_checkpoint_from_copy(
+    file_system: &dyn FileSystem,
+    index_directory: &Path,
+) -> Result<bool, LogError> {
+    let copy_path = index_directory.join(CHECKPOINT_COPY_FILE_NAME);
+    match file_system.rename_file(&copy_path, &index_directory.join(CHECKPOINT_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => {
+            result.with_path(IoAction::Rename, &copy_path)?;
+            tracing::warn!(path = %copy_path.display(), "replaced an unusable checkpoint with its copy");
+            Ok(true)
+        }
+    }
 }
 
 impl Checkpointer {
@@ -296,6 +318,10 @@ impl Checkpointer {
             prepared.iter().filter(|branch| branch.sequence <= previous_sequence).count() as u64;
         store.environment.yield_at("checkpoint.after_cut").await;
         store.log.wait_until_durable(position.sequence).await?;
+        // Before the flush, which may need its space.
+        let (file_system, copy_path) =
+            (&*store.environment.file_system, self.index_directory.join(CHECKPOINT_COPY_FILE_NAME));
+        remove_if_present(file_system, &copy_path)?;
         let filter = store.create_outcome_filter(released.clone());
         state.index.set_small_writes(store.log.is_busy());
         state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
@@ -314,31 +340,37 @@ impl Checkpointer {
             prepared: (prepared, counters),
         };
         self.record_base_length(&checkpoint.index, &checkpoint.segments, &released);
-        let bytes = metadata_file::encode(&checkpoint);
-        metadata_file::replace(
-            &*store.environment.file_system,
+        let file_length = metadata_file::measure_length(&checkpoint);
+        metadata_file::replace_with_value(
+            file_system,
             &self.index_directory.join(CHECKPOINT_FILE_NAME),
-            &bytes,
+            &checkpoint,
         )?;
         *self.published.lock() = Arc::new(PublishedCheckpoint {
             position: Some(position),
             log_bytes,
-            file_length: bytes.len() as u64,
+            file_length: file_length as u64,
+            shared_bytes: Mutex::default(),
             stalled_count,
             time: Instant::now(),
             inherited_backlog: InheritedBacklog::default(),
             released,
             index_pin,
         });
-        store.counters.add_checkpoint(bytes.len());
+        store.counters.add_checkpoint(file_length);
         // Compaction may now drop the outcomes of the newly published ranges.
         self.compaction_trigger.wake_workers();
         store.environment.yield_at("checkpoint.after_publish").await;
 
         state.index.delete_obsolete_tables()?;
-        let retired = checkpoint.segments.retired;
-        store.log.remove_segments(&retired)?;
+        let retired = &checkpoint.segments.retired;
+        store.log.remove_segments(retired)?;
         state.segments.lock().retired.retain(|segment| !retired.contains(segment));
+        // The copy is optional, so it takes nothing from the reserve.
+        if !store.space.is_space_urgent() && store.space.get_free_bytes_for_values() > file_length as u64 {
+            metadata_file::replace_with_value(file_system, &copy_path, &checkpoint)
+                .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })?;
+        }
         Ok(())
     }
 

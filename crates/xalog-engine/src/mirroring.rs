@@ -9,11 +9,8 @@ use xalog_log::{
     IoAction, Log, LogError, LogPosition, Manifest, RecordBuffer, ReplicaSpace, SegmentId, SegmentPin,
     StoreId, metadata_file,
 };
+use xalog_proto::Bytes;
 
-pub use crate::{
-    checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, space::MirrorReserve,
-    xa::queries::STALE_PROPERTY,
-};
 use crate::{
     checkpoint::PublishedCheckpoint,
     engine::Engine,
@@ -21,6 +18,12 @@ use crate::{
     format::records::LogRecord,
     store_view::StoreView,
     xa::commit_hold::CommitHold,
+};
+pub use crate::{
+    checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
+    recovery::ownership::REPLICA_FILE_NAME,
+    space::MirrorReserve,
+    xa::queries::STALE_PROPERTY,
 };
 
 /// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations
@@ -39,10 +42,18 @@ pub struct CheckpointHeader {
     pub index: IndexState,
 }
 
+struct SharedBytes(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for SharedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 /// A checkpoint and a manifest that belong together, and whose files stay while this exists.
 pub struct StorePin {
     /// The file's content. `None` from a rebuild until the next checkpoint.
-    pub checkpoint: Option<Vec<u8>>,
+    pub checkpoint: Option<Bytes>,
     /// `checkpoint` is `None` because the published file is missing or damaged. A new one replaces it.
     pub has_lost_checkpoint: bool,
     pub segments: SegmentPin,
@@ -200,9 +211,10 @@ impl Engine {
         let node = self.get_node();
         let published = node.checkpointer.get_published();
         let path = node.checkpointer.index_directory.join(CHECKPOINT_FILE_NAME);
-        let mut checkpoint = None;
-        if published.position.is_some() {
-            checkpoint = metadata_file::read_bytes(&*node.environment.file_system, &path)?;
+        let mut shared_bytes = published.shared_bytes.lock();
+        let mut checkpoint = shared_bytes.upgrade();
+        if checkpoint.is_none() && published.position.is_some() {
+            checkpoint = metadata_file::read_bytes(&*node.environment.file_system, &path)?.map(Arc::new);
         }
         match checkpoint.as_ref().map(|bytes| metadata_file::decode::<CheckpointHeader>(bytes, &path)) {
             Some(Ok(header)) if header.index.list_file_names() != published.index_pin.list_file_names() => {
@@ -211,6 +223,9 @@ impl Engine {
             Some(Err(_)) => checkpoint = None,
             _ => {}
         }
+        *shared_bytes = checkpoint.as_ref().map(Arc::downgrade).unwrap_or_default();
+        drop(shared_bytes);
+        let checkpoint = checkpoint.map(|bytes| Bytes::from_owner(SharedBytes(bytes)));
         let segments = SegmentPin::new(node.log.get_directory());
         // The segments that a checkpoint needs are removed only after the next one is published.
         let is_current = Arc::ptr_eq(&published, &node.checkpointer.get_published());

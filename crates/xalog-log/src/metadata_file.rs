@@ -3,28 +3,68 @@
 //! Layout: magic (8 bytes), format version (4), a postcard value, CRC-32C of all before it (4).
 
 use std::{
-    io,
+    io::{self, BufWriter, Write},
     ops::Range,
     path::{Path, PathBuf},
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use xalog_platform::file_system::{FileSystem, ReadMode};
+use xalog_platform::file_system::{File, FileSystem, ReadMode};
 
-use crate::error::{IoAction, IoContext, LogError};
+use crate::{
+    error::{IoAction, IoContext, LogError},
+    tuning::BACKGROUND_WRITE_SIZE,
+};
 
 /// The version of everything in a data directory.
 pub const FORMAT_VERSION: u32 = 3;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    // A checkpoint may take hundreds of megabytes, and a buffer that grew would leave its copies in the heap.
-    let length = postcard::experimental::serialized_size(value).expect("measuring cannot fail");
-    let mut header = Vec::with_capacity(MAGIC.len() + length + 2 * size_of::<u32>());
+    let mut header = Vec::with_capacity(measure_length(value));
     header.extend(MAGIC.iter().copied().chain(FORMAT_VERSION.to_le_bytes()));
     let mut bytes = postcard::to_extend(value, header).expect("encoding into memory cannot fail");
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
+}
+
+/// The length of the result of [`encode`].
+pub fn measure_length(value: &impl Serialize) -> usize {
+    let length = postcard::experimental::serialized_size(value).expect("measuring cannot fail");
+    MAGIC.len() + length + 2 * size_of::<u32>()
+}
+
+/// Appends to a file. It keeps the first error, because postcard would discard its cause.
+struct ChecksummedWriter<'a> {
+    file: &'a dyn File,
+    length: u64,
+    checksum: u32,
+    result: io::Result<()>,
+}
+
+impl Write for ChecksummedWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.result.is_ok() {
+            self.result = self.file.write_at(bytes, self.length);
+        }
+        self.length += bytes.len() as u64;
+        self.checksum = crc32c::crc32c_append(self.checksum, bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes the result of [`encode`] through a small buffer.
+fn write_value(file: &dyn File, value: &impl Serialize) -> io::Result<()> {
+    let mut writer = ChecksummedWriter { file, length: 0, checksum: 0, result: Ok(()) };
+    let mut buffer = BufWriter::with_capacity(BACKGROUND_WRITE_SIZE, &mut writer);
+    buffer.write_all(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
+    postcard::to_io(value, buffer).expect("the writer keeps its errors").flush()?;
+    writer.write_all(&writer.checksum.to_le_bytes())?;
+    writer.result
 }
 
 /// The format version in the header of `bytes`, whose checksum it does not verify.
@@ -90,6 +130,20 @@ pub fn get_temporary_path(path: &Path) -> PathBuf {
 /// leaves the old content; after any other, a crash may leave either.
 pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
     replace_without_directory_sync(file_system, path, bytes)?;
+    sync_parent(file_system, path)
+}
+
+/// [`replace`] with the result of [`encode`], for a value that is too large to be in memory twice.
+pub fn replace_with_value(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    value: &impl Serialize,
+) -> Result<(), LogError> {
+    write_and_rename(file_system, path, |file| write_value(file, value))?;
+    sync_parent(file_system, path)
+}
+
+fn sync_parent(file_system: &dyn FileSystem, path: &Path) -> Result<(), LogError> {
     let directory = path.parent().expect("a file path has a parent");
     // The rename has happened, so even ENOSPC must not read as "no effect".
     file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)
@@ -101,15 +155,23 @@ pub fn replace_without_directory_sync(
     path: &Path,
     bytes: &[u8],
 ) -> Result<(), LogError> {
+    write_and_rename(file_system, path, |file| file.write_at(bytes, 0))
+}
+
+fn write_and_rename(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    write_content: impl Fn(&dyn File) -> io::Result<()>,
+) -> Result<(), LogError> {
     let temporary_path = get_temporary_path(path);
-    let write_and_rename = || {
+    let run_steps = || {
         let file = file_system.create_file(&temporary_path).with_path(IoAction::Create, &temporary_path)?;
-        file.write_at(bytes, 0).with_path(IoAction::Write, &temporary_path)?;
+        write_content(&*file).with_path(IoAction::Write, &temporary_path)?;
         file.sync().with_path(IoAction::Sync, &temporary_path)?;
         drop(file);
         file_system.rename_file(&temporary_path, path).with_path(IoAction::Rename, &temporary_path)
     };
-    write_and_rename().inspect_err(|error| {
+    run_steps().inspect_err(|error| {
         // The partial file may hold the volume's last free bytes.
         if error.is_storage_full() {
             let _ = file_system.remove_file(&temporary_path);

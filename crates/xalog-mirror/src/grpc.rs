@@ -2,14 +2,20 @@
 //! packets where a message on a stream takes one. A stream of appends has its own connection, in
 //! `append_connection`.
 
+mod chunks;
+
 use std::{
-    future::ready,
     path::Path,
     sync::{Arc, LazyLock},
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
+use futures::{
+    FutureExt, StreamExt,
+    channel::mpsc,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
@@ -18,6 +24,7 @@ use xalog_log::metadata_file::{self, FORMAT_VERSION};
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 use xalog_tls::{Caller, Role};
 
+use self::chunks::{receive_message, split_message};
 pub(crate) use self::generated::Frame;
 use self::generated::{
     replication_client::ReplicationClient,
@@ -157,22 +164,25 @@ struct GrpcPeer {
 }
 
 impl GrpcPeer {
-    async fn exchange_frames(self, request: Frame) -> Result<Frame, Status> {
+    async fn exchange_frames(self, request: Vec<Frame>) -> Result<Reply, Status> {
         let idle_stream = self.idle_streams.lock().pop();
         // If sending fails, reading the response reports why.
+        let send_request = |sender: &mpsc::UnboundedSender<Frame>| {
+            request.into_iter().for_each(|frame| drop(sender.unbounded_send(frame)))
+        };
         let (sender, mut responses) = match idle_stream {
             Some((sender, responses)) => {
-                let _ = sender.unbounded_send(request);
+                send_request(&sender);
                 (sender, responses)
             }
             None => {
                 let (sender, requests) = mpsc::unbounded();
-                let _ = sender.unbounded_send(request);
+                send_request(&sender);
                 (sender, open_stream(self.client, requests).await?)
             }
         };
-        let response =
-            responses.message().await?.ok_or_else(|| Status::unavailable("the stream has ended"))?;
+        let response = receive_message(&mut responses, |frame| Ok(decode_reply(frame))).await?;
+        let response = response.ok_or_else(|| Status::unavailable("the stream has ended"))?;
         self.idle_streams.lock().push((sender, responses));
         Ok(response)
     }
@@ -191,8 +201,8 @@ impl Peer for GrpcPeer {
             }
             _ => MirrorError::Unreachable(describe_status(&status)),
         };
-        let response = self.clone().exchange_frames(encode_call(call));
-        response.map(move |frame| decode_reply(frame.map_err(convert_status)?)).boxed()
+        let response = self.clone().exchange_frames(split_message(call, encode_call));
+        response.map(move |reply| reply.map_err(convert_status)?).boxed()
     }
 
     fn open_stream(self: Arc<Self>) -> BoxFuture<'static, Result<(CallSender, BoxStream<'static, Reply>)>> {
@@ -232,11 +242,16 @@ impl Replication for GrpcService {
             call.extensions().get::<Arc<Caller>>().expect("the server identifies the caller").clone();
         // The first bad frame ends the calls, and its status follows their replies.
         let (status_sender, status) = mpsc::unbounded();
-        let calls = call.into_inner().scan(status_sender, move |status_sender, frame| {
-            let call = frame.and_then(|frame| decode_call(frame, &caller));
-            ready(call.map_err(|status| status_sender.unbounded_send(status)).ok())
-        });
-        let replies = self.0.clone().stream_calls(calls.boxed()).map(encode_reply);
+        let calls = stream::unfold(
+            (call.into_inner(), caller, status_sender),
+            |(mut frames, caller, status_sender)| async move {
+                let call = receive_message(&mut frames, |frame| decode_call(frame, &caller)).await;
+                let call = call.map_err(|status| status_sender.unbounded_send(status)).ok()??;
+                Some((call, (frames, caller, status_sender)))
+            },
+        );
+        let replies = self.0.clone().stream_calls(calls.fuse().boxed());
+        let replies = replies.flat_map(|reply| stream::iter(split_message(reply, encode_reply)));
         Ok(tonic::Response::new(replies.map(Ok).chain(status.take(1).map(Err)).boxed()))
     }
 }

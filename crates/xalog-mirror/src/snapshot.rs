@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
     mirroring::{CHECKPOINT_FILE_NAME, CheckpointHeader},
@@ -60,9 +60,17 @@ pub struct Snapshot {
     pub tip: LogTip,
     /// Lists no head segment after the tip's.
     pub manifest: Manifest,
-    #[serde(with = "serde_bytes")]
-    pub checkpoint: Option<Vec<u8>>,
+    #[serde(serialize_with = "serialize_checkpoint", deserialize_with = "deserialize_checkpoint")]
+    pub checkpoint: Option<Bytes>,
     pub files: Vec<FileEntry>,
+}
+
+fn serialize_checkpoint<S: Serializer>(checkpoint: &Option<Bytes>, serializer: S) -> Result<S::Ok, S::Error> {
+    serde_bytes::serialize(&checkpoint.as_deref(), serializer)
+}
+
+fn deserialize_checkpoint<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Bytes>, D::Error> {
+    serde_bytes::deserialize(deserializer).map(|bytes: Option<Vec<u8>>| bytes.map(Bytes::from))
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,13 +104,13 @@ pub fn find_readable_header(reader: &mut SegmentReader) -> Result<Option<BatchHe
 
 impl Snapshot {
     /// Adds the index of `checkpoint`, if [`StoreFiles::describe_store`] has left it out.
-    pub fn add_incomplete_index(&mut self, checkpoint: &[u8]) -> Result<(), LogError> {
+    pub fn add_incomplete_index(&mut self, checkpoint: &Bytes) -> Result<(), LogError> {
         if self.checkpoint.is_none() {
             self.files.extend(list_table_entries(&metadata_file::decode(
                 checkpoint,
                 Path::new(CHECKPOINT_FILE_NAME),
             )?));
-            self.checkpoint = Some(checkpoint.to_vec());
+            self.checkpoint = Some(checkpoint.clone());
         }
         Ok(())
     }
@@ -193,12 +201,12 @@ impl StoreFiles {
     }
 
     /// Returns `None` if the checkpoint is missing or damaged.
-    pub fn read_checkpoint(&self) -> Result<Option<(Vec<u8>, CheckpointHeader)>, LogError> {
+    pub fn read_checkpoint(&self) -> Result<Option<(Bytes, CheckpointHeader)>, LogError> {
         let path = self.get_checkpoint_path();
         let bytes = catch_file_damage(metadata_file::read_bytes(&*self.environment.file_system, &path))?;
         Ok(bytes
             .flatten()
-            .and_then(|bytes| metadata_file::decode(&bytes, &path).ok().map(|header| (bytes, header))))
+            .and_then(|bytes| metadata_file::decode(&bytes, &path).ok().map(|header| (bytes.into(), header))))
     }
 
     /// Must be called when a listed segment is replaced.
@@ -307,7 +315,7 @@ impl StoreFiles {
         identity: Identity,
         mut manifest: Manifest,
         tip: LogTip,
-        checkpoint: Option<Vec<u8>>,
+        checkpoint: Option<Bytes>,
     ) -> Result<Snapshot> {
         let last_head = tip.last_batch.segment;
         let new_heads = (manifest.next_head_number..=last_head.get_number()).map(SegmentId::from_head_number);

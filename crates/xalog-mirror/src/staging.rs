@@ -16,7 +16,10 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xalog_engine::{mirroring::CHECKPOINT_FILE_NAME, ownership::is_table_file_name};
+use xalog_engine::{
+    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
+    ownership::is_table_file_name,
+};
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
     SegmentId, batch::BLOCK_SIZE, metadata_file,
@@ -220,6 +223,10 @@ impl Staging {
             ignore_not_found(self.get_file_system().rename_file(source, destination))
                 .with_path(IoAction::Rename, source)
         };
+        // It is from a time when this directory served the store, and describes the files that are replaced now.
+        let copy_path = self.files.index_directory.join(CHECKPOINT_COPY_FILE_NAME);
+        ignore_not_found(self.get_file_system().remove_file(&copy_path))
+            .with_path(IoAction::Delete, &copy_path)?;
         for file in &installation.staged_files {
             rename(&self.get_staged_path(file)?, &self.files.get_path(&file.name)?)?;
         }
@@ -340,6 +347,16 @@ mod tests {
             disk.write_file(log_copy.join(path.file_name().unwrap()), &disk.read_file(&path));
         }
         assert_eq!(Replica::open(environment, Path::new("/copy")).unwrap().get_tip(), Some(tip));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_installation_removes_the_copy_of_the_previous_checkpoint() {
+        let (disk, replica, snapshot) = create_replica().await;
+        let copy_path = replica.files.index_directory.join(CHECKPOINT_COPY_FILE_NAME);
+        disk.write_file(&copy_path, b"checkpoint");
+        let installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        Staging::new(replica.files.clone()).rename_files(&installation).unwrap();
+        assert!(!disk.list_files("/data/index").contains(&copy_path));
     }
 
     #[tokio::test(start_paused = true)]

@@ -28,7 +28,7 @@ use crate::{
     admission::AdmissionQueue,
     checkpoint::{
         CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, InheritedBacklog,
-        PublishedCheckpoint,
+        PublishedCheckpoint, restore_checkpoint_from_copy,
     },
     error::StoreError,
     format::{
@@ -210,8 +210,16 @@ fn assemble_node(
     let (mut checkpoint, standby_replay) = match source {
         StateSource::WholeLog => (None, None),
         StateSource::Checkpoint(replays) => {
-            let checkpoint =
-                read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?;
+            let read_file =
+                || read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest());
+            let checkpoint = match read_file() {
+                Ok(None) | Err(StoreError::IndexDamaged(_))
+                    if restore_checkpoint_from_copy(&*environment.file_system, &index_directory)? =>
+                {
+                    read_file()?
+                }
+                result => result?,
+            };
             let replay =
                 checkpoint.as_ref().and_then(|checkpoint| replays.select_replay(checkpoint.get_file_bytes()));
             (checkpoint, replay)
@@ -259,6 +267,7 @@ fn assemble_node(
         position: checkpoint_position,
         log_bytes: 0,
         file_length: checkpoint_length,
+        shared_bytes: Default::default(),
         stalled_count: state.branches.lock_each_shard().map(|shard| shard.prepared.len() as u64).sum(),
         time: Instant::now(),
         inherited_backlog: InheritedBacklog { log_bytes: standby_bytes, memtable_bytes },

@@ -11,7 +11,7 @@ use xalog_log::{IoAction, IoContext, LogError};
 use xalog_platform::{Environment, file_system::FileSystem};
 
 use crate::{
-    checkpoint::CHECKPOINT_FILE_NAME,
+    checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
     options::EngineOptions,
     recovery::INDEX_DIRECTORY_NAME,
     space::{INODE_RESERVE_DIRECTORY_NAME, RESERVE_FILE_NAME},
@@ -51,7 +51,9 @@ pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &P
     let is_reserve = |name: &str| [RESERVE_FILE_NAME, INODE_RESERVE_DIRECTORY_NAME].contains(&name);
     check_entries(file_system, data_directory, is_reserve)?;
     check_entries(file_system, &data_directory.join(INDEX_DIRECTORY_NAME), |name| {
-        name == CHECKPOINT_FILE_NAME || is_reserve(name) || is_table_file_name(name)
+        [CHECKPOINT_FILE_NAME, CHECKPOINT_COPY_FILE_NAME].contains(&name)
+            || is_reserve(name)
+            || is_table_file_name(name)
     })
 }
 

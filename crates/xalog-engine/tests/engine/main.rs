@@ -1,6 +1,7 @@
 //! The engine's tests, in one binary that links once and runs them concurrently.
 //! A test that changes the process's limits or allocator needs its own binary in the parent directory.
 
+mod checkpoint_copy;
 mod checkpoint_interval;
 mod cold_cleaning;
 mod cold_reads;
@@ -13,7 +14,6 @@ mod exhaustion;
 mod first_vote;
 mod format;
 mod full_volume;
-mod index_open_bugs;
 mod large_branch_scans;
 mod live_bytes;
 mod lock_waits;

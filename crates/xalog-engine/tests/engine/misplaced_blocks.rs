@@ -54,7 +54,7 @@ async fn fill_segment_and_restart(node: TestNode, round: u32) -> TestNode {
 
 fn assert_rebuild_is_refused(node: &TestNode, path: &Path) {
     let disk = node.disk.fork(1);
-    disk.delete_file("/data/index/checkpoint");
+    delete_index(&disk);
     let environment = SimulatedScheduler::new(1).create_environment(&disk);
     let result =
         Engine::open(environment, Path::new(DATA_DIRECTORY), get_options(), &RecoveryProgress::default());

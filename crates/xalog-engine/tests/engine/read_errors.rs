@@ -40,7 +40,7 @@ async fn no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corru
         for skip_count in 0.. {
             let disk = node.disk.fork(1);
             if !has_checkpoint {
-                disk.delete_file("/data/index/checkpoint");
+                delete_index(&disk);
             }
             disk.schedule_fault(Fault { skip_count, ..fault.clone() });
             let (environment, progress) =

@@ -300,7 +300,7 @@ async fn promotion_rebuilds_a_lost_index_from_a_cleaned_log() {
     let mut pair = Pair::create(1, get_small_options()).await;
     pair.run_random_work(600).await;
     assert!(!pair.log.get_directory().get_manifest().segments.contains_key(&SegmentId::from_head_number(0)));
-    pair.disk.delete_file("/data/index/checkpoint");
+    delete_index(&pair.disk);
     assert!(pair.compare_promotion_with_recovery().await.0.was_rebuilt);
 }
 

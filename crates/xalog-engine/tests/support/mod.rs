@@ -61,6 +61,10 @@ pub fn get_small_options() -> EngineOptions {
     }
 }
 
+pub fn delete_index(disk: &SimulatedDisk) {
+    disk.list_files("/data/index").iter().for_each(|path| disk.delete_file(path));
+}
+
 macro_rules! call {
     ($node:expr, $variant:ident, $request:expr) => {
         match $node.engine.handle_durably(Request::$variant($request), &"test".into()).await.unwrap() {
@@ -129,7 +133,7 @@ impl TestNode {
     pub async fn rebuild(self) -> Self {
         self.disk.lose_power();
         self.engine.close().await;
-        self.disk.list_files("/data/index").iter().for_each(|path| self.disk.delete_file(path));
+        delete_index(&self.disk);
         let node = Self::open(self.disk, self.options);
         assert!(node.engine.get_status().recovery.was_rebuilt);
         node

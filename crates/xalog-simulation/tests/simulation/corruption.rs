@@ -122,10 +122,10 @@ fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
             }
         }
     }
+    // The checkpoint has a copy, so no single file causes a rebuild.
     assert_eq!(
         effects,
-        [Effect::None, Effect::TableRepaired, Effect::IndexRebuilt, Effect::ReadsFail, Effect::StartRefused]
-            .into()
+        [Effect::None, Effect::TableRepaired, Effect::ReadsFail, Effect::StartRefused].into()
     );
 }
 

@@ -85,9 +85,7 @@ async fn fill_with_prepared_branches(node: &TestNode) {
     stream::iter(0..).map(prepare).buffer_unordered(1000).all(async |has_memory| has_memory).await;
 }
 
-/// Known bug: each backup holds copies of the checkpoint, which no branch is charged for.
 #[tokio::test]
-#[should_panic(expected = "bytes were resident")]
 async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
     let _permit = acquire_large_test_permit().await;
     let (node, max_bytes) = start_node_with_small_cache();
@@ -97,6 +95,7 @@ async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().to_str().unwrap();
         node.run_command(&["backup", "--timeout=120s", "--backup-directory", path]).assert_success();
+        assert!(directory.path().join("index/checkpoint").metadata().unwrap().len() > 40_000 * 4096);
     };
     std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(back_up)).map(|thread| thread.join().unwrap()));
     assert_peak_memory(&node, max_bytes);

@@ -1,0 +1,58 @@
+//! A start whose checkpoint is damaged or missing uses the copy, instead of reading the whole log.
+
+use xalog_proto::Completion;
+
+use crate::support::*;
+
+const PATH: &str = "/data/index/checkpoint";
+const COPY_PATH: &str = "/data/index/checkpoint.copy";
+
+async fn create_checkpointed_node() -> TestNode {
+    let node = TestNode::create(get_small_options());
+    node.start("row", vec![put("key", "value")], Completion::Commit).await.unwrap();
+    node.start("branch", vec![put("locked", "value")], Completion::Prepare).await.unwrap();
+    for round in 0..2 {
+        node.overwrite_other_keys(round, 256 << 10).await;
+        node.engine.write_checkpoint().await.unwrap();
+    }
+    node
+}
+
+/// Returns whether the restart has read the whole log.
+async fn restart_and_check_state(node: TestNode) -> bool {
+    let node = node.lose_power().await;
+    assert_eq!(node.recover(0, Vec::new()).await.branches.len(), 1);
+    assert_eq!(node.read_value("key").await.unwrap(), b"value");
+    node.engine.get_status().recovery.was_rebuilt
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_with_a_damaged_or_missing_checkpoint_finds_prepared_branches_without_a_rebuild() {
+    for is_missing in [false, true] {
+        let node = create_checkpointed_node().await;
+        if is_missing {
+            node.disk.delete_file(PATH)
+        } else {
+            node.disk.flip_bit(PATH, 20, 0)
+        }
+        assert!(!restart_and_check_state(node).await, "the restart has read the whole log");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_outdated_copy_causes_a_rebuild() {
+    for is_outdated in [false, true] {
+        let node = create_checkpointed_node().await;
+        if is_outdated {
+            let (old_copy, segments) =
+                (node.disk.read_file(COPY_PATH), node.engine.get_log().list_segments());
+            node.overwrite_other_keys(2, 256 << 10).await;
+            assert_eq!(node.engine.clean_segments(segments).await.unwrap(), []);
+            node.disk.write_file(COPY_PATH, &old_copy);
+        } else {
+            node.disk.flip_bit(COPY_PATH, 20, 0);
+        }
+        node.disk.flip_bit(PATH, 20, 0);
+        assert!(restart_and_check_state(node).await);
+    }
+}

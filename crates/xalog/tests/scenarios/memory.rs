@@ -1,11 +1,17 @@
 //! The sizing rule of `docs/deployment.md`, on a real process.
 
+use std::{fs::File, io::Read};
+
 use futures::{StreamExt, future::join_all, stream};
 use xalog_client::{Client, operation::*};
-use xalog_harness::process::ProcessUsage;
+use xalog_harness::{cluster::LocalNode, process::ProcessUsage};
 use xalog_proto::{Completion, ErrorCode, ExecuteRequest};
 
-use crate::{fixture::*, support::*, tracer::Tracer};
+use crate::{
+    fixture::*,
+    support::{group::TestGroup, *},
+    tracer::Tracer,
+};
 
 const CACHE_SIZE: usize = 16 * MIB;
 const BRANCH_MEMORY: usize = 16 * MIB;
@@ -44,7 +50,12 @@ async fn loading_and_cleaning_rows_that_are_all_key_stays_within_the_sizing_rule
 }
 
 pub fn assert_peak_memory(node: &TestNode, max_bytes: usize) {
-    let peak_bytes = ProcessUsage::measure(node.get_process_id()).unwrap().peak_resident_bytes as usize;
+    assert_process_memory(&node.process, max_bytes);
+}
+
+fn assert_process_memory(process: &LocalNode, max_bytes: usize) {
+    let peak_bytes =
+        ProcessUsage::measure(process.get_process_id().unwrap()).unwrap().peak_resident_bytes as usize;
     assert!(peak_bytes <= max_bytes, "{peak_bytes} bytes were resident, expected at most {max_bytes}");
 }
 
@@ -75,12 +86,11 @@ async fn filling_the_branch_memory_with_locks_stays_within_the_sizing_rule() {
     assert_peak_memory(&node, max_bytes);
 }
 
-async fn fill_with_prepared_branches(node: &TestNode) {
-    let client = node.create_client();
+async fn fill_with_prepared_branches(client: &Client) {
     let prepare = |index: usize| {
         let request =
             create_execute(&index.to_string(), vec![put(index.to_string(), "")], Completion::Prepare);
-        try_start_branch(&client, ExecuteRequest { coordinator_context: vec![7; 4096], ..request })
+        try_start_branch(client, ExecuteRequest { coordinator_context: vec![7; 4096], ..request })
     };
     stream::iter(0..).map(prepare).buffer_unordered(1000).all(async |has_memory| has_memory).await;
 }
@@ -89,7 +99,7 @@ async fn fill_with_prepared_branches(node: &TestNode) {
 async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
     let _permit = acquire_large_test_permit().await;
     let (node, max_bytes) = start_node_with_small_cache();
-    fill_with_prepared_branches(&node).await;
+    fill_with_prepared_branches(&node.create_client()).await;
     node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();
     let back_up = || {
         let directory = tempfile::tempdir().unwrap();
@@ -101,11 +111,47 @@ async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule
     assert_peak_memory(&node, max_bytes);
 }
 
+/// Known bug: a follower holds the bytes and the branches of two checkpoints while it installs one.
+#[tokio::test]
+#[should_panic(expected = "bytes were resident")]
+async fn a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (mut node, max_bytes) = start_node_with_small_cache();
+    fill_with_prepared_branches(&node.create_client()).await;
+    node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();
+    node.process.stop().unwrap();
+    let mut group = TestGroup::create(3);
+    group.members[0].data_directory = node.process.data_directory.clone();
+    group
+        .members
+        .iter_mut()
+        .for_each(|member| member.serve_arguments.push(format!("--cache-size={CACHE_SIZE}")));
+    group.start_members().await;
+    let read_header = |member: &LocalNode| {
+        let mut bytes = [0; 64];
+        File::open(member.data_directory.join("index/checkpoint"))
+            .and_then(|mut file| file.read_exact(&mut bytes))
+            .ok()
+            .map(|()| bytes)
+    };
+    let first_header = read_header(&group.members[0]);
+    wait_until("the followers have a second checkpoint", async || {
+        let headers: Vec<_> = group.members.iter().map(read_header).collect();
+        let leader = group.wait_for_leader().await;
+        if headers[leader] == first_header {
+            group.run_command(leader, &["checkpoint", "--timeout=120s"]);
+        }
+        headers.iter().all(|header| *header != first_header)
+    })
+    .await;
+    group.members.iter().for_each(|member| assert_process_memory(member, max_bytes));
+}
+
 #[tokio::test]
 async fn checkpoints_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
     let _permit = acquire_large_test_permit().await;
     let (mut node, max_bytes) = start_node_with_small_cache();
-    fill_with_prepared_branches(&node).await;
+    fill_with_prepared_branches(&node.create_client()).await;
     for _ in 0..2 {
         node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
         node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();

@@ -236,20 +236,6 @@ impl LogDirectory {
         self.manifest.read().clone()
     }
 
-    /// Notes for the next write of the manifest that format version 2 created the log, if its identity says so.
-    /// Only for a directory that was never a mirror or a backup: those encode the identity afresh.
-    pub fn infer_creation_version(&self) -> Result<(), LogError> {
-        if !self.has_older_format.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        let bytes =
-            metadata_file::read_bytes(&*self.environment.file_system, &self.path.join(IDENTITY_FILE_NAME))?;
-        if let Some(version @ 2) = bytes.as_deref().and_then(metadata_file::peek_version) {
-            self.set_volatile_property(CREATION_VERSION_PROPERTY.into(), version.to_string());
-        }
-        Ok(())
-    }
-
     /// An earlier release would take this one's batches for a torn tail, and only the manifest keeps it from
     /// opening the log. That must therefore be rewritten before the first of them.
     pub(crate) fn upgrade_format_version(&self) -> Result<(), LogError> {

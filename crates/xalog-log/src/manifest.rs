@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{replication::ACCEPTED_LOSS_PROPERTY, segment::SegmentId};
+use crate::{
+    directory::LogDirectory, error::LogError, metadata_file, replication::ACCEPTED_LOSS_PROPERTY,
+    segment::SegmentId,
+};
 
 /// The format version with which the log was created. Versions 1 and 2 did not record it; see
 /// [`crate::LogDirectory::infer_creation_version`].
@@ -103,5 +106,21 @@ impl Manifest {
                     .map_or(sequence <= last_sequence, |next| sequence < next.first_sequence)
             },
         )
+    }
+}
+
+impl LogDirectory {
+    /// Notes for the next write of the manifest that format version 2 created the log, if its identity says so.
+    /// Only for a directory that was never a mirror or a backup: those encode the identity afresh.
+    pub fn infer_creation_version(&self) -> Result<(), LogError> {
+        if self.get_manifest().properties.contains_key(CREATION_VERSION_PROPERTY) {
+            return Ok(());
+        }
+        let path = self.get_path().join(IDENTITY_FILE_NAME);
+        let bytes = metadata_file::read_bytes(&*self.environment.file_system, &path)?;
+        if let Some(version @ 2) = bytes.as_deref().and_then(metadata_file::peek_version) {
+            self.set_volatile_property(CREATION_VERSION_PROPERTY.into(), version.to_string());
+        }
+        Ok(())
     }
 }

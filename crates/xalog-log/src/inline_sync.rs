@@ -41,6 +41,8 @@ impl Shared {
         batch.get_body_length() <= MAX_INLINE_BODY_LENGTH
             && batch.start.segment == segment
             && batch.get_end_offset(0) as u64 <= file_length
+            // That may wait for a file descriptor.
+            && !state.head.as_ref().is_some_and(|head| head.needs_manifest(batch))
             && state.last_sync_latency <= MAX_INLINE_SYNC_LATENCY
             // A task that waits for a mirror's confirmation does not return to write later records.
             && state.unconfirmed.is_empty()

@@ -56,6 +56,17 @@ impl HeadFile {
         shared.directory.environment.file_system.is_hard_linked(&self.path)
     }
 
+    /// Whether writing `batch` would take a write of the manifest, in place of its copy or the previous one.
+    pub fn needs_manifest(&self, batch: &BatchBuilder) -> bool {
+        let range = batch.start.offset.into()..batch.get_end_offset(0) as u64;
+        self.is_copy_overwritten(range.end)
+            || copy::choose_range(&range, &self.copy_range, self.length).is_none()
+    }
+
+    fn is_copy_overwritten(&self, end_offset: u64) -> bool {
+        !self.copy_range.is_empty() && self.copy_range.start < end_offset
+    }
+
     fn write_bytes(&mut self, bytes: &[u8], offset: u32) -> io::Result<()> {
         let Some(Range { start, end }) = self.staged_range.take() else {
             return self.file.write_at(bytes, offset.into());
@@ -271,12 +282,11 @@ pub(crate) async fn write_batch(
     // Until the next batch is synced, only the extra writes below protect this one. A mirror's copy is better.
     let is_only_copy = body_length > 0 && !replication.is_some_and(Replication::has_members);
     yield_at("log.before_write").await;
-    let previous_copy = mem::take(&mut head.copy_range);
-    if (1..end_offset).contains(&previous_copy.start) {
+    if head.is_copy_overwritten(end_offset) {
         // A torn write of this batch could destroy both the stamp and the copy of the previous one.
         shared.directory.persist_synced_position()?;
     }
-    let start_time = Instant::now();
+    let (previous_copy, start_time) = (mem::take(&mut head.copy_range), Instant::now());
     head.write_bytes(&bytes, offset).with_path(IoAction::Write, &head.path)?;
     if is_only_copy
         && let Some(range) = copy::choose_range(&(offset.into()..end_offset), &previous_copy, head.length)

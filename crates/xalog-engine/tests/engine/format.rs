@@ -176,17 +176,32 @@ async fn a_value_of_an_earlier_version_that_is_misplaced_after_its_batch_was_ver
     assert_eq!(get_code(node.read(get("old/kept")).await), ErrorCode::DataCorrupted);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_flipped_bit_in_a_value_of_an_earlier_version_leaves_the_rest_of_its_batch_readable() {
+/// Flips a bit at each of `offsets` in one value, counted from its checksum, and reads another value of its batch.
+async fn check_neighbour_of_damaged_value(offsets: &[u64]) {
     let node = open_fixture(2);
     let path = "/data/log/sealed-000000000000.segment";
     let stored = encode_unbound_value("old", b"old");
     let offset = node.disk.read_file(path).windows(stored.len()).position(|bytes| bytes == stored).unwrap();
-    node.disk.flip_bit(path, offset as u64 + 5, 0);
+    offsets.iter().for_each(|distance| node.disk.flip_bit(path, offset as u64 + distance, 0));
     let node = node.lose_power().await;
     assert_eq!(get_code(node.read(get("old/kept")).await), ErrorCode::DataCorrupted);
     let heuristic_branches = node.recover(0, Vec::new()).await.heuristic_branches;
-    assert!(heuristic_branches.iter().all(|branch| branch.reason == "reason"), "{heuristic_branches:?}");
+    assert!(
+        heuristic_branches.iter().all(|branch| branch.reason == "reason"),
+        "an intact value is unreadable"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_a_value_of_an_earlier_version_leaves_the_rest_of_its_batch_readable() {
+    check_neighbour_of_damaged_value(&[5]).await;
+}
+
+/// Known bug: that damage leaves nothing that proves the position of the other values.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an intact value is unreadable")]
+async fn damage_across_a_value_of_an_earlier_version_and_its_checksum_leaves_its_batch_readable() {
+    check_neighbour_of_damaged_value(&[0, 5]).await;
 }
 
 /// Replaces every segment of the fixture.

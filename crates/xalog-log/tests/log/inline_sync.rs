@@ -19,7 +19,10 @@ fn append_record(log: &Log) -> u64 {
 
 /// The writer thread syncs the first batch, because it opens the segment.
 async fn open_log(options: LogOptions) -> Arc<Log> {
-    let scheduler = SimulatedScheduler::new(1);
+    open_log_with_scheduler(options, &SimulatedScheduler::new(1)).await
+}
+
+async fn open_log_with_scheduler(options: LogOptions, scheduler: &Arc<SimulatedScheduler>) -> Arc<Log> {
     scheduler.set_delays(Delays::NONE);
     let environment = scheduler.create_environment(&SimulatedDisk::new(1));
     create_log(&environment, Path::new("/log")).unwrap();
@@ -60,6 +63,31 @@ fn sync_interval_spaces_syncs_but_lets_two_start_at_once_after_a_pause() {
             sync_times_ms.push(start_time.elapsed().as_millis());
         }
         assert_eq!(sync_times_ms, [0, 0, 3, 6, 9]);
+    });
+}
+
+#[test]
+fn a_batch_that_needs_a_write_of_the_manifest_is_left_to_the_writer_thread() {
+    build_runtime().block_on(async {
+        let scheduler = SimulatedScheduler::new(1);
+        let log = open_log_with_scheduler(
+            LogOptions { segment_size: 64 << 10, ..LogOptions::default() },
+            &scheduler,
+        )
+        .await;
+        sleep(Duration::from_millis(20)).await;
+        // Only the writer thread stops there.
+        let mut hold = scheduler.hold_point("log.before_write");
+        let (manifest, mut inline_count) = (log.get_manifest(), 0);
+        loop {
+            tokio::select! {
+                result = log.wait_until_durable(append_record(&log)) => result.unwrap(),
+                () = hold.wait_until_reached() => break,
+            }
+            inline_count += 1;
+        }
+        assert!(inline_count > 5, "{inline_count} inline syncs");
+        assert_eq!(log.get_manifest().synced_sequence, manifest.synced_sequence);
     });
 }
 

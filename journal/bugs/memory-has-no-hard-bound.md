@@ -9,4 +9,4 @@ Scripts: K45, core2/checkpoint-copies-overlap
 - **Fix for backups:** a checkpoint is written through a buffer of 1 MiB. Backups and mirrors share one buffer for each checkpoint that they send, and one above 4 MiB travels in chunks. The same branches now take 322 MiB after a checkpoint, 595 after a backup, and 781 with backups during checkpoints.
 - **Still open:** the uncounted memory above, and two cases with a checkpoint of hundreds of megabytes. A follower with those branches took 1,475 MiB where the rule allows 912, because its standby keeps the bytes and the branches of two checkpoints while it installs one. Keeping only a hash of the bytes would save about 460 MiB, which is not enough; the rest needs a standby that shares branches between its replays. By reading, three transfers that each hold a different checkpoint exceed the rule too.
 - **Earlier fixes:** Six counted sources that exceeded the rule were fixed, each under its own name. One run with `--cache-size 2GiB` and 2 GB of rows peaked at 873 MiB, but filled only 730 MiB of the cache, so the rule with huge pages and a full cache is still untested. The kill at a throttle's end was not rerun.
-- **Test:** `crates/xalog/tests/scenarios/memory.rs`, `backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule`, and `a_mirror_receives_a_checkpoint_of_several_chunks` in `crates/xalog/tests/mirror.rs`. `a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizing_rule` is expected to fail.
+- **Test:** `crates/xalog/tests/scenarios/memory.rs`, `backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule`, and `a_mirror_receives_a_checkpoint_of_several_chunks`. `a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizing_rule` is expected to fail.

@@ -13,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
 use support::*;
 use tokio::time::timeout;
 use xalog_client::{Client, ClientOptions, operation};
@@ -24,7 +23,7 @@ use xalog_mirror::{
     protocol::{Link, Request, Transport},
 };
 use xalog_platform::file_system::OsFileSystem;
-use xalog_proto::{Completion, ExecuteRequest, RollbackCondition, RollbackRequest};
+use xalog_proto::{RollbackCondition, RollbackRequest};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -325,27 +324,6 @@ async fn a_damaged_index_table_is_taken_from_the_mirror_whose_copy_is_intact() {
     wait_until("the table is restored", async || read_log().contains("restored a damaged index table")).await;
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
     assert!(read_log().contains("cannot restore an index table") && !read_log().contains("from the log"));
-}
-
-#[tokio::test]
-async fn a_mirror_receives_a_checkpoint_of_several_chunks() {
-    let (node, _) = start_cluster(1, 1);
-    let client = node.create_client();
-    let prepare = async |index: usize| {
-        let name = index.to_string();
-        let request = create_execute(&name, vec![operation::put(name.clone(), "")], Completion::Prepare);
-        client
-            .execute(ExecuteRequest { coordinator_context: vec![index as u8; 4096], ..request })
-            .await
-            .unwrap();
-    };
-    stream::iter(0..1200).for_each_concurrent(32, prepare).await;
-    node.run_command(&["checkpoint"]).assert_success();
-    let read_checkpoint =
-        |process: &LocalNode| fs::read(process.data_directory.join("index/checkpoint")).ok();
-    assert!(read_checkpoint(&node.process).unwrap().len() > 4 << 20);
-    let is_mirrored = async || read_checkpoint(&node.process.mirrors[0]) == read_checkpoint(&node.process);
-    wait_until("the mirror has the node's checkpoint", is_mirrored).await;
 }
 
 #[tokio::test]

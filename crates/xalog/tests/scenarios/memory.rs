@@ -1,6 +1,9 @@
 //! The sizing rule of `docs/deployment.md`, on a real process.
 
-use std::{fs::File, io::Read};
+use std::{
+    fs::{self, File},
+    io::Read,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use xalog_client::{Client, operation::*};
@@ -86,12 +89,13 @@ async fn filling_the_branch_memory_with_locks_stays_within_the_sizing_rule() {
     assert_peak_memory(&node, max_bytes);
 }
 
+async fn try_prepare_with_context(client: &Client, index: usize) -> bool {
+    let request = create_execute(&index.to_string(), vec![put(index.to_string(), "")], Completion::Prepare);
+    try_start_branch(client, ExecuteRequest { coordinator_context: vec![index as u8; 4096], ..request }).await
+}
+
 async fn fill_with_prepared_branches(client: &Client) {
-    let prepare = |index: usize| {
-        let request =
-            create_execute(&index.to_string(), vec![put(index.to_string(), "")], Completion::Prepare);
-        try_start_branch(client, ExecuteRequest { coordinator_context: vec![7; 4096], ..request })
-    };
+    let prepare = |index| try_prepare_with_context(client, index);
     stream::iter(0..).map(prepare).buffer_unordered(1000).all(async |has_memory| has_memory).await;
 }
 
@@ -109,6 +113,20 @@ async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule
     };
     std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(back_up)).map(|thread| thread.join().unwrap()));
     assert_peak_memory(&node, max_bytes);
+}
+
+#[tokio::test]
+async fn a_mirror_receives_a_checkpoint_of_several_chunks() {
+    let node = start_node(|options| options.mirror_count = 1);
+    let client = node.create_client();
+    let prepare = async |index| assert!(try_prepare_with_context(&client, index).await);
+    stream::iter(0..1200).for_each_concurrent(32, prepare).await;
+    node.run_command(&["checkpoint"]).assert_success();
+    let read_checkpoint =
+        |process: &LocalNode| fs::read(process.data_directory.join("index/checkpoint")).ok();
+    assert!(read_checkpoint(&node.process).unwrap().len() > 4 * MIB);
+    let is_mirrored = async || read_checkpoint(&node.process.mirrors[0]) == read_checkpoint(&node.process);
+    wait_until("the mirror has the node's checkpoint", is_mirrored).await;
 }
 
 /// Known bug: a follower holds the bytes and the branches of two checkpoints while it installs one.

@@ -1,6 +1,7 @@
 //! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
 
 mod checked_copy;
+mod damaged_tail;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +40,8 @@ pub struct CopyReport {
     /// After a backup, the damage of the previous one, which is repaired. After a restore, the damaged
     /// segments that the result has.
     pub damage: Vec<String>,
+    /// Why a restore has ended before the backup's last record.
+    pub truncation: Option<String>,
 }
 
 /// Opens a directory that already has `role`, or gives it to one that has no files.
@@ -209,7 +212,7 @@ impl<'a> StoreBackup<'a> {
         }
         let summary = snapshot.summarize();
         transfer.install_snapshot(snapshot).await?;
-        replica.require_log().map(|_| CopyReport { summary, damage })
+        replica.require_log().map(|_| CopyReport { summary, damage, truncation: None })
     }
 
     async fn close_snapshot(&mut self) {
@@ -251,8 +254,20 @@ pub async fn restore_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let source = open_backup(&create_overlay(environment), backup_directory, None)?;
-    restore_snapshot(environment, source, data_directory, progress).await
+    let source = open_source_replica(&create_overlay(environment), backup_directory)?;
+    let (snapshot, truncation) = match damaged_tail::describe_intact_prefix(&source)? {
+        Some((snapshot, description)) => (snapshot, Some(description)),
+        None => (source.describe_store()?, None),
+    };
+    let report = restore_snapshot(environment, (source, snapshot), data_directory, progress).await?;
+    Ok(CopyReport { truncation, ..report })
+}
+
+fn open_source_replica(overlay: &Environment, backup_directory: &Path) -> Result<Arc<Replica>> {
+    if ReplicaState::read(overlay, backup_directory)?.is_none_or(|state| state.role != Role::Backup) {
+        fail!(Refused, "{backup_directory:?} holds no backup; `xalog backup` creates one");
+    }
+    Replica::open(overlay, backup_directory)
 }
 
 /// Opens a backup as the source of a restore. `overlay` is from [`create_overlay`].
@@ -261,10 +276,7 @@ pub(crate) fn open_backup(
     backup_directory: &Path,
     expected_tip: Option<BackupTip>,
 ) -> Result<(Arc<Replica>, Snapshot)> {
-    if ReplicaState::read(overlay, backup_directory)?.is_none_or(|state| state.role != Role::Backup) {
-        fail!(Refused, "{backup_directory:?} holds no backup; `xalog backup` creates one");
-    }
-    let replica = Replica::open(overlay, backup_directory)?;
+    let replica = open_source_replica(overlay, backup_directory)?;
     let snapshot = replica.describe_store()?;
     let tip = (snapshot.identity.store_id, snapshot.tip.incarnation, snapshot.tip.sequence);
     if let Some(expected_tip) = expected_tip.filter(|expected_tip| *expected_tip != tip) {
@@ -318,5 +330,5 @@ pub(crate) async fn restore_snapshot(
     replica.require_log()?;
     // A finished job may still refer to the replica, and the caller may open the directory next.
     replica.close();
-    Ok(CopyReport { summary, damage: segments.into_iter().map(|file| file.name).collect() })
+    Ok(CopyReport { summary, damage: segments.into_iter().map(|file| file.name).collect(), truncation: None })
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use xalog_index::{Index, IndexError, IndexOptions};
-use xalog_log::{LogError, Record, SegmentReader};
+use xalog_log::{LogError, LogPosition, Manifest, Record, SegmentReader};
 use xalog_platform::Environment;
 
 use crate::format::records::list_written_entries;
@@ -11,6 +11,7 @@ use crate::{
     error::StoreError,
     format::records::{decode_record, is_value_intact},
     mirroring::CheckpointHeader,
+    recovery::read_checkpoint,
 };
 
 /// A valid batch checksum proves nothing about a value that was damaged before the cleaner copied it.
@@ -69,4 +70,25 @@ impl TableChecker {
             result => Ok(result.map(|()| true)?),
         }
     }
+}
+
+/// Returns the checkpoint's position if the log is a state that a crash could leave wherever it ends after that.
+/// A later pass of the cleaner may have dropped a value that only a later record replaces. Blocks.
+pub fn find_earliest_log_end(
+    environment: &Environment,
+    index_directory: &Path,
+    manifest: &Manifest,
+) -> Result<Option<LogPosition>, StoreError> {
+    // This fails if a segment that the checkpoint knows has been removed.
+    let checkpoint = match read_checkpoint(environment, index_directory, manifest) {
+        Err(StoreError::IndexDamaged(_)) => None,
+        result => result?,
+    };
+    Ok(checkpoint.and_then(|checkpoint| {
+        let known = &checkpoint.segments;
+        let mut outputs = manifest.segments.keys().filter(|segment| !segment.is_head());
+        let has_no_later_pass =
+            outputs.all(|segment| known.segments.contains_key(segment) || known.retired.contains(segment));
+        has_no_later_pass.then_some(checkpoint.position)
+    }))
 }

@@ -14,7 +14,7 @@ use std::{
 };
 
 pub use dump::{DumpedKey, DumpedRecord};
-pub use file_check::{TableChecker, is_segment_intact};
+pub use file_check::{TableChecker, find_earliest_log_end, is_segment_intact};
 pub use overlay::create_overlay;
 pub use verify::{Fault, Impact, Verification};
 use xalog_log::{

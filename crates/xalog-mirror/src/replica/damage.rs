@@ -137,6 +137,22 @@ impl LogScanner<'_> {
         })
     }
 
+    /// The tip after the consecutive intact batches that start at `location`.
+    pub fn find_tip_before_damage(&self, mut location: Location) -> Result<Option<LogTip>, LogError> {
+        let mut tip = None::<LogTip>;
+        'segment: while let Some(mut reader) = self.open_segment(location.segment)? {
+            let segment = location.segment;
+            while location.segment == segment {
+                let batch = self.read_intact_batch(&mut reader, location.offset)?;
+                let is_next =
+                    |batch: &Batch| tip.is_none_or(|tip| batch.header.first_sequence == tip.sequence + 1);
+                let Some(batch) = batch.filter(is_next) else { break 'segment };
+                location = tip.insert(batch.compute_tip()).next_batch;
+            }
+        }
+        Ok(tip)
+    }
+
     /// The last batch that has records.
     pub fn find_last_record_header(&self) -> Result<Option<BatchHeader>, LogError> {
         self.find_in_reverse(|_, _, header| Ok((header.body_length > 0).then_some(header)))

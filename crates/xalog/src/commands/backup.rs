@@ -26,6 +26,7 @@ use super::{
 };
 use crate::{
     arguments::parse_duration,
+    exit_status::ExitStatus,
     fleet::FleetArguments,
     linked_directories::claim_linked_directories,
     output::{create_byte_progress_bar, print_line},
@@ -189,6 +190,13 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         async |progress: &_| restore_store(&environment, backup_directory, data_directory, progress).await;
     let (description, report) = run_copy(*json, copy).await?;
     warn_of_missing_index(data_directory, &report);
+    if let Some(truncation) = &report.truncation {
+        // The flag accepts the loss of what the backup lacks, and this is more.
+        return Err(ExitStatus::DamagedStore.with_message(format!(
+            "{truncation}; `xalog dump` reads the later records of the backup. {data_directory:?} serves after \
+             `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
+        )));
+    }
     if arguments.accept_data_loss {
         accept_data_loss(&environment, data_directory)?;
         detach_from_cut(&environment, data_directory)?;

@@ -1,5 +1,8 @@
 //! Damage in a backup, or in the node from which it is taken.
 
+use xalog_engine::{Environment, offline::find_earliest_log_end};
+use xalog_log::{Manifest, SegmentId, metadata_file};
+
 use super::*;
 use crate::offline::find_bytes;
 
@@ -143,17 +146,37 @@ async fn a_node_repairs_the_damaged_table_that_a_fleet_backup_has_found() {
     wait_until("a fleet backup succeeds", async || back_up_fleet().exit_code == Some(0)).await;
 }
 
+#[tokio::test]
+async fn a_backup_with_a_damaged_record_after_its_checkpoint_restores_its_earlier_records() {
+    let mut fixture = Fixture::start_with_backup().await;
+    for key in ["first-key", "damaged-key", "later-key"] {
+        try_put(&fixture.node.crash_and_restart(), key, "value").await.unwrap();
+    }
+    fixture.back_up().assert_success();
+    flip_bits(find_bytes(&fixture.backup_directory, "segment", "damaged-key"), &[1]);
+    fixture.restore("restored", &["--accept-data-loss"]).assert_failure(8, "is restored up to record");
+    assert!(fixture.node.process.start().unwrap_err().to_string().contains("accept-data-loss"));
+    for subcommand in ["verify", "accept-data-loss"] {
+        CommandResult::from(fixture.node.process.build_command(subcommand).output().unwrap())
+            .assert_success();
+    }
+    fixture.node.process.start().unwrap();
+    let client = fixture.node.create_client();
+    for (key, expected) in [("a-slot", Some("live-value")), ("first-key", Some("value")), ("later-key", None)]
+    {
+        assert_eq!(try_get(&client, key).await.unwrap().as_deref(), expected, "{key}");
+    }
+}
+
 /// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
 #[tokio::test]
 #[should_panic(expected = "no segment is restored")]
-async fn a_backup_with_a_damaged_last_record_restores_its_earlier_records() {
+async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
     let mut fixture = Fixture::start_with_backup().await;
-    try_put(&fixture.node.create_client(), "last-key", "value").await.unwrap();
-    fixture.back_up().assert_success();
-    flip_bits(find_bytes(&fixture.backup_directory, "segment", "last-key"), &[1]);
+    fs::remove_file(find_bytes(&fixture.backup_directory, "segment", "live-value").0).unwrap();
     assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
-    let first_segment = fixture.node.process.data_directory.join("log/head-000000000000.segment");
-    assert!(first_segment.exists(), "no segment is restored");
+    let second_segment = fixture.node.process.data_directory.join("log/head-000000000001.segment");
+    assert!(second_segment.exists(), "no segment is restored");
 }
 
 #[tokio::test]
@@ -166,4 +189,20 @@ async fn an_export_that_meets_a_damaged_value_names_the_step_that_lets_it_resume
     export_rows().assert_failure(8, "overwrite or delete");
     try_put(&client, "a-slot", "value").await.unwrap();
     export_rows().assert_success();
+}
+
+#[tokio::test]
+async fn a_log_may_not_be_cut_once_the_cleaner_has_added_or_removed_a_segment_after_the_checkpoint() {
+    let fixture = Fixture::start_with_backup().await;
+    let path = fixture.backup_directory.join("log/manifest");
+    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let (environment, index_directory) = (Environment::from_os(), fixture.backup_directory.join("index"));
+    let may_cut = |manifest: &Manifest| {
+        find_earliest_log_end(&environment, &index_directory, manifest).unwrap().is_some()
+    };
+    assert!(may_cut(&manifest));
+    let mut with_output = manifest.clone();
+    with_output.segments.insert(SegmentId::from_sealed_number(manifest.next_sealed_number), 0);
+    manifest.segments.remove(&SegmentId::from_head_number(0));
+    assert!(!may_cut(&with_output) && !may_cut(&manifest));
 }

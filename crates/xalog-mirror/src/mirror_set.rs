@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use xalog_engine::{Engine, StoreError};
 use xalog_log::{LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
@@ -25,7 +25,7 @@ use crate::{
     split_brain::require_accepted_risk,
     startup::Statuses,
     state::{FormerMember, Member, MembershipVersion, ReplicaState},
-    tuning::MEMBERSHIP_RETRY_DELAY,
+    tuning::{MEMBERSHIP_RETRY_DELAY, PROPERTY_TIMEOUT},
 };
 
 pub type RepairRequest = (SegmentId, oneshot::Sender<bool>);
@@ -77,6 +77,16 @@ impl Replicator for SetReplicator {
             .map(|(report, has_failed)| report.estimate_space(manifest, index_bytes, *has_failed));
         // The largest, because one mirror's confirmation suffices.
         estimates.max_by_key(|space| (space.usable_bytes, space.eventual_bytes))
+    }
+
+    fn wait_for_property(&self, name: &'static str) -> BoxFuture<'_, ()> {
+        let is_installed = move |state: &SetState| {
+            let mut mirrors = state.list_members().map(|(_, mirror)| mirror);
+            mirrors.all(|mirror| {
+                mirror.confirmed_tip.is_none() || mirror.installed_properties.contains_key(name)
+            })
+        };
+        Box::pin(async move { drop(timeout(PROPERTY_TIMEOUT, self.state.wait_until(is_installed)).await) })
     }
 
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {

@@ -44,6 +44,8 @@ pub struct MirrorState {
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,
     pub checkpoint_error: Option<String>,
+    /// Of the manifest in the last snapshot that it has installed.
+    pub installed_properties: BTreeMap<String, String>,
     /// In a group: why its last readmission failed.
     pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.

@@ -183,6 +183,10 @@ impl Node {
         tracing::error!(reason, "the store is stale, and refuses every request from now on");
         self.stale_reason.get_or_init(|| reason);
         self.persist_stale_mark().await;
+        // After a failover before this reply, the client presents its point to the successor.
+        if let Some(replicator) = self.log.get_replicator() {
+            replicator.wait_for_property(STALE_PROPERTY).await;
+        }
         self.check_not_stale().expect_err("the store was just marked")
     }
 

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use xalog_engine::mirroring::STALE_PROPERTY;
+use xalog_log::{Manifest, metadata_file};
 use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint, Request, Response};
 
 use crate::mirror_setup::{START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, try_start};
 
@@ -161,4 +164,22 @@ fn a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks() {
             assert!(error.to_string().contains("may have been acknowledged"), "{error}");
         });
     }
+}
+
+#[test]
+fn every_mirror_has_the_stale_mark_before_its_client_learns_of_it() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        let (engine, log) = (setup.get_engine(), setup.get_engine().get_log());
+        let store_id = engine.get_store_id().0.to_vec();
+        let point = HistoryPoint { store_id, incarnation: log.get_incarnation(), synced_position: 1000 };
+        let request = GetStoreInfoRequest { known_point: Some(point), ..Default::default() };
+        let response = engine.handle_durably(Request::GetStoreInfo(request), &"client".into()).await;
+        assert!(matches!(response, Ok(Response::Error(error)) if error.code() == ErrorCode::StaleStore));
+        for disk in &setup.mirror_disks {
+            let manifest: Manifest =
+                metadata_file::decode(&disk.read_file(MANIFEST_PATH), MANIFEST_PATH.as_ref()).unwrap();
+            assert!(manifest.properties.contains_key(STALE_PROPERTY), "a successor would serve");
+        }
+    });
 }

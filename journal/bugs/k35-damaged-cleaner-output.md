@@ -1,10 +1,11 @@
 # Damage to a cleaner output that no mirror has yet is not repaired online
 
-Status: open
+Status: open, in part
 Scripts: mirrors/known-k35-damaged-cleaner-output (K35)
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** a new sealed segment is damaged in the second before a snapshot sends it. Its values give `DATA_CORRUPTED` until the operator moves the segment out and restarts the node, which restores every row.
 - **Cause:** a repair asks for the same location, but the mirror has those values only in the segments that were cleaned.
-- **Tried:** I automated the runbook's procedure: after a failed repair of a sealed segment, the node fails its log, and opens again with that segment marked as damaged. In the simulation that restored every row. But when the mirror's copy was damaged too, each read of the value stopped the node, and the next start failed with `of mirror 0 is damaged`, three times in three. One unreadable value then became an outage that any client could repeat, so I did not keep it. A repair without a restart would have to rebuild the batch from the mirror's cleaned segments, and the node keeps no map from the output to them.
+- **Fix, for a group:** the leader [transfers the leadership](damage-in-segment-that-others-cleaned.md) to a follower that still has the cleaned segments.
+- **Tried, for mirrors:** I automated the runbook's procedure: after a failed repair of a sealed segment, the node fails its log, and opens again with that segment marked as damaged. In the simulation that restored every row. But when the mirror's copy was damaged too, each read of the value stopped the node, and the next start failed with `of mirror 0 is damaged`, three times in three. One unreadable value then became an outage that any client could repeat, so I did not keep it. A repair without a restart would have to rebuild the batch from the mirror's cleaned segments, and the node keeps no map from the output to them.
 - **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `damage_to_a_cleaner_output_that_no_mirror_has_is_repaired`, which is expected to fail.

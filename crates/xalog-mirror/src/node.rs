@@ -3,7 +3,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
 };
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use xalog_platform::Environment;
 use crate::{
     error::{MirrorError, Result, fail},
     former_mirror::spawn_removal_notifier,
+    group::GroupMember,
     history::History,
     mirror_set::MirrorSet,
     open_store::OpenStore,
@@ -56,6 +57,8 @@ pub struct MirroredNode {
     /// Set if this node is to form a group with its mirrors.
     pub(crate) own_address: OnceLock<String>,
     pub(crate) has_formed_group: AtomicBool,
+    /// Set in a process that can be a group's member.
+    pub(crate) group_member: OnceLock<Weak<GroupMember>>,
     startup: Mutex<StartupState>,
     store: Mutex<Option<Arc<OpenStore>>>,
 }
@@ -79,6 +82,7 @@ impl MirroredNode {
             data_directory: data_directory.into(),
             own_address: OnceLock::new(),
             has_formed_group: AtomicBool::new(false),
+            group_member: OnceLock::new(),
             startup: Mutex::default(),
             store: Mutex::default(),
         })

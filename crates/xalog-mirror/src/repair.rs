@@ -1,6 +1,6 @@
 //! Replaces the damaged batches and index tables of a running node with a mirror's.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -116,6 +116,11 @@ impl MirrorSet {
             let result = retry_while_exhausted(|| self.repair_segment(segment)).await;
             if let Err(error) = &result {
                 tracing::error!(%segment, %error, "cannot repair a segment from a mirror");
+            }
+            if let Err(MirrorError::Unreachable(_)) = result
+                && let Some(member) = self.node.group_member.get().and_then(Weak::upgrade)
+            {
+                member.transfer_for_damage(segment).await;
             }
             // The requests that queued during a repair report the same damage.
             let is_repaired =

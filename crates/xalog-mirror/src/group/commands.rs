@@ -1,6 +1,7 @@
 //! The operator's requests to a member.
 
 use tokio::time::timeout;
+use xalog_log::SegmentId;
 
 use super::member::GroupMember;
 use crate::{
@@ -83,6 +84,28 @@ impl GroupMember {
             && let Err(error) = self.transfer_leadership(None).await
         {
             tracing::warn!(%error, "stopping without a successor");
+        }
+    }
+
+    /// Follows a failed repair. The followers may have the records of `segment` in other files, because they have cleaned
+    /// it, or have not received it from the cleaner yet. A successor's snapshot then replaces it here. Every copy may be
+    /// damaged, so a process tries this once for each segment.
+    pub(crate) async fn transfer_for_damage(&self, segment: SegmentId) {
+        // As a follower, this member loses its admission to the damage, so the other two must be a quorum.
+        let has_both_followers = |state: &SetState| {
+            state
+                .list_members()
+                .all(|(_, mirror)| state.is_counting(mirror) && mirror.confirmed_tip.is_some())
+        };
+        if !self.require_leadership().is_ok_and(|set| has_both_followers(&set.state.lock()))
+            || !self.unrepaired_segments.lock().insert(segment)
+        {
+            return;
+        }
+        tracing::warn!(%segment, "transferring the leadership, because no follower has supplied a damaged batch");
+        if let Err(error) = self.transfer_leadership(None).await {
+            tracing::warn!(%segment, %error, "cannot transfer the leadership");
+            self.unrepaired_segments.lock().remove(&segment);
         }
     }
 

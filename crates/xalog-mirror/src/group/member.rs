@@ -1,6 +1,9 @@
 //! A member's process, which opens its directory as a follower or as the leader, in turns.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
@@ -10,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use xalog_engine::{Engine, EngineOptions, Promotion, RecoveryProgress, StoreError};
-use xalog_log::{LogError, LogTip};
+use xalog_log::{LogError, LogTip, SegmentId};
 
 use super::{
     election::{Election, MemberReport},
@@ -39,6 +42,8 @@ struct LastLeadership {
 pub struct GroupMember {
     pub(super) node: Arc<MirroredNode>,
     pub(super) election: Watched<Election>,
+    /// Those for whose damage this process has transferred its leadership.
+    pub(super) unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
     process_id: u64,
     follower: Mutex<Option<Arc<Mirror>>>,
     vm_generation: Option<VmGeneration>,
@@ -60,10 +65,12 @@ impl GroupMember {
             process_id: node.environment.scheduler.generate_random(),
             node,
             election: Watched::new(Election::new()),
+            unrepaired_segments: Mutex::default(),
             follower: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),
         });
+        member.node.group_member.get_or_init(|| Arc::downgrade(&member));
         let task_member = member.clone();
         member.node.transport.spawn_for_election(Box::pin(async move { task_member.run_heartbeats().await }));
         member

@@ -1,5 +1,7 @@
 //! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
 
+mod damage;
+
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::{StreamExt, channel::mpsc};

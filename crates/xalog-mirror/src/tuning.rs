@@ -111,8 +111,7 @@ pub const CANDIDATE_DELAY_TICKS: u32 = 3;
 pub const MAX_FAILED_ELECTION_COUNT: u32 = 2;
 /// A leader steps down if no follower has answered for this long, so that its clients look for another.
 pub const QUORUM_TIMEOUT_TICKS: u32 = 12;
-/// The same if its log stays in `LogPhase::Syncing`, `LogPhase::Preparing` or `LogPhase::Recovering`. The first
-/// also applies to `LogPhase::Allocating`, if a follower has the segment.
+/// The same if its log stays in `LogPhase::Syncing`, `LogPhase::Preparing` or `LogPhase::Recovering`.
 pub const SYNC_TIMEOUT_TICKS: u32 = 20;
 pub const PREPARATION_TIMEOUT_TICKS: u32 = 100;
 pub const RECOVERY_TIMEOUT_TICKS: u32 = 200;

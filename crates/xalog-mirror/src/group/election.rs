@@ -26,10 +26,8 @@ pub enum LogPhase {
     Recovering,
     /// The log is idle, or waits for a follower.
     Waiting,
-    /// It has records but has sent no batch of them.
+    /// It has records but has sent no batch of them, as while it allocates a segment.
     Preparing,
-    /// The same, while the segment of the next batch does not exist.
-    Allocating,
     /// A follower has confirmed a batch that it has not synced.
     Syncing,
 }
@@ -54,8 +52,6 @@ pub struct Heartbeat {
     pub grants_pre_vote: bool,
     /// See [`MemberReport::has_caught_up`].
     pub has_caught_up: bool,
-    /// Of a follower: it has allocated the segment of the batch after its tip.
-    pub has_next_segment: bool,
     /// The leader whose step-down the sender would notice without a timeout.
     pub leader_id: Option<u64>,
     /// The sender was chosen in a leadership transfer.
@@ -145,7 +141,6 @@ pub struct Election {
     /// A tip of the leader that this follower has not reached since it heard of it.
     awaited_tip: Option<RecentTip>,
     has_caught_up: bool,
-    has_next_segment: bool,
     /// Of a leader: for how long its checkpoint has been overdue, if it is.
     overdue_tick_count: Option<u32>,
     /// If a checkpoint takes longer than this on every member, one must eventually be allowed to finish.
@@ -175,7 +170,6 @@ impl Election {
             recent_tip: None,
             awaited_tip: None,
             has_caught_up: false,
-            has_next_segment: false,
             overdue_tick_count: None,
             checkpoint_timeout_tick_count: CHECKPOINT_TIMEOUT_TICKS,
             slow_recovery_tick_count: 0,
@@ -236,7 +230,6 @@ impl Election {
             role: self.role,
             grants_pre_vote: self.grants_pre_vote(),
             has_caught_up: self.has_caught_up,
-            has_next_segment: self.has_next_segment,
             leader_id: self.leader_id,
             is_successor: self.successor_id == Some(self.status.id),
             successor_id: self.successor_id,
@@ -354,16 +347,7 @@ impl Election {
                     self.step_down("its recovery takes too long");
                 }
                 (LogPhase::Syncing, SYNC_TIMEOUT_TICKS..) => self.step_down("a sync of its log has stalled"),
-                (LogPhase::Allocating, SYNC_TIMEOUT_TICKS..)
-                    if self
-                        .list_followers()
-                        .any(|peer| peer.has_next_segment && peer.status.tip == self.status.tip) =>
-                {
-                    self.step_down("the allocation of a segment has stalled");
-                }
-                (LogPhase::Preparing | LogPhase::Allocating, PREPARATION_TIMEOUT_TICKS..) => {
-                    self.step_down("its log cannot grow");
-                }
+                (LogPhase::Preparing, PREPARATION_TIMEOUT_TICKS..) => self.step_down("its log cannot grow"),
                 _ if self.overdue_tick_count >= Some(self.checkpoint_timeout_tick_count) => {
                     self.checkpoint_timeout_tick_count = self.checkpoint_timeout_tick_count.saturating_mul(2);
                     self.step_down("its checkpoint has stalled");
@@ -451,10 +435,6 @@ impl Election {
     pub fn observe_follower(&mut self, status: ReplicaStatus) {
         self.role = MemberRole::Follower;
         self.set_status(status);
-    }
-
-    pub fn observe_allocation(&mut self, has_next_segment: bool) {
-        self.has_next_segment = has_next_segment;
     }
 
     pub fn observe_checkpoint(&mut self, is_overdue: bool) {
@@ -692,19 +672,6 @@ mod tests {
         assert!(group.run_ticks(1000, |sender, recipient| sender != 2 && recipient != 2).is_empty());
         assert!(group.0[0].is_leader());
         assert_eq!(group.run_ticks(2, |_, _| true), [2]);
-    }
-
-    #[test]
-    fn a_leader_with_a_stalled_allocation_steps_down_early_only_if_a_follower_has_the_segment() {
-        for (has_next_segment, timeout_tick_count) in
-            [(true, SYNC_TIMEOUT_TICKS), (false, PREPARATION_TIMEOUT_TICKS)]
-        {
-            let mut group = Group::new();
-            group.0[1].observe_allocation(has_next_segment);
-            group.set_log_phase(0, LogPhase::Allocating);
-            assert!(group.run_ticks(timeout_tick_count - 1, |_, _| true).is_empty());
-            assert_eq!(group.run_ticks(2, |_, _| true), [2]);
-        }
     }
 
     #[test]

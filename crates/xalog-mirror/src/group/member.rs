@@ -149,14 +149,9 @@ impl GroupMember {
         loop {
             // A follower whose disk has stalled waits here, and so does not become a candidate.
             let mirror = follower.clone();
-            let job = move || Ok((mirror.get_status(), mirror.get_replica().get_manifest()));
-            let (status, manifest) = run_blocking(environment, job).await?;
-            let has_next_segment = manifest
-                .zip(status.tip)
-                .is_some_and(|(manifest, tip)| manifest.segments.contains_key(&tip.next_batch.segment));
+            let status = run_blocking(environment, move || Ok(mirror.get_status())).await?;
             let latest_promise = self.election.modify(|election| {
                 election.observe_follower(status.clone());
-                election.observe_allocation(has_next_segment);
                 election.start_election()
             });
             let Some(latest_promise) = latest_promise else {

@@ -46,10 +46,7 @@ impl MirrorSet {
         let log_phase = if confirmed_tip > status.tip {
             LogPhase::Syncing
         } else if confirmed_tip == Some(sent_tip) && log.get_end_position().sequence > sent_tip.sequence {
-            match log.get_manifest().segments.contains_key(&sent_tip.next_batch.segment) {
-                true => LogPhase::Preparing,
-                false => LogPhase::Allocating,
-            }
+            LogPhase::Preparing
         } else {
             LogPhase::Waiting
         };

@@ -45,9 +45,11 @@ impl Session<'_> {
     }
 
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
-        self.update(|mirror| mirror.installed_properties.clone_from(&installed_manifest.properties));
         let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
-        self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
+        self.update(|mirror| {
+            (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None);
+            mirror.installed_properties.clone_from(&installed_manifest.properties);
+        });
         Ok(())
     }
 

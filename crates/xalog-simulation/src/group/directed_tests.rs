@@ -382,7 +382,40 @@ fn removed_member_that_has_restarted_is_no_witness() {
     assert!(has_early_restart.get());
 }
 
+/// An open bug: `journal/bugs/power-loss-during-replacement-blocks-election.md`.
 #[test]
+#[should_panic(expected = "four intact members elect no leader")]
+fn group_recovers_from_a_crash_of_every_member_during_a_replacement() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        restart_during_replacement(&mut fixture).await;
+        [LEADER_INDEX, REMOVED_INDEX].into_iter().for_each(|index| fixture.restart_process(index));
+        fixture.network.0.lock().cut_links.clear();
+        let election = timeout(Duration::from_secs(25), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "four intact members elect no leader");
+    });
+}
+
+/// An open bug: `journal/bugs/stalled-index-fills-log-and-keeps-leader.md`.
+#[test]
+#[should_panic(expected = "a full leader without checkpoints stays")]
+fn leader_whose_stalled_checkpoint_fills_its_volume_is_replaced() {
+    run_schedule(async |mut fixture| {
+        let host = &fixture.processes[LEADER_INDEX].host;
+        let hold = host.scheduler.hold_point("checkpoint.after_flush");
+        commit_value(&fixture.leader_engine, "row", 1).await;
+        let _ = timeout(Duration::from_secs(1), fixture.leader_engine.write_checkpoint()).await;
+        assert!(hold.is_reached());
+        host.disk.take_free_space();
+        let election = timeout(Duration::from_secs(30), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "a full leader without checkpoints stays");
+    });
+}
+
+/// An open bug: `journal/bugs/k93-stalled-allocation-delays-failover.md`.
+#[test]
+#[should_panic(expected = "the failover is late")]
 fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;

@@ -1,0 +1,10 @@
+# A group needs the operator if every member stops during a replacement
+
+Status: open
+Scripts: mirrors8/power-loss-during-replacement-blocks-election (the rest of K33)
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** all members are killed after only the leader has stored the new membership. All four stay `joining` on intact disks until `admit-member` has run on two of them. Nothing is lost.
+- **Cause:** after a restart of all, an election needs all three votes. The old leader refuses the previous membership (`VERSION_CHECK`), and the new member abstains until it has joined (`EMPTY_ABSTENTION`). [The removed member witnesses](k33-restart-during-replacement.md) only for a leader that is still running.
+- **Tried:** no code, for lack of time. Left to try: let the old leader win with all three votes of the previous membership, if neither other member has stored the new one. It would have to store the previous membership too, and `failover.pml` must check that rule first.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_crash_of_every_member_during_a_replacement`, which is expected to fail.

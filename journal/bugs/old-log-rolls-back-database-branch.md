@@ -15,5 +15,5 @@ Scripts: none; the PostgreSQL case of jta/lost-log-with-id-file
   - Asking xalog for a committed sibling of a database's branch would stop that database's recovery while any node is down, and misses the case below.
 - **Still open:**
   1. A copy that was taken while the transaction ran, if a branch is still in doubt at the restore. In execution A, the JVM prepares PostgreSQL and xalog, fails to log the decision, rolls back PostgreSQL and dies. In B, the log is copied after the prepares; the JVM logs the commit, commits PostgreSQL and dies, and the copy is restored. The log, the node and PostgreSQL's list of prepared branches are equal in both, because PostgreSQL keeps no outcome. A needs a rollback and B a commit. Only an operator for every crash would be safe.
-  2. Under Narayana, a directory from before the upgrade looks like the first import, which claims every earlier transaction. xalog's branches name their run and stay in doubt, but a database's XID does not show which release made it. Claiming none would need an operator after each upgrade of a busy application. Ending the claim at the old files' modification time was not built: a plain copy resets that, and the old release's undecided transactions are later than its last write.
-- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.knownBugCopyFromTheMiddleOfABookingSplitsIt` shows the first open case.
+  2. Under Narayana, a directory from before the upgrade, restored with new modification times. It looks like the first import, which claims the database branches of every process that started before the old store's last write. A database's XID does not show which release made it. Claiming none would need an operator after each upgrade of a busy application. The same claim is too wide if the clock was ahead both at that write and at the import.
+- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.knownBugCopyFromTheMiddleOfABookingSplitsIt` and `knownBugDirectoryFromBeforeTheUpgradeWithNewTimesClaimsLaterProcesses` show the open cases.

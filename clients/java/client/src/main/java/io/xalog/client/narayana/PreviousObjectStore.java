@@ -15,6 +15,7 @@ import com.arjuna.ats.internal.arjuna.objectstore.ShadowingStore;
 import com.arjuna.common.internal.util.ClassloadingUtility;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
+import java.io.File;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.DirectoryStream;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -73,14 +75,23 @@ final class PreviousObjectStore {
      */
     private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
         // Opening a store creates root, so only this directory shows that it has held decisions.
-        boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
+        Path decisionDirectory = root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1));
+        boolean wasUsed = Files.exists(decisionDirectory);
         importStore(log, type, idFile, () -> {
             Map<String, byte[]> records = readFiles(root);
             if (wasUsed && isOwnStore(log, idFile) && !RunHistory.mayReplaceLostLog(log)) {
-                ProcessHistory.addImportRecord(records);
+                ProcessHistory.addImportRecords(records, findLastWriteSeconds(decisionDirectory.toFile()));
             }
             return records;
         });
+    }
+
+    /** Each record's creation and deletion modifies directory, or a child of it. An error gives an earlier time. */
+    private static long findLastWriteSeconds(File directory) {
+        long childMillis = Stream.ofNullable(directory.listFiles()).flatMap(Stream::of)
+                .mapToLong(File::lastModified)
+                .max().orElse(0);
+        return TimeUnit.MILLISECONDS.toSeconds(Math.max(directory.lastModified(), childMillis));
     }
 
     /** Release 0.1 left no ID file, so a store without one counts as this manager's unless it shows another. */

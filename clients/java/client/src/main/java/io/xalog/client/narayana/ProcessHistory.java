@@ -22,6 +22,7 @@ import javax.transaction.xa.Xid;
 final class ProcessHistory implements XAResourceOrphanFilter {
     private static final System.Logger LOGGER = System.getLogger(ProcessHistory.class.getName());
     private static final String IMPORT_KEY = "import-time";
+    private static final String LAST_WRITE_KEY = "imported-write-time";
 
     /** process includes the time, because the process ID is a port, which a later process can have too. */
     private record UidFields(String process, long unixSeconds, long counter) {
@@ -47,9 +48,12 @@ final class ProcessHistory implements XAResourceOrphanFilter {
         syncTransaction(new Uid());
     }
 
-    /** An imported store does not list its processes, so it stands for all others that started before the import. */
-    static void addImportRecord(Map<String, byte[]> records) {
-        records.put(IMPORT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(Instant.now().getEpochSecond()).array());
+    /** An imported store does not list its processes, so it stands for those that started early enough. */
+    static void addImportRecords(Map<String, byte[]> records, long lastWriteSeconds) {
+        long nowSeconds = Instant.now().getEpochSecond();
+        records.put(IMPORT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(nowSeconds).array());
+        records.put(LAST_WRITE_KEY,
+                ByteBuffer.allocate(Long.BYTES).putLong(Math.min(lastWriteSeconds, nowSeconds)).array());
     }
 
     void addTransaction(Uid uid) {
@@ -62,19 +66,26 @@ final class ProcessHistory implements XAResourceOrphanFilter {
         ranges.syncTransaction(fields.process(), fields.counter());
     }
 
+    /** For a branch whose context names a run of this log, which shows that its process used the imported store. */
     boolean containsTransaction(Xid xid) {
+        return containsTransaction(xid, IMPORT_KEY);
+    }
+
+    private boolean containsTransaction(Xid xid, String timeKey) {
         UidFields fields = UidFields.parseUid(new XidImple(xid).getTransactionUid());
         if (ranges.containsSeries(fields.process())) {
             return ranges.containsTransaction(fields.process(), fields.counter());
         }
-        byte[] importTime = log.findRecord(IMPORT_KEY);
-        return importTime != null && fields.unixSeconds() <= ByteBuffer.wrap(importTime).getLong();
+        byte[] latestStart = log.findRecord(timeKey);
+        return latestStart != null && fields.unixSeconds() <= ByteBuffer.wrap(latestStart).getLong();
     }
 
+    /** Without a context, nothing shows that a process which started after its last write used the imported store. */
     @Override
     public Vote checkXid(Xid xid) {
         if (xid.getFormatId() != XATxConverter.FORMAT_ID
-                || !TxControl.getXANodeName().equals(XAUtils.getXANodeName(xid)) || containsTransaction(xid)) {
+                || !TxControl.getXANodeName().equals(XAUtils.getXANodeName(xid))
+                || containsTransaction(xid, LAST_WRITE_KEY)) {
             return Vote.ABSTAIN;
         }
         LOGGER.log(Level.WARNING, "XID " + new XidImple(xid) + " stays in doubt for an operator: the decision log "

@@ -17,6 +17,7 @@ import io.xalog.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
@@ -180,8 +181,9 @@ class CrashRecoveryTest extends ParticipantsFixture {
 
     @Test
     void secondImportOfAnOldStoreDoesNotReplaceALostLog() throws Exception {
-        createOldStore();
         crashInBookings(Manager.NARAYANA);
+        // Another JVM that shares it may have written to it since.
+        createOldStore();
         Files.delete(resolveLog(Manager.NARAYANA));
         assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
@@ -213,8 +215,28 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
 
-    private void createOldStore() throws IOException {
-        Files.createDirectories(directory.resolve("log/ShadowNoFileLockStore/defaultStore")
+    /** The import is later than the lost process, as it also is with a clock that is ahead. */
+    @Test
+    void directoryFromBeforeTheUpgradeClaimsNoLaterProcess() throws Exception {
+        FileTime lastWriteTime = FileTime.from(Instant.now().minusSeconds(1));
+        crashInBookings(Manager.NARAYANA);
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        Files.setLastModifiedTime(createOldStore(), lastWriteTime);
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
+    }
+
+    @Test
+    void knownBugDirectoryFromBeforeTheUpgradeWithNewTimesClaimsLaterProcesses() throws Exception {
+        crashInBookings(Manager.NARAYANA);
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        createOldStore();
+        runStep(startManager(Manager.NARAYANA), "scan");
+        long preparedCount = queryCount("pg_prepared_xacts");
+        expectFailure("old-log-rolls-back-database-branch", () -> assertEquals(5, preparedCount));
+    }
+
+    private Path createOldStore() throws IOException {
+        return Files.createDirectories(directory.resolve("log/ShadowNoFileLockStore/defaultStore")
                 .resolve(ApplicationFixture.TRANSACTION_DIRECTORY));
     }
 

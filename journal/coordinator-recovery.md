@@ -109,6 +109,7 @@ The log may be an old copy, and nothing in it can tell. So a missing commit reco
 The claim assumes that:
 
 - One process at a time uses the coordinator's ID. The directory lock cannot see a copy.
+- After restoring an old log, you return to the newer one only while every node is up.
 - A node's disk is not rolled back together with the log.
 
 A commit that is not marked, and that no participant has received, is lost if the log is replaced by a copy from its own epoch: it is rolled back everywhere. Its caller is therefore answered only after the first acknowledgement. If the clock is behind a lost epoch, nodes may refuse the new one; open the coordinator again once the clock has passed it.

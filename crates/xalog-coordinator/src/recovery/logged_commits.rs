@@ -4,6 +4,7 @@
 //! that only if no participant has committed, and no caller is told of an unmarked commit before one has.
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout_at};
 use xalog_proto::{BranchState, Response};
 
 use crate::{
@@ -21,16 +22,25 @@ fn shows_marked_vote(result: &ResponseResult) -> bool {
 }
 
 impl Shared {
+    /// A branch in doubt waits at most `delivery_timeout` for the other answers, so that a node that is down keeps
+    /// no committed keys locked on the others. `deadline` is the end of that wait, once it has begun.
     pub(super) async fn check_logged_commit(
         &self,
         id: TransactionId,
         stores: &[StoreKey],
+        deadline: &mut Option<Instant>,
     ) -> Result<Decision, Undecided> {
         let ask_store = |&store: &StoreKey| self.get_branch(id, store).map(move |result| (store, result));
         let mut results: FuturesUnordered<_> = stores.iter().map(ask_store).collect();
         let (mut missing_stores, mut rolled_back_store) = (Vec::new(), None);
         let (mut has_open_branch, mut has_accepted_loss) = (false, false);
-        while let Some((store, result)) = results.next().await {
+        loop {
+            let next_result = match deadline.filter(|_| has_open_branch && rolled_back_store.is_none()) {
+                Some(deadline) => timeout_at(deadline, results.next()).await,
+                None => Ok(results.next().await),
+            };
+            let Ok(next_result) = next_result else { return Ok(Decision::Commit) };
+            let Some((store, result)) = next_result else { break };
             if shows_marked_vote(&result) {
                 return Ok(Decision::Commit);
             }
@@ -45,9 +55,17 @@ impl Shared {
                 Evidence::NotVoted | Evidence::Inconclusive => has_open_branch |= answer.is_listed,
             }
             has_accepted_loss |= answer.may_have_lost_records;
+            if has_open_branch && deadline.is_none() {
+                *deadline = Instant::now().checked_add(self.options.delivery_timeout);
+            }
         }
         if !missing_stores.is_empty() {
-            return Err(Undecided::Unanswered(missing_stores));
+            return match deadline.filter(|_| has_open_branch && rolled_back_store.is_none()) {
+                Some(deadline) if Instant::now() >= deadline => Ok(Decision::Commit),
+                // Without a store to wait for, the caller asks again after its backoff.
+                Some(_) => Err(Undecided::Unanswered(Vec::new())),
+                None => Err(Undecided::Unanswered(missing_stores)),
+            };
         }
         if has_accepted_loss && !has_open_branch {
             let xid = self.id.encode_xid(id);

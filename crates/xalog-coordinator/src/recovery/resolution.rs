@@ -76,12 +76,12 @@ impl Shared {
     }
 
     async fn resolve_transaction(&self, id: TransactionId, resolution: Resolution) {
-        let (mut backoff, mut is_queued) = (MIN_RESOLUTION_BACKOFF, true);
+        let (mut backoff, mut is_queued, mut deadline) = (MIN_RESOLUTION_BACKOFF, true, None);
         loop {
             let result = match &resolution {
                 Resolution::Marked(transaction) => transaction.find_decision(self).await,
                 Resolution::Unmarked(stores) => self.find_unmarked_decision(id, stores).await,
-                Resolution::LoggedCommit(stores) => self.check_logged_commit(id, stores).await,
+                Resolution::LoggedCommit(stores) => self.check_logged_commit(id, stores, &mut deadline).await,
             };
             self.record_resolution(id, &result);
             // Nobody waits for an operator's decision, which a later attempt finds.

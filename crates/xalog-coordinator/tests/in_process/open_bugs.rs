@@ -72,3 +72,18 @@ async fn transaction_stays_atomic_when_a_copy_of_the_log_runs_while_the_owner_is
     decided.deliver().await.unwrap_err();
     assert_eq!(cluster.list_presence("k").await, [false; 2], "the transaction is split");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the transaction is split")]
+async fn transaction_stays_atomic_when_a_newer_log_returns_while_a_participant_is_silent() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
+    owner.close().await;
+    cluster.nodes[0].decide(&decided.get_xid(), Decision::Rollback, None).await;
+    cluster.nodes[0].proxy.set_flow(Flow::RequestsHeld);
+
+    let _second = cluster.open_without_waiting(build_short_delivery_options()).await;
+    wait_until(async || cluster.count_in_doubt().await == 0).await;
+    assert_eq!(cluster.list_presence("k").await, [false; 2], "the transaction is split");
+}

@@ -170,15 +170,13 @@ async fn continuous_recovery_never_splits_or_aborts_a_live_booking() {
 async fn participants_are_found_by_store_id_after_the_endpoint_list_changes() {
     let mut cluster = Cluster::start(3).await;
     let first = cluster.open_coordinator().await;
-    let decided = prepare_puts(&first, 0..3, "k").await.log_commit().await.unwrap();
+    let decided = prepare_puts(&first, 0..2, "k").await.log_commit().await.unwrap();
     first.close().await;
-    cluster.nodes[2].decide(&decided.get_xid(), Decision::Commit, None).await;
 
     let unlisted_endpoint = cluster.get_endpoints().remove(1);
     let endpoints = [2, 0].map(|index| cluster.get_endpoints().remove(index));
-    let second =
-        Coordinator::open(&cluster.get_coordinator_directory(), &endpoints, build_options()).await.unwrap();
-    cluster.wait_for_states(&decided.get_xid(), &[Committed, Prepared, Committed]).await;
+    let second = cluster.open_at(&endpoints, build_short_delivery_options()).await;
+    cluster.wait_for_states(&decided.get_xid(), &[Committed, Prepared, Unspecified]).await;
     let report = second.recover(SHORT_WAIT).await;
     assert!(
         report.unreachable.iter().any(|node| node.endpoint.as_ref() == Some(&unlisted_endpoint)),
@@ -188,7 +186,7 @@ async fn participants_are_found_by_store_id_after_the_endpoint_list_changes() {
 
     cluster.nodes[1].move_to_new_endpoint().await;
     let _third = cluster.open_coordinator().await;
-    assert_eq!(cluster.list_presence("k").await, [true; 3]);
+    assert_eq!(cluster.list_presence("k").await, [true, true, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

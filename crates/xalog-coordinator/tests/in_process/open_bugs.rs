@@ -81,7 +81,7 @@ async fn transaction_stays_atomic_when_a_newer_log_returns_while_a_participant_i
     let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
     owner.close().await;
     cluster.nodes[0].decide(&decided.get_xid(), Decision::Rollback, None).await;
-    cluster.nodes[0].proxy.set_flow(Flow::RequestsHeld);
+    cluster.nodes[0].proxy.set_target(None);
 
     let _second = cluster.open_without_waiting(build_short_delivery_options()).await;
     wait_until(async || cluster.count_in_doubt().await == 0).await;

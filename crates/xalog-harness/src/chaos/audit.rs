@@ -3,12 +3,32 @@
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_client::{Client, ClientOptions, operation::scan};
-use xalog_proto::{GetBranchRequest, ReadRequest, Xid};
+use xalog_proto::{GetBranchRequest, ReadRequest, Request, Xid};
 
 use super::direct_load::send_until_answered;
+use crate::history::{Exchange, History};
 
 const SCAN_PAGE_ROWS: u32 = 1000;
 const QUERY_CONCURRENCY: usize = 256;
+
+/// Asks for the outcome of each branch on `node` whose `Commit` has had no response. Nobody else does if its
+/// coordinator has lost its log since, and the history must show whether the branch has committed.
+pub async fn query_unanswered_commits(history: &History, node: usize, endpoint: &str) -> Result<()> {
+    let client = &Client::new(endpoint, ClientOptions::default())?;
+    let is_unanswered_commit = |exchange: &&Exchange| {
+        exchange.node as usize == node
+            && matches!(exchange.request, Request::Commit(_))
+            && exchange.response.is_none()
+    };
+    let commits = history.exchanges.iter().filter(is_unanswered_commit);
+    let queries = stream::iter(commits).map(|commit| {
+        send_until_answered(move || {
+            client.get_branch(GetBranchRequest { xid: commit.request.get_xid().cloned() })
+        })
+    });
+    // The outcome may be released, and the checker judges every answer.
+    queries.buffer_unordered(QUERY_CONCURRENCY).try_for_each(async |_| Ok(())).await
+}
 
 /// Lists the in-doubt branches, scans every key and queries the outcomes of `xids`. Returns the number
 /// of rows and in-doubt branches.

@@ -20,7 +20,7 @@ use xalog_proto::Xid;
 
 use super::{
     ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, Nodes, RESOLUTION_TIMEOUT,
-    audit::read_node_contents,
+    audit::{query_unanswered_commits, read_node_contents},
     direct_load::{ROLES, Role, run_direct_client},
     faults::{Target, inject_fault},
     mirror_faults::restart_with_empty_disk,
@@ -200,6 +200,13 @@ impl Run<'_> {
     /// then after a recovery from its mirrors or followers alone.
     fn audit_nodes(&self, xids: &[Vec<Xid>]) -> Result<()> {
         self.system.recorder.record_event(EventKind::AuditStarted(()));
+        let history = self.system.recorder.load_history()?;
+        for (node, endpoint) in self.system.endpoints.iter().enumerate() {
+            self.runtime
+                .block_on(query_unanswered_commits(&history, node, endpoint))
+                .context("the audit failed")?;
+        }
+        drop(history);
         let read_nodes = || {
             let reads = self
                 .system

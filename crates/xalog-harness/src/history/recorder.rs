@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use xalog_proto::{MultiplexRequest, MultiplexResponse, Request, Response, operation::Kind};
 
-use super::{Event, EventKind};
+use super::{Event, EventKind, History};
 
 /// A longer value is recorded as its first `VALUE_PREFIX_BYTES` bytes and a 64-bit hash of all of it.
 const VALUE_PREFIX_BYTES: usize = 16;
@@ -83,6 +83,13 @@ impl Recorder {
 
     pub fn record_event(&self, kind: EventKind) {
         self.record_node_event(0, kind);
+    }
+
+    /// Returns the events so far. Holds the lock, so that the file ends with a whole event.
+    pub fn load_history(&self) -> Result<History> {
+        let mut state = self.state.lock();
+        state.file.flush().with_context(|| format!("cannot write the history {:?}", self.path))?;
+        History::load(&self.path)
     }
 
     /// Fails if any event could not be written.

@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use xalog_client::{AdminClient, Client, ClientOptions};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_engine::mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S;
+use xalog_log::get_epoch_counter;
 use xalog_proto::{GetTransactionResponse, HistoryPoint};
 
 use crate::{
@@ -17,7 +19,11 @@ use crate::{
 fn has_unaccepted_loss(response: &GetTransactionResponse, point: &HistoryPoint) -> bool {
     match response.intact_history.iter().find(|own| own.incarnation == point.incarnation) {
         Some(own) => own.synced_position < point.synced_position,
-        None => response.loss_time_unix_s == 0,
+        // An accepted loss covers the incarnations below its counter, and its time is one second after that.
+        None => {
+            ACCEPTED_LOSS_ORIGIN_UNIX_S + get_epoch_counter(point.incarnation) as i64 + 1
+                >= response.loss_time_unix_s
+        }
     }
 }
 

@@ -309,9 +309,21 @@ async fn a_catch_up_from_an_old_mirror_keeps_the_accepted_loss() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resolve_accepts_no_loss_that_the_store_has_not_accepted() {
+    for has_earlier_loss in [false, true] {
+        check_resolve_on_old_disk(has_earlier_loss).await;
+    }
+}
+
+async fn check_resolve_on_old_disk(has_earlier_loss: bool) {
+    let accept_loss = |path: &PathBuf| {
+        run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
+    };
     let mut fleet = Fleet::start(1, &[]).await;
     let (coordinator_path, old_path) = (fleet.get_path("coordinator"), fleet.get_path("old"));
     fleet.cluster.nodes[0].kill().unwrap();
+    if has_earlier_loss {
+        accept_loss(&fleet.cluster.nodes[0].data_directory);
+    }
     let copy = std::process::Command::new("cp")
         .arg("-R")
         .args([&fleet.cluster.nodes[0].data_directory, &old_path])
@@ -330,7 +342,7 @@ async fn resolve_accepts_no_loss_that_the_store_has_not_accepted() {
     let store_id = fleet.get_store_id(0);
     resolve_with(&fleet, "--accept-data-loss", &store_id).assert_failure(4, "`xalog accept-data-loss`");
     fleet.cluster.nodes[0].kill().unwrap();
-    run_xalog(&["accept-data-loss", "--data-directory", old_path.to_str().unwrap()]).assert_success();
+    accept_loss(&old_path);
     fleet.cluster.nodes[0].start().unwrap();
     fleet.wait_until_ready().await;
     resolve_with(&fleet, "--accept-data-loss", &store_id).assert_success();

@@ -71,5 +71,5 @@ so eight cores cannot exceed about 2.8 GB/s.
 
 ## Limits
 
-A damaged checkpoint at startup still means a rebuild. A follower does not scrub its tables. A new branch is refused if its XID needs a lost part of an outcome table.
+A start rebuilds only if [the copy of the checkpoint](bugs/k40-damaged-checkpoint-replays-whole-log.md) is unusable too. A follower does not scrub its tables. A new branch is refused if its XID needs a lost part of an outcome table.
 Without a mirror, the cleaner copies a damaged value into a new batch, after which only a read or `xalog verify` reports it.

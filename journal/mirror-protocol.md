@@ -22,7 +22,7 @@ Each mirror gets its batches on a TCP or TLS connection of their own, to the por
 
 **Snapshots.** The sender pins a checkpoint and the manifest, and lists their files with versions that identify their content. The receiver stages the files that it lacks, verifies the segments, and installs them in one step that survives a crash, so it has its old copy until it has the new one. A mirror's process installs nothing before its first promise. The node sends one about every second, which is how a mirror follows the cleaner, in chunks that start at 128 KiB so that batches do not queue behind them. [Backups](../docs/backup.md) use the same code.
 
-**Space.** Give a mirror a volume of the node's size. Only a snapshot frees its space, and a snapshot first needs room for the files that the mirror lacks.
+**Space.** Give a mirror a volume of the node's size. Only a snapshot frees its space, and a snapshot first needs room for the files that the mirror lacks. [The node keeps that room](mirror-space.md#a-smaller-or-a-filled-volume) on the mirror that has the most.
 
 | Condition | Result |
 |---|---|

@@ -25,6 +25,7 @@ use xalog_platform::{
 use crate::{
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
+    exchanged_file::replace_by_exchange,
     hard_links::COPY_SEGMENT,
     manifest::{
         CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
@@ -244,13 +245,21 @@ impl LogDirectory {
 
     /// Readers see the change only once it is durable.
     pub(crate) fn update_manifest(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), LogError> {
+        self.write_manifest(change, metadata_file::replace)
+    }
+
+    fn write_manifest(
+        &self,
+        change: impl FnOnce(&mut Manifest),
+        replace_file: fn(&dyn FileSystem, &Path, &[u8]) -> Result<(), LogError>,
+    ) -> Result<(), LogError> {
         let mut is_dirty = self.is_manifest_dirty.lock();
         let mut manifest = Manifest::clone(&self.get_manifest());
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
         change(&mut manifest);
         manifest.remove_unused_seeds();
         let path = self.path.join(MANIFEST_FILE_NAME);
-        metadata_file::replace(&*self.environment.file_system, &path, &metadata_file::encode(&manifest))?;
+        replace_file(&*self.environment.file_system, &path, &metadata_file::encode(&manifest))?;
         *self.manifest.write() = Arc::new(manifest);
         *is_dirty = false;
         self.has_older_format.store(false, Ordering::Relaxed);
@@ -308,7 +317,7 @@ impl LogDirectory {
             return Ok(());
         }
         let _guard = self.hold_ownership()?;
-        self.update_manifest(|_| ())
+        self.write_manifest(|_| (), replace_by_exchange)
             .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })
     }
 

@@ -5,6 +5,7 @@ mod checksum_seed;
 mod directory;
 mod epoch_rounds;
 mod error;
+mod exchanged_file;
 mod follower;
 mod free_space;
 mod hard_links;

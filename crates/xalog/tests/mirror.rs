@@ -327,6 +327,18 @@ async fn a_damaged_index_table_is_taken_from_the_mirror_whose_copy_is_intact() {
 }
 
 #[tokio::test]
+async fn a_mirror_without_its_index_directory_confirms_batches() {
+    let (mut node, _) = start_cluster(1, 1);
+    let client = node.create_client();
+    try_put(&client, "first", "value").await.unwrap();
+    let mirror = &mut node.process.mirrors[0];
+    mirror.kill().unwrap();
+    fs::remove_dir_all(mirror.data_directory.join("index")).unwrap();
+    mirror.start().unwrap();
+    timeout(LONG_TIMEOUT, try_put(&client, "second", "value")).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_mirror_keeps_its_index_when_the_node_loses_a_table() {
     let (mut node, _) = start_cluster(1, 1);
     let [node_index, mirror_index] =

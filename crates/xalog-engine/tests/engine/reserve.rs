@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::Path, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::EngineOptions;
 use xalog_log::metadata_file;
-use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_platform::simulated_disk::{IoKind, SimulatedDisk};
 use xalog_proto::{
     Completion::{self, Commit, Prepare, Unspecified},
     ErrorCode, ExecuteRequest, Operation, RollbackCondition, RollbackRequest,
@@ -314,6 +314,28 @@ async fn a_lost_index_of_ascending_keys_is_repaired_on_a_full_volume() {
 async fn a_lost_index_of_scattered_keys_is_repaired_on_a_full_volume() {
     check_index_repair(|number| (0..20).flat_map(|index| list_long_keys(index * 1000 + number, 1)).collect())
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn decisions_within_a_segment_take_nothing_from_the_reserve() {
+    let node = TestNode::create(EngineOptions::default());
+    node.disk.set_capacity(80 << 20);
+    let names: Vec<String> = (0..20).map(|index| format!("held{index}")).collect();
+    for name in &names {
+        node.start(name, vec![put(name, "value")], Prepare).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    sleep(REQUEST_TIMEOUT).await;
+    node.disk.take_free_space();
+    sleep(REQUEST_TIMEOUT).await;
+    // Another process can take what a new file needs, between the release and its use.
+    let count_creations = || node.disk.get_operation_count(Some(IoKind::Create));
+    let creation_count = count_creations();
+    for name in &names {
+        node.commit(name).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(count_creations(), creation_count);
 }
 
 /// An open bug: see `journal/bugs/k28-another-process-takes-the-reserve.md`.

@@ -305,7 +305,9 @@ async fn any_missing_file_is_corruption() {
         append_durably(&log, number).await;
     }
     log.close().await;
-    let paths = disk.list_files(DIRECTORY);
+    let mut paths = disk.list_files(DIRECTORY);
+    // It holds the previous manifest, and is never read.
+    paths.retain(|path| !path.ends_with("manifest.tmp"));
     assert!(paths.len() >= 5);
     for path in paths {
         let disk = disk.fork(1);

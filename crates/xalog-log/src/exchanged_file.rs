@@ -1,0 +1,40 @@
+//! Replaces a metadata file that changes often, without taking or freeing a block. On a full volume, another
+//! process could get such a block between its release from the reserve and its use.
+
+use std::{io, path::Path};
+
+use xalog_platform::file_system::FileSystem;
+
+use crate::{
+    error::{IoAction, IoContext, LogError},
+    metadata_file::get_temporary_path,
+};
+
+/// [`crate::metadata_file::replace`], but the previous content stays in the temporary file, which the next call
+/// overwrites. The caller holds the directory's lock, and has synced the directory since any earlier process ended.
+pub fn replace_by_exchange(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
+    let temporary_path = get_temporary_path(path);
+    let write_file = || {
+        let is_reusable =
+            |length| length <= bytes.len() as u64 && !file_system.is_hard_linked(&temporary_path);
+        let file = match file_system.open_for_writing(&temporary_path) {
+            Ok(file) if is_reusable(file.get_length()?) => file,
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => file_system.create_file(&temporary_path)?,
+        };
+        file.write_at(bytes, 0).map(|()| file)
+    };
+    let file = write_file().with_path(IoAction::Write, &temporary_path)?;
+    file.sync().with_path(IoAction::Sync, &temporary_path)?;
+    drop(file);
+    let result = match file_system.exchange_files(&temporary_path, path) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::NotFound) => {
+            file_system.rename_file(&temporary_path, path)
+        }
+        result => result,
+    };
+    result.with_path(IoAction::Rename, &temporary_path)?;
+    // The exchange has happened, so even ENOSPC must not read as "no effect".
+    let directory = path.parent().expect("a file path has a parent");
+    file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)
+}

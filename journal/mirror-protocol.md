@@ -27,7 +27,7 @@ Each mirror gets its batches on a TCP or TLS connection of their own, to the por
 | Condition | Result |
 |---|---|
 | The cleaner's output since the last snapshot exceeds an eighth of a mirror's free space | The cleaner waits for the next snapshot, so the link limits its speed. It leaves a failed mirror behind only while another keeps up. |
-| The batches since the last snapshot exceed the free space | The mirror refuses further ones, and the node sends a snapshot at full speed. With one mirror, requests wait meanwhile. |
+| The batches since the last snapshot exceed the free space | An only mirror refuses further ones, and the node sends a snapshot at full speed. Requests wait meanwhile. |
 | A snapshot fits only without the old index tables | The receiver deletes those first. A promotion before the snapshot is installed rebuilds the index. |
 | A snapshot fits only without the old segments, and the mirror lacks confirmed records or another one confirms that it has them all | The mirror stops counting, creates `log/incomplete` and deletes them. It cannot be promoted until it has caught up, also after a crash. A node with an old disk does the same. |
 | A snapshot does not fit otherwise | `xalog mirrors` names the bytes needed. The only complete mirror is never discarded. |

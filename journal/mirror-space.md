@@ -22,7 +22,7 @@ Only the last was built.
 | Always delete the old files first | With one mirror, either commits stop for a whole copy, or the node's disk is the only one. |
 | **A budget for the cleaner, and a discard only where the store does not depend on the copy** | The only mirror stays complete at every moment. |
 
-The cleaner may be an eighth of the mirror's free space ahead, and always one pass. Batches take up to half. The rest covers two passes in progress and new head segments, which are each at most a sixteenth of the node's free space. Recycled files and old index tables are deleted when needed, since both can be recomputed.
+The cleaner may be an eighth of the mirror's free space ahead, and always one pass. On an only mirror, batches take up to half. The rest covers two passes in progress and new head segments, which are each at most a sixteenth of the node's free space. Recycled files and old index tables are deleted when needed, since both can be recomputed.
 
 The cost: the link limits the cleaner, and so in the end the write rate. The cleaner does nothing after a start until the first snapshot, and stops while the only mirror is down.
 
@@ -57,6 +57,7 @@ Now the mirror with the most space is one more volume of the store, under the ru
 | The mirror reports its free space together with its segments and tables: before a session's first batch, after each snapshot, and each second | The node had added its own spare segments to a figure that the mirror measured without them, and did not count the growth of the index. |
 | The node subtracts what the mirror lacks. That limits spare segments, passes and merges | So the next snapshot always fits. Deletes and rollbacks end with the spare segments, and need no limit of their own. |
 | Only the limit for values counts what the mirror is going to remove | A late snapshot would otherwise refuse them. For the same reason a new branch waits for up to 10 s if only a snapshot is missing. |
+| Values may take two thirds of what is left until the next update | Padding and unused ends of segments let one burst of 7 KB values fill a simulated mirror. |
 | A pass waits for the snapshot of the previous one while the mirror uses its reserve | A mirror stages an output before it frees the victims. |
 | The mirror keeps a reserve of the node's size, and its spare segments leave the node's floor | Another process could take everything. The mirror also allocated two segments beyond the node's last, from the room of the pass. |
 

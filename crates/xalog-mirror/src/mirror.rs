@@ -294,7 +294,8 @@ impl Mirror {
                     self.refill_reserve(Some(reserve.length))
                         .inspect_err(|error| self.record_failure(error))?;
                 }
-                let reply = self.space_guard.execute(&self.replica, request, data);
+                let is_only_mirror = state.membership.members.len() <= 1;
+                let reply = self.space_guard.execute(&self.replica, request, data, is_only_mirror);
                 return reply.inspect_err(|error| self.record_failure(error));
             }
         };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xalog_log::{Manifest, ReplicaSpace, SegmentId};
+use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SpaceReport {
@@ -50,8 +50,14 @@ impl SpaceReport {
         // These head segments were written and removed since the report. The mirror has received them as batches.
         let unlisted_count =
             manifest.next_head_number.saturating_sub(self.open_head_number + later_head_count);
+        // The mirror does not know of the outputs that it lacks, so its own spare segments may take their room.
+        let lacks_output = manifest
+            .segments
+            .keys()
+            .any(|segment| !segment.is_head() && !self.segments.contains_key(segment));
+        let transient_bytes = (unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT) * head_length;
         ReplicaSpace {
-            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + unlisted_count * head_length),
+            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + transient_bytes),
             eventual_bytes: (self.available_bytes + removed_bytes).saturating_sub(missing_bytes),
             has_snapshot_failed,
         }

@@ -405,8 +405,9 @@ impl DiskSpace {
         self.are_mirrors_low.store(mirror_bytes_for_values == 0 || mirror_bytes < reserve_size, Relaxed);
         let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(pending_bytes));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
+        // Padding and the unused ends of segments take up to the other third, and the next update measures them.
         // Records must fit before that snapshot too: in a spare segment, and above the floor.
-        let mirror_value_bytes = mirror_bytes_for_values
+        let mirror_value_bytes = (mirror_bytes_for_values - mirror_bytes_for_values / 3)
             .min(mirror_bytes.saturating_sub(floor).saturating_add(segment_size))
             .saturating_sub(pending_bytes);
         self.are_mirrors_limiting.store(mirror_value_bytes < value_bytes, Relaxed);
@@ -444,7 +445,8 @@ impl DiskSpace {
             }
             _ => {}
         }
-        if is_full || log.is_out_of_space() {
+        // If only the mirrors lack space, a broken pin would fail the snapshot that frees theirs.
+        if is_full || (log.is_out_of_space() && (lacks_inodes || usable_bytes < floor + segment_size)) {
             log.delete_unused_files()?;
         } else if self.get_free_bytes_for_values() < 2 * compute_cleaning_margin(log) {
             // A victim that waits to be recycled frees nothing. Pinned files stay until the volume is full.

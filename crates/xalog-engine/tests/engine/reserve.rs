@@ -170,15 +170,26 @@ async fn rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
     check_deletes_after_outcomes(try_rollback).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
+async fn check_deletes_after_conditional_rollbacks(condition: RollbackCondition) {
     check_deletes_after_outcomes(async |node, name| {
-        let condition = RollbackCondition::UnlessFenced.into();
+        let condition = condition.into();
         node.send_rollback(RollbackRequest { xid: to_xid(name), condition, ..Default::default() })
             .await
             .is_ok()
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
+    check_deletes_after_conditional_rollbacks(RollbackCondition::UnlessFenced).await;
+}
+
+/// An open bug: see `journal/bugs/refused-bookings-consume-the-reserve.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn rollbacks_of_a_resolver_leave_the_reserve_for_deletes() {
+    check_deletes_after_conditional_rollbacks(RollbackCondition::UnlessVoted).await;
 }
 
 #[tokio::test(start_paused = true)]

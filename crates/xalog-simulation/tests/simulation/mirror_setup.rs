@@ -32,6 +32,8 @@ const COMMIT_LENGTH: u64 = 8 << 10;
 pub struct NetworkState {
     pub mirrors: BTreeMap<usize, Arc<Mirror>>,
     pub file_delay: Duration,
+    /// The mirror to which `file_delay` does not apply.
+    pub undelayed_index: Option<usize>,
     pub promise_delay: Duration,
     pub discard_calls: Vec<Call>,
     /// How many transfers of a snapshot have begun.
@@ -81,7 +83,7 @@ impl Peer for Connection {
         }
         let delay = match call.request {
             Request::Promise { .. } => state.promise_delay,
-            _ if self.is_for_files => state.file_delay,
+            _ if self.is_for_files && state.undelayed_index != Some(index) => state.file_delay,
             _ => Duration::ZERO,
         };
         Box::pin(async move {

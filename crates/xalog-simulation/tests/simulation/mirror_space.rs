@@ -423,6 +423,45 @@ fn a_large_record_waits_until_the_mirror_has_removed_the_segments_that_the_node_
 }
 
 #[test]
+fn late_snapshots_interrupt_neither_of_two_mirrors() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        setup.network.state.lock().file_delay = Duration::from_millis(300);
+        for number in 0..count_rows(400) {
+            let put = build_put(&(number % 10).to_be_bytes(), &[2; 7000]);
+            commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+            if number % 10 == 0 {
+                setup.clean_log().await;
+            }
+            let mirrors = setup.get_node().list_mirrors();
+            assert!(mirrors.iter().all(|mirror| mirror.last_error.is_none()), "{mirrors:?}");
+        }
+    });
+}
+
+/// An open bug: see `journal/bugs/healthy-follower-discards-its-copy.md`.
+#[test]
+#[should_panic(expected = "a mirror has discarded its copy")]
+fn a_mirror_with_slower_snapshots_than_the_other_keeps_its_copy() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, CAPACITY).await;
+        setup.node_disk.set_capacity(CAPACITY);
+        let row_count = count_rows(50);
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        setup.network.state.lock().undelayed_index = Some(1);
+        for number in 0..3 * row_count {
+            let put = build_put(&(number % row_count).to_be_bytes(), &[2; 7000]);
+            commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+            sleep(Duration::from_millis(5)).await;
+        }
+        setup.wait_for_mirror().await;
+        assert_eq!(setup.count_discards(), 0, "a mirror has discarded its copy");
+    });
+}
+
+#[test]
 fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decisions() {
     for condition in [RollbackCondition::UnlessFenced, RollbackCondition::UnlessVoted] {
         build_runtime().block_on(async {

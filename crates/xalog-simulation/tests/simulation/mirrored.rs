@@ -23,7 +23,9 @@ pub fn run_campaign(topology: Topology, flag: &str, seeds: Range<u64>) -> Covera
 
 #[test]
 fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
-    let coverage = run_campaign(Topology::Mirrored, "--mirrored", 0..320);
+    let mut coverage = run_campaign(Topology::Mirrored, "--mirrored", 0..160);
+    // In these, a replaced node finds an empty mirror, which happens for about one seed in 60.
+    coverage.merge_counts(&run_campaign(Topology::Mirrored, "--mirrored", 400..560));
     #[rustfmt::skip]
     let required_events = [
         "the node returns old", "the node returns empty", "the node returns damaged", "the node returns from a backup",

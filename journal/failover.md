@@ -157,4 +157,5 @@ A planned transfer missed its 100 ms here. It writes the state file four times i
 ## Open
 
 - A vote needs a free block for the state file, so a member with a full volume cannot vote.
+- If the leader restarts in the milliseconds between a replacement's first write and the new member's join, the group may need `admit-member`.
 - A removed member keeps running as `joining` until the operator stops it.

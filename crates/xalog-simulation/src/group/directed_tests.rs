@@ -236,6 +236,17 @@ impl Fixture {
         std::mem::replace(&mut self.processes[index], process)
     }
 
+    fn has_new_membership(&self, index: usize) -> bool {
+        let bytes = self.processes[index].host.disk.read_file("/data/log/replica");
+        String::from_utf8_lossy(&bytes).contains(&format_address(NEW_INDEX))
+    }
+
+    async fn wait_for_new_membership(&self, index: usize) {
+        while !self.has_new_membership(index) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     fn restart_process(&mut self, index: usize) {
         let disk = self.processes[index].host.disk.fork(self.seed);
         disk.crash_process();
@@ -338,14 +349,8 @@ fn leader_whose_checkpoints_stall_is_replaced() {
 async fn restart_during_replacement(fixture: &mut Fixture) -> bool {
     fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
     fixture.start_replacement().await;
-    let has_membership = |index: usize| {
-        let bytes = fixture.processes[index].host.disk.read_file("/data/log/replica");
-        String::from_utf8_lossy(&bytes).contains(&format_address(NEW_INDEX))
-    };
-    while !has_membership(LEADER_INDEX) {
-        sleep(Duration::from_millis(1)).await;
-    }
-    let is_early = !has_membership(RETAINED_INDEX);
+    fixture.wait_for_new_membership(LEADER_INDEX).await;
+    let is_early = !fixture.has_new_membership(RETAINED_INDEX);
     fixture.restart_process(RETAINED_INDEX);
     is_early
 }
@@ -394,6 +399,24 @@ fn group_recovers_from_a_crash_of_every_member_during_a_replacement() {
         fixture.network.0.lock().cut_links.clear();
         let election = timeout(Duration::from_secs(25), fixture.later_leaderships.select_next_some()).await;
         assert!(election.is_ok(), "four intact members elect no leader");
+    });
+}
+
+/// An open bug: `journal/bugs/leader-crash-during-replacement-blocks-election.md`.
+#[test]
+#[should_panic(expected = "one crash stops the group")]
+fn group_recovers_from_a_crash_of_its_leader_during_a_replacement() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
+        fixture.start_replacement().await;
+        fixture.wait_for_new_membership(LEADER_INDEX).await;
+        fixture.isolate_member(NEW_INDEX);
+        fixture.wait_for_new_membership(RETAINED_INDEX).await;
+        fixture.restart_process(LEADER_INDEX);
+        fixture.network.0.lock().cut_links.clear();
+        let election = timeout(Duration::from_secs(25), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "one crash stops the group");
     });
 }
 

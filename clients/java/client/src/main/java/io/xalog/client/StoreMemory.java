@@ -17,6 +17,8 @@ import java.util.Map;
  */
 final class StoreMemory {
     private static final String ACCEPTED_LOSS_PROPERTY = "xalog.acceptDataLoss";
+    /** Only its message tells this refusal from that of an old disk. Another wording would refuse both. */
+    private static final String ACCEPTED_LOSS_TEXT = "accepted loss of data";
     private static final Comparator<HistoryPoint> POINT_ORDER =
             Comparator.comparing(HistoryPoint::getIncarnation, Long::compareUnsigned)
                     .thenComparing(HistoryPoint::getSyncedPosition, Long::compareUnsigned);
@@ -39,14 +41,24 @@ final class StoreMemory {
         ByteString storeId = isPinned ? reportedId : getStoreIdOrDefault(reportedId);
         GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
         HistoryPoint point = decodePoint(log.findRecord(buildPointKey(storeId)));
-        if (point == null) {
-            return request.build();
+        return point == null ? request.build() : request.setKnownPoint(point).setSkipStaleMark(true).build();
+    }
+
+    /**
+     * Forgets the point of a refused check, if both the property and the store have accepted its loss. Any other store
+     * would present a branch as undecided although it may have lost its commit.
+     */
+    boolean tryForgetPoint(GetStoreInfoRequest check, ByteString reportedId, String refusalMessage) {
+        boolean isAccepted = check.getExpectedStoreId().equals(reportedId) && isNamedByProperty(check.getKnownPoint())
+                && refusalMessage.contains(ACCEPTED_LOSS_TEXT);
+        if (isAccepted) {
+            log.removeRecord(buildPointKey(reportedId));
         }
-        if (List.of(System.getProperty(ACCEPTED_LOSS_PROPERTY, "").split(",")).contains(formatPoint(point))) {
-            log.removeRecord(buildPointKey(storeId));
-            return request.build();
-        }
-        return request.setKnownPoint(point).setSkipStaleMark(true).build();
+        return isAccepted;
+    }
+
+    private static boolean isNamedByProperty(HistoryPoint point) {
+        return List.of(System.getProperty(ACCEPTED_LOSS_PROPERTY, "").split(",")).contains(formatPoint(point));
     }
 
     ByteString getStoreIdOrDefault(ByteString defaultId) {
@@ -56,14 +68,16 @@ final class StoreMemory {
 
     /** The incarnation that the check requires, or 0. knownId may be empty. */
     long getIncarnation(ByteString knownId, boolean isPinned) {
-        return buildCheck(knownId, isPinned).getKnownPoint().getIncarnation();
+        HistoryPoint point = buildCheck(knownId, isPinned).getKnownPoint();
+        return isNamedByProperty(point) ? 0 : point.getIncarnation();
     }
 
     /** The remedy for a refused check. The property names the point, so it cannot accept a later loss too. */
     String describeRemedy(GetStoreInfoRequest check, ByteString reportedId) {
         return "; the decision log " + log.getPath() + " remembers that. If it is intended, "
                 + (check.getExpectedStoreId().equals(reportedId)
-                        ? "restart the JVM with -D" + ACCEPTED_LOSS_PROPERTY + "=" + formatPoint(check.getKnownPoint())
+                        ? "run `xalog accept-data-loss` on the stopped node unless you have, and restart the JVM"
+                                + " with -D" + ACCEPTED_LOSS_PROPERTY + "=" + formatPoint(check.getKnownPoint())
                         : "pin the new store's ID");
     }
 

@@ -185,6 +185,9 @@ final class StreamOpener {
             if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
                 throw failure;
             }
+            if (target.tryForgetPoint(check, reportedId, failure.getError().getMessage())) {
+                return;
+            }
             String message = failure.getError().getMessage() + target.describeRemedy(check, reportedId);
             throw new XalogException(failure.getError().toBuilder().setMessage(message).build(), false, null);
         }

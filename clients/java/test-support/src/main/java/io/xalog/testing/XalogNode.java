@@ -88,6 +88,12 @@ public final class XalogNode implements AutoCloseable {
         kill();
         Files.move(getDataDirectory(), directory.resolve("lost-data"));
         runCommand("restore", "--backup-directory", backup, "--data-directory", getDataDirectory().toString());
+        acceptDataLoss();
+    }
+
+    /** Restarts the node. */
+    public void acceptDataLoss() throws IOException {
+        kill();
         runCommand("accept-data-loss", "--data-directory", getDataDirectory().toString());
         start();
     }

@@ -45,6 +45,10 @@ class ReplacedDiskTest extends ApplicationFixture {
         }
         // The store itself is not marked, because the log's point may be from another copy.
         assertNull(createClient(node).get(KEY));
+        try (ChildProcess jvm = startJvm(manager, "jvm", properties)) {
+            assertContains("xalog accept-data-loss", runCommands(jvm, startCommands + " read-first"));
+        }
+        node.acceptDataLoss();
         assertEquals("ok", runCommands(startJvm(manager, "jvm", properties), startCommands + " read-first"));
     }
 

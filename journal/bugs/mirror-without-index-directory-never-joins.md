@@ -1,7 +1,7 @@
 # A copy whose `index/` is missing receives no batch
 
 Status: fixed
-Scripts: none
+Scripts: mirrors8/missing-index-directory-blocks-follower
 
 - **Found by:** a model, in the chaos test, as a regression of [the mirrors' reports](../mirror-space.md#a-smaller-or-a-filled-volume).
 - **Symptom:** Every session with that copy ended at once. With both followers so, the group never served.

@@ -22,6 +22,7 @@ use crate::{
     open_store::OpenStore,
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
     set_state::{MirrorState, SetState},
+    space_policy::estimate_least_space,
     split_brain::require_accepted_risk,
     startup::Statuses,
     state::{FormerMember, Member, MembershipVersion, ReplicaState},
@@ -71,12 +72,8 @@ impl Replicator for SetReplicator {
     }
 
     fn estimate_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
-        let reports = self.state.lock().list_space_reports();
-        let estimates = reports
-            .iter()
-            .map(|(report, has_failed)| report.estimate_space(manifest, index_bytes, *has_failed));
-        // The largest, because one mirror's confirmation suffices.
-        estimates.max_by_key(|space| (space.usable_bytes, space.eventual_bytes))
+        let mirrors = self.state.lock().list_mirror_spaces();
+        estimate_least_space(&mirrors, manifest, index_bytes)
     }
 
     fn wait_for_property(&self, name: &'static str) -> BoxFuture<'_, ()> {

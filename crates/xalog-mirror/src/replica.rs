@@ -283,7 +283,7 @@ impl Replica {
                 self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
             }
             Request::ReserveSpace(reserve) => {
-                return Ok((Response::Space(self.report_space(reserve.spare_segment_floor)?), Bytes::new()));
+                return Ok((Response::Space(self.report_space(reserve)?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install(snapshot) => {

@@ -228,8 +228,7 @@ impl Session<'_> {
     /// Returns whether the queue has all batches after `tip`.
     fn record_confirmation(&self, tip: LogTip, stream: &AppendStream) -> bool {
         self.set.state.modify(|state| {
-            let is_near = tip >= state.sent_tip
-                || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
+            let is_near = state.has_batches_after(tip);
             if let Some(mirror) = state.mirrors.get_mut(self.address) {
                 (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
                 mirror.confirmed_round = stream.confirmed_round;

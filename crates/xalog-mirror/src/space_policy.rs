@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use xalog_log::{Manifest, SegmentId};
+use xalog_log::{LogTip, Manifest, ReplicaSpace, SegmentId};
 
 use crate::{
     set_state::{MirrorState, SetState},
@@ -35,6 +35,41 @@ impl CleaningBudget {
     }
 }
 
+/// A copy of what the node knows, so that an estimate holds no lock that the writer needs.
+pub struct MirrorSpace {
+    report: Arc<SpaceReport>,
+    has_snapshot_failed: bool,
+    /// It keeps up with the batches.
+    is_current: bool,
+}
+
+/// The space of the mirror with the most, because one confirmation suffices. The store also waits for each current
+/// mirror that lacks only a snapshot, which would otherwise fill up and have to discard its copy.
+pub fn estimate_least_space(
+    mirrors: &[MirrorSpace],
+    manifest: &Manifest,
+    index_bytes: u64,
+) -> Option<ReplicaSpace> {
+    let spaces = Vec::from_iter(
+        mirrors
+            .iter()
+            .map(|mirror| mirror.report.estimate_space(manifest, index_bytes, mirror.has_snapshot_failed)),
+    );
+    let mut limit = *spaces.iter().max_by_key(|space| (space.usable_bytes, space.eventual_bytes))?;
+    let largest_bytes = spaces.iter().map(|space| space.eventual_bytes).max()?;
+    for (mirror, space) in mirrors.iter().zip(&spaces) {
+        // A smaller or a filled volume must not make the store refuse what another mirror can take.
+        let reserve_length = mirror.report.reserve_length;
+        let has_equal_space =
+            space.eventual_bytes >= largest_bytes.saturating_sub(reserve_length).max(reserve_length);
+        if mirror.is_current && !space.has_snapshot_failed && has_equal_space {
+            limit.usable_bytes = limit.usable_bytes.min(space.usable_bytes);
+            limit.eventual_bytes = limit.eventual_bytes.max(space.eventual_bytes);
+        }
+    }
+    Some(limit)
+}
+
 impl MirrorState {
     pub fn has_cleaning_budget(&self, manifest: &Manifest) -> bool {
         self.cleaning_budget.is_some_and(|budget| !budget.is_exceeded(manifest))
@@ -50,16 +85,27 @@ impl MirrorState {
 }
 
 impl SetState {
-    /// Of the mirrors on which the store depends, each with whether its latest snapshot has failed. One that is
-    /// down counts only while all are, because its space takes no batch.
-    pub fn list_space_reports(&self) -> Vec<(Arc<SpaceReport>, bool)> {
+    /// Of the mirrors on which the store depends. One that is down counts only while all are, because its space
+    /// takes no batch.
+    pub fn list_mirror_spaces(&self) -> Vec<MirrorSpace> {
         let list_admitted =
             || self.list_members().map(|(_, mirror)| mirror).filter(|mirror| mirror.is_admitted);
         let are_all_down = list_admitted().all(|mirror| mirror.confirmed_tip.is_none());
+        let describe_mirror = |mirror: &MirrorState| {
+            Some(MirrorSpace {
+                report: mirror.space_report.clone()?,
+                has_snapshot_failed: mirror.checkpoint_error.is_some(),
+                is_current: mirror.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip)),
+            })
+        };
         let mirrors = list_admitted().filter(|mirror| are_all_down || mirror.confirmed_tip.is_some());
-        mirrors
-            .filter_map(|mirror| Some((mirror.space_report.clone()?, mirror.checkpoint_error.is_some())))
-            .collect()
+        mirrors.filter_map(describe_mirror).collect()
+    }
+
+    /// Whether the queue has every batch that a mirror at `tip` lacks.
+    pub fn has_batches_after(&self, tip: LogTip) -> bool {
+        tip >= self.sent_tip
+            || self.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch)
     }
 
     /// The cleaner waits for every mirror that follows it. It leaves a failed mirror behind only while

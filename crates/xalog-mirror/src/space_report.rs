@@ -10,6 +10,8 @@ use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId};
 pub struct SpaceReport {
     /// Includes the reserve. It is measured last, so a file that is added meanwhile counts twice and is never missed.
     pub available_bytes: u64,
+    /// What the node has asked for.
+    pub reserve_length: u64,
     pub table_bytes: u64,
     /// The mirror's own lengths, which differ from the node's for head segments.
     pub segments: BTreeMap<SegmentId, u32>,

@@ -66,7 +66,7 @@ pub const MAX_FRAME_SIZE: u32 = 1 << 20;
 /// Chunks grow beyond their minimum size to keep a transfer at about this many, so a mirror whose
 /// checkpoint falls behind gets more bandwidth.
 pub const TARGET_CHUNK_COUNT: u64 = 512;
-/// The cleaner's output may take one byte in this many of a mirror's free space. Batches may take half
+/// The cleaner's output may take one byte in this many of a mirror's free space. An only mirror's batches may take half
 /// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
 pub const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
 /// A backup that reads nothing for this long loses its snapshot.

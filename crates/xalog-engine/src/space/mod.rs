@@ -416,7 +416,11 @@ impl DiskSpace {
             (WriteKind::StoresValues, value_bytes.min(mirror_value_bytes)),
             (
                 WriteKind::FreesNothing,
-                if has_inodes { least_bytes.saturating_sub(reserve_size - segment_size) } else { 0 },
+                if has_inodes {
+                    usable_bytes.min(eventual_mirror_bytes).saturating_sub(reserve_size - segment_size)
+                } else {
+                    0
+                },
             ),
             (WriteKind::DeletesRows, least_bytes.saturating_sub(needs.get_cleaning_floor())),
         ] {

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use xalog_engine::ownership::is_table_file_name;
+use xalog_engine::{mirroring::MirrorReserve, ownership::is_table_file_name};
 use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
 
 use super::{Content, Replica};
@@ -66,11 +66,12 @@ impl Replica {
         Ok(self.measure_free_bytes(&self.files.log_directory)? + recyclable_bytes)
     }
 
-    /// Later spare segments leave `spare_segment_floor` bytes available.
-    pub(super) fn report_space(&self, spare_segment_floor: u64) -> Result<SpaceReport> {
+    /// Later spare segments leave the floor of `reserve`.
+    pub(super) fn report_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
-        directory.set_free_space_floor(spare_segment_floor);
+        directory.set_free_space_floor(reserve.spare_segment_floor);
         Ok(SpaceReport {
+            reserve_length: reserve.length,
             segments: directory.get_manifest().segments.clone(),
             open_head_number: tip.next_batch.segment.get_number(),
             // The next snapshot creates a lost `index/` again, and sends every table.

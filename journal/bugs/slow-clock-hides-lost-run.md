@@ -1,7 +1,7 @@
 # An old decision log that has run with a slow clock splits a commit of a lost run
 
 Status: fixed
-Scripts: clients4/slow-clock-hides-lost-run
+Scripts: clients4/slow-clock-hides-lost-run (coordinator8/upgraded-log-forgets-earlier-runs shows the cost for compacted logs)
 
 - **Found by:** a model tester, on real processes, while testing the fixes.
 - **Symptom:** The lost run used a node that the copy does not know, and died with a partly delivered commit. `xalog resolve` runs on the copy with a clock before that run's start, then with the right clock, then with every endpoint. All exit with 0, and the booking is split. 0.2.0 has it too.

@@ -64,7 +64,7 @@ final class OrphanResolver {
                 GetBranchResponse branch = node.getBranch(xid);
                 if (branch.hasInDoubt()) {
                     Orphan orphan = new Orphan(xid, encodedContext, findDoubt(xid, branch));
-                    sendDecision(xid, askSiblings(orphan, context.siblings(), unreachableStoreIds));
+                    sendDecision(orphan, askSiblings(orphan, context.siblings(), unreachableStoreIds));
                 }
             }
         });
@@ -151,7 +151,8 @@ final class OrphanResolver {
         return Answer.POSSIBLY_COMMITTED;
     }
 
-    private void sendDecision(XalogXid xid, Decision decision) {
+    private void sendDecision(Orphan orphan, Decision decision) {
+        XalogXid xid = orphan.xid();
         try {
             if (decision == Decision.COMMIT) {
                 LOGGER.log(Level.WARNING, "committing XID " + xid + " like its sibling, although the decision log has"
@@ -161,6 +162,11 @@ final class OrphanResolver {
                 node.rollback(xid);
             }
         } catch (XalogException exception) {
+            // The node leaves a vote from before an accepted loss to an operator. The other orphans must not wait.
+            if (decision == Decision.ROLL_BACK && exception.getCode() == ErrorCode.ERROR_CODE_INVALID_STATE) {
+                reportDoubt(orphan, exception.getMessage());
+                return;
+            }
             // An operator has decided it, or the manager has committed it and removed its record since the listing.
             if (exception.getCode() != ErrorCode.ERROR_CODE_ALREADY_DECIDED) {
                 throw exception;

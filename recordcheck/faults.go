@@ -24,6 +24,10 @@ func injectDamageOfOnlyCopy(member *Member) {
 	path := chooseFile(member.directory + []string{"/log/head-*", "/log/sealed-*", "/log/sealed-*", "/index/*.table", "/index/checkpoint", "/log/manifest"}[rand.IntN(13)%6])
 	original, err := os.ReadFile(path)
 	usedLength := len(bytes.TrimRight(original, "\x00"))
+	if strings.Contains(path, "head-") && usedLength >= 16 {
+		// Copies of batches follow the end of the log. Each batch ends with the tag that starts the segment.
+		usedLength = bytes.LastIndex(original, original[:8]) + 8
+	}
 	if err != nil || usedLength < 16 {
 		member.startProcess()
 		return
@@ -43,6 +47,10 @@ func injectDamageOfOnlyCopy(member *Member) {
 	rebuilds := strings.Contains(path, "/log/") && sampleChance(0.5)
 	if logLine("fault detail kind %d at offset %d of %s, rebuild %t", kind, offset, filepath.Base(path), rebuilds); rebuilds {
 		os.RemoveAll(member.directory + "/index")
+	}
+	if strings.HasSuffix(path, "/checkpoint") && sampleChance(0.5) {
+		// The copy would prevent a rebuild.
+		os.Remove(path + ".copy")
 	}
 	member.startProcess()
 	member.isExitExpected.Store(true)

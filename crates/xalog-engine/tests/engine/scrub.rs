@@ -37,6 +37,7 @@ async fn scrubbing_repairs_every_file_of_the_index() {
 async fn scrubbing_replaces_a_damaged_checkpoint_and_reports_a_damaged_segment() {
     let node = create_checkpointed_node().await;
     node.disk.flip_bit("/data/index/checkpoint", 20, 0);
+    node.disk.flip_bit("/data/index/checkpoint.copy", 20, 0);
     node.disk.flip_bit("/data/log/head-000000000000.segment", 20, 0);
     sleep(FIRST_PASS_DURATION).await;
     assert_eq!(node.engine.get_status().damaged_segment_count, 1);

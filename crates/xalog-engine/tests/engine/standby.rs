@@ -339,6 +339,11 @@ async fn a_log_that_is_damaged_after_its_tip_was_compared_is_not_cut() {
             0,
         );
         let mut promotion = Some(standby.stop_for_promotion(log));
+        if case != "restart" {
+            let copies =
+                disk.list_files("/data/index").into_iter().filter(|path| path.ends_with("checkpoint.copy"));
+            copies.for_each(|path| disk.delete_file(path));
+        }
         match case {
             "damaged checkpoint" => disk.flip_bit("/data/index/checkpoint", 20, 0),
             "missing checkpoint" => disk.delete_file("/data/index/checkpoint"),

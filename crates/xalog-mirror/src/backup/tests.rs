@@ -115,7 +115,7 @@ async fn a_backup_that_fails_for_lack_of_space_keeps_the_previous_index() {
     let (source_disk, initial_disk) = (create_source(10_000).await, SimulatedDisk::new(2));
     back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap();
     // A rebuild replaces every table.
-    source_disk.delete_file("/data/index/checkpoint");
+    source_disk.list_files("/data/index").iter().for_each(|path| source_disk.delete_file(path));
     write_rows(&source_disk, "first/again", 10_000).await;
     let source = open_source(&source_disk);
     for free_bytes in (0..).step_by(32 << 10) {

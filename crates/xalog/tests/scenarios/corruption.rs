@@ -113,6 +113,17 @@ async fn start_and_audit(node: &mut TestNode, rows: &Rows, path: &Path) -> Effec
     effect.unwrap()
 }
 
+fn measure_used_length(path: &Path) -> usize {
+    let bytes = fs::read(path).unwrap();
+    // Copies of batches follow the end of the log. Each batch ends with the tag that starts its segment.
+    let tag =
+        bytes.first_chunk::<8>().filter(|tag| get_file_name(path).starts_with("head") && **tag != [0; 8]);
+    match tag {
+        Some(tag) => bytes.windows(8).rposition(|window| window == tag).unwrap() + 8,
+        None => bytes.iter().rposition(|byte| *byte != 0).map_or(1, |index| index + 1),
+    }
+}
+
 #[tokio::test]
 async fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
     let mut node = TestNode::start_with(&SMALL_SEGMENTS);
@@ -128,7 +139,7 @@ async fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
     let (mut random, mut effects) = (StdRng::seed_from_u64(6), BTreeSet::new());
     for path in &paths {
         let is_derived = path.starts_with(original.join("index"));
-        let length = fs::read(path).unwrap().iter().rposition(|byte| *byte != 0).map_or(1, |index| index + 1);
+        let length = measure_used_length(path);
         let mut offsets = vec![0, 50 % length, length - 1, random.random_range(0..length)];
         offsets
             .extend(value_locations.iter().filter(|(other, _)| other == path).map(|(_, offset)| offset + 9));

@@ -84,3 +84,28 @@ async fn old_log_keeps_the_outcomes_of_a_lost_run_after_a_run_with_a_slow_clock(
     cluster.nodes[0].decide(&xid, Decision::Commit, None).await;
     assert_commit_is_kept(&cluster, &xid).await;
 }
+
+/// An open bug: see `journal/bugs/old-log-releases-without-unpinned-node.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the commit was released")]
+async fn old_log_keeps_the_outcomes_of_a_run_whose_unanswered_endpoint_is_omitted() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.nodes[1].stop().await;
+    let owner = cluster.open_without_waiting(build_options()).await;
+    commit_puts(&owner, [0], "first").await;
+    let backup = cluster.back_up(&cluster.get_coordinator_directory());
+    cluster.nodes[1].start().await;
+    assert!(owner.recover(TIMEOUT).await.is_complete());
+    let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
+    owner.close().await;
+    cluster.nodes[0].decide(&decided.get_xid(), Decision::Commit, None).await;
+    backup.restore();
+
+    let second = cluster.open_at(&cluster.get_endpoints()[..1], build_release_options()).await;
+    second.recover(TIMEOUT).await;
+    assert_eq!(
+        cluster.nodes[0].get_state(&decided.get_xid()).await,
+        Some(Committed),
+        "the commit was released"
+    );
+}

@@ -46,6 +46,13 @@ pub async fn check_accepted_losses(
     let responses = responses.context("cannot check that every store serves the same cut")?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
     check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)))?;
+    let is_unlisted =
+        |point: &&HistoryPoint| responses.iter().all(|(_, response)| response.store_id != point.store_id);
+    if let Some(point) = points.iter().find(is_unlisted) {
+        let store_id = hex::encode(&point.store_id);
+        return Err(ExitStatus::Refused
+            .with_message(format!("no endpoint serves store {store_id}, so its loss cannot be checked")));
+    }
     for (endpoint, (_, response)) in stores() {
         if points
             .iter()

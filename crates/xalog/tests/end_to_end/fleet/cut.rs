@@ -345,6 +345,8 @@ async fn check_resolve_on_old_disk(has_earlier_loss: bool) {
     fleet.cluster.nodes[0].restart().unwrap();
     fleet.wait_until_ready().await;
     let store_id = fleet.get_store_id(0);
+    let other_fleet = Fleet::start(1, &[]).await;
+    resolve_with(&other_fleet, "--accept-data-loss", &store_id).assert_failure(4, "no endpoint serves store");
     resolve_with(&fleet, "--accept-data-loss", &store_id).assert_failure(4, "`xalog accept-data-loss`");
     fleet.cluster.nodes[0].kill().unwrap();
     accept_loss(&old_path);

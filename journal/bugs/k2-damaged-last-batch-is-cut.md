@@ -1,6 +1,6 @@
 # Without mirrors, a damaged last batch can be cut off as a torn tail
 
-Status: fixed, unless the damage also takes the batch's copy
+Status: open, in part
 Scripts: storage8/tail-damage-ignores-later-copies (K2)
 
 - **Found by:** reasoning about the format.

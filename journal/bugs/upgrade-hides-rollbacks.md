@@ -1,6 +1,6 @@
 # An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire
 
-Status: open for stores that may have run 0.1.0
+Status: open, in part
 Scripts: core2/upgrade-hides-rollbacks
 
 - **Found by:** a model tester, on real processes, while testing the fixes.

@@ -24,6 +24,8 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
         tip.sequence, manifest.synced_sequence
     );
     let mut manifest = Manifest::clone(&manifest);
+    // The file may end at the damage. Its batches up to the tip have just been read.
+    manifest.segments.entry(tip.last_batch.segment).and_modify(|length| *length = 0);
     manifest.incarnations.retain(|incarnation| incarnation.id <= tip.incarnation);
     Ok(Some((files.describe_store(identity, manifest, tip, Some(checkpoint))?, description)))
 }

@@ -191,6 +191,9 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let (description, report) = run_copy(*json, copy).await?;
     warn_of_missing_index(data_directory, &report);
     if let Some(truncation) = &report.truncation {
+        if let Err(error) = check_restored_store(data_directory, &report.damage) {
+            eprintln!("error: {error:#}");
+        }
         // The flag accepts the loss of what the backup lacks, and this is more.
         return Err(ExitStatus::DamagedStore.with_message(format!(
             "{truncation}; `xalog dump` reads the later records of the backup. {data_directory:?} serves after \

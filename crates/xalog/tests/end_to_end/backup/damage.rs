@@ -168,6 +168,22 @@ async fn a_backup_with_a_damaged_record_after_its_checkpoint_restores_its_earlie
     }
 }
 
+#[tokio::test]
+async fn a_backup_whose_last_segment_is_short_restores_its_earlier_records_and_names_their_damage() {
+    let mut fixture = Fixture::start_with_backup().await;
+    for key in ["first-key", "lost-key"] {
+        try_put(&fixture.node.create_client(), key, "value").await.unwrap();
+    }
+    fixture.back_up().assert_success();
+    flip_bits(find_bytes(&fixture.backup_directory, "segment", "live-value"), &[1]);
+    let (path, offset) = find_bytes(&fixture.backup_directory, "segment", "lost-key");
+    fs::File::options().write(true).open(path).unwrap().set_len(offset as u64).unwrap();
+    let result = fixture.restore("restored", &[]);
+    assert!(result.stderr.contains("a-slot"), "{result:?}");
+    result.assert_failure(8, "is restored up to record");
+    find_bytes(&fixture.node.process.data_directory, "segment", "first-key");
+}
+
 /// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
 #[tokio::test]
 #[should_panic(expected = "no segment is restored")]

@@ -322,9 +322,7 @@ impl<'a> Round<'a> {
                 self.start_node(world, "successor", true).await?.context("no fault was injected")?;
             is_replaced.set(true);
             world.model.acknowledge_replies(engine.get_durable_sequence());
-            // A rollback or an emptied mirror may follow only once the store is redundant again.
-            let plans_loss = has_rollback || (old_addresses.len() == 2 && !is_promotion);
-            self.serve_clients(world, &second, &successor, self.plan.waits_for_redundancy || plans_loss)
+            self.serve_clients(world, &second, &successor, self.plan.waits_for_redundancy || has_rollback)
                 .await?;
             // The other mirror remembers the promise that this one forgets.
             let deployment_addresses = self.deployment.borrow().list_addresses();

@@ -84,7 +84,7 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
 
 #[test]
 fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
-    let mut effects = BTreeSet::new();
+    let (mut effects, mut has_rebuilt) = (BTreeSet::new(), false);
     for seed in 0..get_seed_count(24) {
         let (world, mut random) = (create_used_world(seed), SmallRng::seed_from_u64(seed));
         for path in world.disk.list_files(DATA_DIRECTORY) {
@@ -108,6 +108,14 @@ fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
                 let mut check_restart_and_rebuild = || -> Result<()> {
                     let mut rebuilt = world.fork(0);
                     rebuilt.delete_derived_state();
+                    if path.ends_with("checkpoint") {
+                        let mut without_copy = world.fork(0);
+                        without_copy.disk.delete_file(path.with_extension("copy"));
+                        let effect = check_damaged_store(&mut without_copy, &path, max_damaged_key_count)
+                            .context("without the checkpoint's copy")?;
+                        ensure!(effect == Effect::IndexRebuilt, "{effect:?} without the checkpoint's copy");
+                        has_rebuilt = true;
+                    }
                     effects.insert(check_damaged_store(&mut world, &path, max_damaged_key_count)?);
                     check_damaged_store(&mut rebuilt, &path, max_damaged_key_count)
                         .context("in a rebuild")?;
@@ -122,6 +130,7 @@ fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
             }
         }
     }
+    assert!(has_rebuilt, "no seed has a checkpoint");
     // The checkpoint has a copy, so no single file causes a rebuild.
     assert_eq!(
         effects,

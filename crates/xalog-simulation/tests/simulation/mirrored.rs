@@ -23,9 +23,8 @@ pub fn run_campaign(topology: Topology, flag: &str, seeds: Range<u64>) -> Covera
 
 #[test]
 fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
-    let mut coverage = run_campaign(Topology::Mirrored, "--mirrored", 0..160);
-    // In these, a replaced node finds an empty mirror, which happens for about one seed in 60.
-    coverage.merge_counts(&run_campaign(Topology::Mirrored, "--mirrored", 400..560));
+    // A replaced node finds an empty mirror for only about one seed in 60.
+    let coverage = run_campaign(Topology::Mirrored, "--mirrored", 0..560);
     #[rustfmt::skip]
     let required_events = [
         "the node returns old", "the node returns empty", "the node returns damaged", "the node returns from a backup",

@@ -1,0 +1,48 @@
+# Changed tests
+
+A failing fault test calls for a fix of the system. A test that is itself wrong may be replaced only by one as strict. A model that wrote none of these changes read each change to an existing test, checker, model or planted bug in `0efec45..6540486`. It ran only the restored tests; the other verdicts come from reading.
+
+## Weaker than necessary, and restored
+
+| Change | What it lost | Now |
+|---|---|---|
+| Mirrored campaign: seeds 0..160 and 400..560 instead of 0..320 (04db68b) | The seeds were chosen for their coverage, and 160..320 were dropped | Seeds 0..560, all without a violation |
+| Mirrored campaign: a successor with two mirrors and no promotion always waits for redundancy (3bf95e9) | Every schedule in which that successor stops before its mirrors have caught up | Undone. The 560 seeds reach each required event without it |
+| Simulated corruption: no file causes a rebuild, since the checkpoint has a copy (92bc9f2) | Random damage to a checkpoint never reached the rebuild | Each such damage also runs without the copy, and must rebuild |
+| Planted bug `threads-counter-unlocked-before-insert` (stale before these commits) | It applied by fuzz, inside the loop, and so planted another bug | Refreshed. `check-planted-bugs` permits no fuzz |
+
+## Accepts more, for a reason
+
+| Change | Verdict |
+|---|---|
+| The mirrored simulation accepts the refusal of an old node disk after another disk has served (b839d3e) | Weaker for availability, which is the [cost of the fix](bugs/k7-short-tail-is-discarded.md). A current disk must still start, and the checks of data are unchanged |
+| Java request and transaction timeouts of 10 to 60 s instead of 3 or 4 s (b098cde) | No assertion is weaker, and the tests that need a timeout still wait for it. A stall of a healthy step for less than the new timeout now passes. No failure was reproduced before the change |
+| `DecisionLogTest` no longer requires a refusal for damage to one length block (86dc3de) | The format has two now. Damage to both is refused, and a torn one must lose no record |
+| `reserve.rs`: two repairs with zeroed tables replace the one with deleted tables on a volume without a free byte (6719340) | No index could fit there. The new tests also read every key. A repair [still needs the space of the lost tables](bugs/k27-index-repair-needs-free-space.md) |
+| `participants_are_found_by_store_id_after_the_endpoint_list_changes` uses a short `delivery_timeout` (3147db7) | Same assertions. Recovery now waits that long for a silent participant. The split that can follow has an expected failure |
+| `recordcheck` has no `-strict`, unlike the checker that it came from | Three of the four tolerated deviations are now always anomalies. A [first `Execute` that repeats after a restart](bugs/k65-duplicate-first-execute.md) is only counted, as by that checker's default. Its faults, limits and workload are kept |
+
+## As strict or stricter
+
+| Change | Verdict |
+|---|---|
+| The chaos audit queries unanswered commits (f78a9d5) | As strict. It only adds evidence to an unchanged checker: a sibling that is rolled back or unknown is still a `PartialCommit` |
+| `STORAGE_FULL` in the mirrored simulation (9fef512) | Stricter: not while a counting mirror has room. A filled mirror usually loses its reserve too |
+| `mirror_space.rs` deletes the filled mirror's reserve, and repeats refused deletes | As strict, and stricter: the old test ignored a refusal, and the new one requires every delete |
+| `cold_cleaning.rs`: a mean below 1/20 and a peak below 11.5% | Stricter than 1/16 and 1/8 |
+| The model of counters (aa9b368) and the unit test of `escrow.rs` | Stricter: exact outcomes instead of their range. The grant rule is equivalent |
+| `split_brain.rs` expects a refusal instead of a discard (b839d3e) | Stricter: the old test asserted the bug. The new one requires the intact record, and keeps the later checks |
+| `membership.pml` and `failover.pml` | As strict: the modelled protocol changes, and no invariant does. The variant without the node's history check must fail |
+| Faults aimed past the copies of batches and checkpoints (6540486), and tests that delete all of `index/` or damage the batch's copy too | As strict: otherwise a copy would absorb the fault |
+| `epoch_marks.rs` became `lost_epochs.rs` (46edf00) | Stricter: two expected failures pass, and 0.1.0 is covered. The test of the end mark went with the marks |
+| A legacy decision log contains only its recorded epochs (46edf00) | Stricter: it releases fewer outcomes |
+| Coordinator tests no longer expect `Pending` without an acknowledgement (f8c3371) | Stricter: the commit must stay unreported. The checks of atomicity are unchanged |
+| `resolve` exits with 0 instead of 9 for a commit that every restored store lacks | The old status was [the bug](bugs/resolve-calls-restored-fleet-not-atomic.md). The XID must be listed, and the rows are checked as before |
+| The simulation's `verify_copy` sets `trusts_rollbacks` (7ec5a1c) | As strict: it accepts a loss only to open a complete copy, and checks the same state |
+| `any_missing_file_is_corruption` skips `manifest.tmp` | As strict: no start reads that file |
+| `serve.rs` passes `--allow-unsafe-file-system` | As strict: it tests the consent to plain text, and `volatile_volume.rs` tests the file system |
+| `CrashRecoveryTest`: one `scan` runs four scans, and the old store is created after the crash | As strict: an older store would claim nothing in any case |
+| `LostDecisionTest`: the volume fills inside a prepare, and the expiry test uses the log itself | As strict: otherwise an earlier refusal would hide each case. That refusal has its own tests |
+| `ApplicationFixture` creates a used log, and `ReplacedDiskTest` also requires `accept-data-loss` | As strict, and stricter |
+| Expected failures that became normal tests | Each keeps its assertion or a stronger one. A remaining case has a new expected failure: a missing segment of a backup, a clock that was set back, 20 holders of a counter, a damaged batch and copy, an existing pool thread, ext4 on loopback |
+| Three refreshed planted bugs | Each plants the same fault. They apply, and were not run |

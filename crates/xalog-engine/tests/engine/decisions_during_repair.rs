@@ -40,8 +40,8 @@ async fn a_repeated_decision_waits_for_the_repair_and_gets_the_original_outcome(
     assert_eq!(get_code(rollback), ErrorCode::AlreadyDecided);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_long_repair_keeps_too_few_decisions_waiting_to_block_their_stream() {
+/// Repeats a commit 2,000 times during a repair that takes one second. Returns the errors.
+async fn repeat_commits_during_repair() -> Vec<xalog_proto::Error> {
     let node = create_node_without_tables().await;
     let mut hold = node.scheduler.hold_point("repair.before_scan");
     hold.wait_until_reached().await;
@@ -51,7 +51,12 @@ async fn a_long_repair_keeps_too_few_decisions_waiting_to_block_their_stream() {
     assert!(commits.try_join_next().is_none());
     sleep(Duration::from_millis(500)).await;
     drop(hold);
-    let refusals: Vec<_> = commits.join_all().await.into_iter().filter_map(Result::err).collect();
+    commits.join_all().await.into_iter().filter_map(Result::err).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_repair_keeps_too_few_decisions_waiting_to_block_their_stream() {
+    let refusals = repeat_commits_during_repair().await;
     assert_eq!(refusals.len(), 2000 - 512);
     assert!(refusals.iter().all(|error| error.code() == ErrorCode::Overloaded));
 }
@@ -66,4 +71,27 @@ async fn a_decision_that_waits_for_a_repair_ends_with_the_engine() {
         node.engine.close().await
     };
     assert_eq!(get_code(tokio::join!(node.commit("committed"), close_engine).0), ErrorCode::Unavailable);
+}
+
+/// An open bug; see `journal/bugs/k39-repeated-decision-is-refused-during-repair.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a repeated commit is refused")]
+async fn any_number_of_repeated_decisions_get_the_original_outcome() {
+    assert!(repeat_commits_during_repair().await.is_empty(), "a repeated commit is refused");
+}
+
+/// An open bug; see `journal/bugs/k39-repeated-decision-is-refused-during-repair.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a repeated commit is refused: Error { code: Overloaded")]
+async fn a_repeated_decision_gets_the_original_outcome_after_a_failed_repair() {
+    let node = create_node_without_tables().await;
+    let mut hold = node.scheduler.hold_point("repair.before_scan");
+    hold.wait_until_reached().await;
+    // The records of the branch `committed` stay intact.
+    let path = "/data/log/head-000000000000.segment";
+    let offset = node.disk.read_file(path).windows(8).position(|bytes| bytes == b"in doubt").unwrap();
+    node.disk.flip_bit(path, offset as u64, 0);
+    drop(hold);
+    sleep(REPAIR_DURATION).await;
+    node.commit("committed").await.expect("a repeated commit is refused");
 }

@@ -1,6 +1,7 @@
 //! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
 
 mod damage;
+mod old_disks;
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 

@@ -81,6 +81,12 @@ final class NarayanaSettings {
         JTAEnvironmentBean jta = jtaPropertyManager.getJTAEnvironmentBean();
         checkValue("JTAEnvironmentBean.xaAssumeRecoveryComplete", jta.isXaAssumeRecoveryComplete(), false);
         checkValue("JTAEnvironmentBean.supportSubtransactions", jta.isSupportSubtransactions(), false);
+        // Setting an instance of the plugin also sets this name.
+        String pluginName = jta.getXaResourceRecordWrappingPluginClassName();
+        if (pluginName != null) {
+            problems.add("JTAEnvironmentBean.xaResourceRecordWrappingPluginClassName is " + pluginName + ", so recovery"
+                    + " would delete a commit whose branch a named resource, such as a standby, omits; remove it");
+        }
     }
 
     private void checkSwitch(String name, boolean value, boolean testedValue) {

@@ -33,6 +33,7 @@ class DefaultSettingsTest extends ApplicationFixture {
         "NARAYANA,JTAEnvironmentBean.xaRecoveryNodes,1",
         "NARAYANA,JTAEnvironmentBean.xaRecoveryNodes,*",
         "NARAYANA,JTAEnvironmentBean.xaAssumeRecoveryComplete,true",
+        "NARAYANA,JTAEnvironmentBean.xaResourceRecordWrappingPluginClassName,example.ResourceNamePlugin",
         "NARAYANA,JTAEnvironmentBean.xaResourceOrphanFilterClassNames,"
                 + "com.arjuna.ats.internal.jta.recovery.arjunacore.JTANodeNameXAResourceOrphanFilter",
         "NARAYANA,CoordinatorEnvironmentBean.asyncCommit,true",

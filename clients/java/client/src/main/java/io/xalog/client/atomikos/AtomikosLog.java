@@ -17,6 +17,7 @@ import io.xalog.client.log.TransactionRanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import java.util.regex.Pattern;
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
 final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private static final String KEY_PREFIX = "transaction/";
+    private static final String IMPORT_DIGEST_KEY = "imported-digest";
     /** The series of Atomikos's own IDs, which a previous log may have decided, and that of the generated ones. */
     private static final String TIME_SERIES = "time";
     private static final String GENERATED_SERIES = "generated";
@@ -71,6 +73,10 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
         try {
             RunHistory.importPreviousLog(log, AtomikosSettings.resolveFile(".id"), false, () -> readPreviousLog(log));
+            // A downgrade can add decisions to the previous log without leaving an ID file.
+            if (!Arrays.equals(log.findRecord(IMPORT_DIGEST_KEY), PreviousAtomikosLog.computeDigest())) {
+                log.writeRecords(readPreviousDecisions());
+            }
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();
@@ -81,12 +87,19 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     /** It has the decisions of Atomikos's own IDs only if it exists, and no later log has been lost. */
     private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
-        Map<String, byte[]> records = new HashMap<>();
-        for (PendingTransactionRecord record : PreviousAtomikosLog.readRecords()) {
-            records.put(KEY_PREFIX + record.id, new AtomikosRecord(record, null).encodeRecord());
-        }
+        Map<String, byte[]> records = readPreviousDecisions();
         if (!PreviousAtomikosLog.listVersions().isEmpty() && !RunHistory.mayReplaceLostLog(log)) {
             TransactionRanges.addImportedRange(records, TIME_SERIES, Long.MAX_VALUE);
+        }
+        return records;
+    }
+
+    private static Map<String, byte[]> readPreviousDecisions() throws IOException {
+        Map<String, byte[]> records = new HashMap<>();
+        // The digest is computed first, so that a concurrent change causes another import.
+        records.put(IMPORT_DIGEST_KEY, PreviousAtomikosLog.computeDigest());
+        for (PendingTransactionRecord record : PreviousAtomikosLog.readRecords()) {
+            records.put(KEY_PREFIX + record.id, new AtomikosRecord(record, null).encodeRecord());
         }
         return records;
     }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +47,19 @@ final class PreviousAtomikosLog {
                     records.values());
         } finally {
             lock.releaseLock();
+        }
+    }
+
+    /** Identifies the content of all versions. */
+    static byte[] computeDigest() throws IOException {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            for (Path version : listVersions()) {
+                digest.update(Files.readAllBytes(version));
+            }
+            return digest.digest();
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JVM lacks SHA-256", exception);
         }
     }
 

@@ -271,6 +271,19 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
+    void commitThatWasLoggedDuringADowngradeWithoutAnIdFileIsDelivered() throws Exception {
+        Files.writeString(Files.createDirectories(directory.resolve("jvm")).resolve("tmlog0.log"), "");
+        startApplication(Manager.ATOMIKOS, "jvm", "booking").close();
+        // Unlike an old release, this client refuses to use Atomikos's own log beside the files of an upgrade.
+        Path logName = findFile(".*\\.decisions").getFileName();
+        Path upgradedDirectory = Files.move(directory.resolve("jvm"), directory.resolve("upgraded"));
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Files.move(upgradedDirectory.resolve(logName), directory.resolve("jvm").resolve(logName));
+        startApplication(Manager.ATOMIKOS, "jvm", "booking");
+        waitForOutcome(VALUE);
+    }
+
+    @Test
     void resourceThatWasAddedDuringADowngradeIsRequired() throws Exception {
         startApplication(Manager.ATOMIKOS, "jvm", "booking").close();
         Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");

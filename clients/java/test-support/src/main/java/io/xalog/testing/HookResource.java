@@ -53,7 +53,7 @@ public class HookResource implements XAResource, Serializable {
     }
 
     @Override
-    public void commit(Xid xid, boolean onePhase) {
+    public void commit(Xid xid, boolean onePhase) throws XAException {
         runHook(commitHook);
     }
 

@@ -38,6 +38,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     private static ProcessHistory sharedHistory;
 
     private final DecisionLog log = openSharedLog();
+    private final CommitReversal reversal = new CommitReversal();
 
     /** Narayana requires this signature. The settings of its action store apply to all three. */
     public XalogObjectStore(ObjectStoreEnvironmentBean ignoredSettings) {
@@ -94,8 +95,15 @@ public final class XalogObjectStore implements ObjectStoreAPI {
         return KEY_PREFIX + (type.startsWith("/") ? type.substring(1) : type) + " ";
     }
 
+    private static boolean isTransactionType(String type) {
+        return buildTypePrefix(type).equals(buildTypePrefix(TRANSACTION_TYPE));
+    }
+
     @Override
     public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
+        if (isTransactionType(type)) {
+            reversal.disableInTransaction(uid);
+        }
         try {
             log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
             return true;
@@ -107,7 +115,10 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     @Override
     public InputObjectState read_committed(Uid uid, String type) {
         byte[] value = log.findRecord(buildKey(uid, type));
-        return value == null ? null : new InputObjectState(uid, type, value);
+        if (value == null) {
+            return null;
+        }
+        return new InputObjectState(uid, type, isTransactionType(type) ? CommitReversal.disableInRecord(value) : value);
     }
 
     @Override

@@ -28,8 +28,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.function.Executable;
@@ -55,6 +57,21 @@ final class DefaultSettingsProcess {
         @Override
         public void rollback(Xid xid) {
             hasRollback = true;
+        }
+    }
+
+    /** Answers each commit with XAER_RMERR, as PostgreSQL does while another session commits the branch. */
+    private static final class BusyResource extends HookResource {
+        private static final long serialVersionUID = 1L;
+
+        BusyResource(Callable<?> commitHook) {
+            super(null, commitHook);
+        }
+
+        @Override
+        public void commit(Xid xid, boolean onePhase) throws XAException {
+            super.commit(xid, onePhase);
+            throw new XAException(XAException.XAER_RMERR);
         }
     }
 
@@ -115,6 +132,9 @@ final class DefaultSettingsProcess {
             case "clear-async-prepare" -> arjPropertyManager.getCoordinatorEnvironmentBean().setAsyncPrepare(false);
             case "crash-in-prepare" -> manager.getTransaction().enlistResource(new HookResource(CRASH, null));
             case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
+            case "fail-in-commit" -> manager.getTransaction().enlistResource(new BusyResource(null));
+            case "crash-in-commit-and-fail-in-replay" ->
+                    manager.getTransaction().enlistResource(new BusyResource(CRASH));
             case "close-beside-scans" -> closeAtomikosBesideScans();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown command " + command);

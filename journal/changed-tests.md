@@ -9,7 +9,7 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | Mirrored campaign: seeds 0..160 and 400..560 instead of 0..320 (04db68b) | The seeds were chosen for their coverage, and 160..320 were dropped | Seeds 0..560, all without a violation |
 | Mirrored campaign: a successor with two mirrors and no promotion always waits for redundancy (3bf95e9) | Every schedule in which that successor stops before its mirrors have caught up | Undone. The 560 seeds reach each required event without it |
 | Simulated corruption: no file causes a rebuild, since the checkpoint has a copy (92bc9f2) | Random damage to a checkpoint never reached the rebuild | Each such damage also runs without the copy, and must rebuild |
-| Planted bug `threads-counter-unlocked-before-insert` (stale before these commits) | It applied by fuzz, inside the loop, and so planted another bug | Refreshed. `check-planted-bugs` permits no fuzz |
+| Planted bug `threads-counter-unlocked-before-insert` (stale before these commits) | It applied by fuzz, inside the loop, and so planted another bug | Refreshed, and caught by `counter_threads`. `check-planted-bugs` permits no fuzz |
 
 ## Accepts more, for a reason
 

@@ -1,7 +1,10 @@
 //! An old copy of the decision log must keep the outcomes of every run that it lacks.
 
 use xalog_coordinator::*;
-use xalog_proto::{BranchState::Committed, Xid};
+use xalog_proto::{
+    BranchState::{Committed, Prepared},
+    Xid,
+};
 
 use crate::cluster::*;
 
@@ -108,4 +111,87 @@ async fn old_log_keeps_the_outcomes_of_a_run_whose_unanswered_endpoint_is_omitte
         Some(Committed),
         "the commit was released"
     );
+}
+
+const EARLIER_COORDINATOR_ID: [u8; 8] = [7; 8];
+
+/// Prepares, on the first `voter_count` nodes, an unmarked transaction of an earlier release across all nodes.
+async fn prepare_earlier_transaction(
+    cluster: &Cluster,
+    format_id: i32,
+    epoch: u64,
+    voter_count: usize,
+) -> Xid {
+    let global_transaction_id = encode_global_id(&EARLIER_COORDINATOR_ID, epoch, 0);
+    let xid = Xid { format_id, global_transaction_id, branch_qualifier: Vec::new() };
+    let mut context = vec![1];
+    for node in &cluster.nodes {
+        context.extend(hex::decode(node.get_store_key().await.to_string()).unwrap());
+    }
+    for node in &cluster.nodes[..voter_count] {
+        let mut branch = xalog_client::Branch::new(&node.create_client(), xid.clone());
+        branch
+            .execute_and_prepare(vec![xalog_client::operation::put("k", "v")], context.clone())
+            .await
+            .unwrap();
+    }
+    xid
+}
+
+async fn assert_recovery_rolls_back(cluster: &Cluster, xid: &Xid) {
+    let coordinator = cluster.open_without_waiting(build_options()).await;
+    // Recovery repeats a refused rollback until the timeout.
+    let wait_for_refusal = async {
+        let is_refusal = |node: &UnreachableNode| node.reason.contains("INVALID_STATE");
+        while !coordinator.recover(SHORT_WAIT).await.refusing.iter().any(is_refusal) {
+            tokio::time::sleep(SHORT_WAIT).await;
+        }
+    };
+    tokio::select! {
+        _ = coordinator.recover(TIMEOUT) => {}
+        () = wait_for_refusal => {}
+    }
+    assert_ne!(cluster.nodes[0].get_state(xid).await, Some(Prepared), "the branch waits for the operator");
+}
+
+async fn recover_from_compacted_log(run_age_ms: u64) {
+    let (cluster, logged_epoch) = (Cluster::start(2).await, (1 << 63) + 1000);
+    cluster.create_log_of_earlier_release(EARLIER_COORDINATOR_ID, logged_epoch).await;
+    let xid = prepare_earlier_transaction(&cluster, FORMAT_ID, logged_epoch - run_age_ms, 2).await;
+    assert_recovery_rolls_back(&cluster, &xid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compacted_log_of_an_earlier_release_rolls_back_a_transaction_of_its_last_run() {
+    recover_from_compacted_log(0).await;
+}
+
+/// An open bug: see `journal/bugs/upgraded-log-forgets-earlier-runs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the branch waits for the operator")]
+async fn compacted_log_of_an_earlier_release_rolls_back_a_transaction_of_an_earlier_run() {
+    recover_from_compacted_log(100).await;
+}
+
+/// The second node has never voted, which proves the rollback.
+async fn recover_vote_from_before_accepted_loss(format_id: i32, epoch: u64) {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_log_of_earlier_release(EARLIER_COORDINATOR_ID, epoch).await;
+    let xid = prepare_earlier_transaction(&cluster, format_id, epoch, 1).await;
+    let backup = cluster.copy_disk(0);
+    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    cluster.nodes[0].replace_directory(backup).await;
+    assert_recovery_rolls_back(&cluster, &xid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proven_rollback_of_a_vote_of_release_0_2_is_delivered_after_an_accepted_loss() {
+    recover_vote_from_before_accepted_loss(FORMAT_ID, (1 << 63) + 1000).await;
+}
+
+/// An open bug: see `journal/bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the branch waits for the operator")]
+async fn proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted_loss() {
+    recover_vote_from_before_accepted_loss(i32::from_be_bytes(*b"xalg"), 1000).await;
 }

@@ -153,6 +153,8 @@ async fn a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizin
             .map(|()| bytes)
     };
     let first_header = read_header(&group.members[0]);
+    // Without a new record, the next checkpoint can equal the first.
+    create_branch(&group.connect_to_leader().await, "0").commit().await.unwrap();
     wait_until("the followers have a second checkpoint", async || {
         let headers: Vec<_> = group.members.iter().map(read_header).collect();
         let leader = group.wait_for_leader().await;

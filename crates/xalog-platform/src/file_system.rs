@@ -240,10 +240,15 @@ impl FileSystem for OsFileSystem {
         if self.is_hard_linked(path) {
             fs::remove_file(path)?;
         }
-        Ok(Arc::new(open_with_retries(
-            OpenOptions::new().read(true).write(true).create(true).truncate(true),
-            path,
-        )?))
+        let open_file =
+            || open_with_retries(OpenOptions::new().read(true).write(true).create(true).truncate(true), path);
+        let file = open_file().or_else(|error| {
+            // Another account's file can be replaced, but not overwritten.
+            let was_removed =
+                error.kind() == io::ErrorKind::PermissionDenied && fs::remove_file(path).is_ok();
+            if was_removed { open_file() } else { Err(error) }
+        });
+        Ok(Arc::new(file?))
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {

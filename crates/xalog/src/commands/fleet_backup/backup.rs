@@ -84,28 +84,14 @@ async fn run_on_stores<T, E: Into<anyhow::Error>>(
     Ok(values.into_values().collect())
 }
 
-/// Fails if the fleet seems restored in part from the `previous` cut, which can still complete the restore. Otherwise
-/// that only causes a warning, because a wrong clock can give the same impression. Returns the time on each store's clock.
-async fn inspect_fleet(
-    stores: &[SourceStore<'_>],
-    options: &ClientOptions,
-    previous: Option<&FleetManifest>,
-) -> Result<Vec<Option<i64>>> {
+/// Fails for a fleet that is restored in part, whose cut would replace the one that can complete the restore.
+/// Returns the time on each store's clock.
+async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<Vec<Option<i64>>> {
     let query_store = async |store: &SourceStore<'_>| {
         describe_store(&AdminClient::new(&store.leader_address, options.clone())?).await
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
-    let mut cuts = responses.iter().filter_map(|(status, _)| status.restored_cut.as_ref());
-    let is_previous_restored =
-        previous.is_some_and(|previous| cuts.any(|cut| cut.name.starts_with(&previous.cut_time)));
-    match check_restored_cuts(
-        stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status)),
-    ) {
-        Err(error) if !is_previous_restored => eprintln!("warning: {error:#}"),
-        result => {
-            result.context("the cut of that restore is kept; another backup directory accepts the fleet")?
-        }
-    }
+    check_restored_cuts(stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status)))?;
     Ok(responses.iter().map(|(_, response)| response.time_unix_ms).collect())
 }
 
@@ -132,7 +118,7 @@ pub async fn back_up_fleet(
     let _lock = directory.lock_for_backup()?;
     let previous_manifest = directory.read_manifest()?;
     previous_manifest.iter().try_for_each(|previous| check_no_store_omitted(previous, &store_ids))?;
-    let cut_number = previous_manifest.as_ref().map_or(1, |previous| previous.cut_number + 1);
+    let cut_number = previous_manifest.map_or(1, |previous| previous.cut_number + 1);
     directory
         .prepare_cut(cut_number, &store_ids)
         .with_context(|| format!("cannot start a cut in {:?}", directory.0))?;
@@ -163,7 +149,7 @@ pub async fn back_up_fleet(
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
         // A node that is replaced after this check loses its snapshot, which fails the cut.
-        let clock_times = inspect_fleet(&stores, &transport.0, previous_manifest.as_ref()).await?;
+        let clock_times = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {

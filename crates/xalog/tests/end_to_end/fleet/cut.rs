@@ -247,10 +247,7 @@ async fn a_backup_does_not_replace_the_cut_with_a_fleet_that_is_restored_in_part
     serve_restored_store(&mut fleet, 0, "restored-0").await;
     fleet.back_up().assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
     let other_flag = format!("--backup-directory={}", fleet.get_path("other").display());
-    for _ in 0..2 {
-        let result = fleet.run_command(&["backup", &other_flag, LONG_HOLD_FLAG]);
-        assert!(result.exit_code == Some(0) && result.stderr.contains("was not"), "{result:?}");
-    }
+    fleet.run_command(&["backup", &other_flag, LONG_HOLD_FLAG]).assert_failure(8, "was not");
     serve_restored_store(&mut fleet, 1, "restored-1").await;
     assert_eq!(fleet.find_key("later").await, [0usize; 0]);
     fleet.back_up().assert_success();

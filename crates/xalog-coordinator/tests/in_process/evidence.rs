@@ -18,10 +18,12 @@ async fn list_unresolved_xids(coordinator: &Coordinator) -> Vec<Xid> {
     report.unresolved.into_iter().map(|transaction| transaction.xid).collect()
 }
 
-fn accept_loss_with_unset_clock(data_directory: &std::path::Path) {
+/// Takes the simulated clock to the year 1995.
+const UNSET_CLOCK_OFFSET_MS: i64 = -1_000_000_000_000;
+
+fn accept_loss_with_clock_offset(data_directory: &std::path::Path, offset_ms: i64) {
     let scheduler = SimulatedScheduler::new(0);
-    // To the year 1995.
-    scheduler.adjust_unix_time(-1_000_000_000_000);
+    scheduler.adjust_unix_time(offset_ms);
     xalog_mirror::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, data_directory)
         .unwrap();
 }
@@ -193,7 +195,7 @@ async fn lookup_knows_that_a_vote_precedes_a_loss_that_was_accepted_with_a_clock
     let xid: Xid = "1:foreign:".parse().unwrap();
     cluster.nodes[0].prepare_put(&xid).await;
     let backup = cluster.copy_disk(0);
-    accept_loss_with_unset_clock(&backup);
+    accept_loss_with_clock_offset(&backup, UNSET_CLOCK_OFFSET_MS);
     cluster.nodes[0].replace_directory(backup).await;
 
     let client = AdminClient::new(&cluster.get_endpoints()[0], Default::default()).unwrap();
@@ -221,9 +223,7 @@ async fn watcher_asks_neither_of_two_endpoints_that_serve_one_store() {
     assert_eq!(cluster.list_states(&xid).await, [Prepared, Prepared, Unspecified]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock() {
-    let mut cluster = Cluster::start(1).await;
+async fn assert_old_client_does_not_undo_loss(mut cluster: Cluster, clock_offset_ms: i64) {
     let backup = cluster.copy_disk(0);
     for _ in 0..2 {
         cluster.nodes[0].stop().await;
@@ -231,10 +231,26 @@ async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock()
     }
     let known_point =
         cluster.nodes[0].create_client().get_store_info(Default::default()).await.unwrap().point;
-    accept_loss_with_unset_clock(&backup);
+    accept_loss_with_clock_offset(&backup, clock_offset_ms);
     cluster.nodes[0].replace_directory(backup).await;
 
     let request = xalog_proto::GetStoreInfoRequest { known_point, ..Default::default() };
     cluster.nodes[0].create_client().get_store_info(request).await.unwrap_err();
-    assert_eq!(cluster.nodes[0].create_client().read_value("k").await.unwrap(), None);
+    assert_eq!(cluster.nodes[0].create_client().read_value("k").await.expect("the store is stale"), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock() {
+    assert_old_client_does_not_undo_loss(Cluster::start(1).await, UNSET_CLOCK_OFFSET_MS).await;
+}
+
+/// An open bug: see `journal/bugs/slow-clock-after-earlier-loss-marks-stale.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the store is stale")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_an_earlier_loss() {
+    let mut cluster = Cluster::start(1).await;
+    let backup = cluster.copy_disk(0);
+    accept_loss_with_clock_offset(&backup, 0);
+    cluster.nodes[0].replace_directory(backup).await;
+    assert_old_client_does_not_undo_loss(cluster, -3_600_000).await;
 }

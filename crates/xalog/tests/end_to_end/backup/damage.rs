@@ -195,6 +195,26 @@ async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
     assert!(second_segment.exists(), "no segment is restored");
 }
 
+/// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
+#[tokio::test]
+#[should_panic(expected = "no segment is restored")]
+async fn a_backup_with_a_damaged_batch_at_its_checkpoint_restores_its_earlier_records() {
+    let mut fixture = Fixture::start_with_backup().await;
+    try_put(&fixture.node.create_client(), "last-key", "value").await.unwrap();
+    fixture.node.run_command(&["checkpoint"]).assert_success();
+    fixture.back_up().assert_success();
+    let path = fixture.backup_directory.join("log/manifest");
+    let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let position =
+        find_earliest_log_end(&Environment::from_os(), &fixture.backup_directory.join("index"), &manifest);
+    let batch = position.unwrap().unwrap().batch;
+    let path = path.with_file_name(batch.segment.to_string());
+    flip_bits((path, batch.offset as usize + 20), &[4]);
+    assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
+    let first_segment = fixture.node.process.data_directory.join("log/head-000000000000.segment");
+    assert!(first_segment.exists(), "no segment is restored");
+}
+
 #[tokio::test]
 async fn an_export_that_meets_a_damaged_value_names_the_step_that_lets_it_resume() {
     let mut fixture = Fixture::start_with_backup().await;

@@ -253,6 +253,32 @@ async fn a_backup_does_not_replace_the_cut_with_a_fleet_that_is_restored_in_part
     fleet.back_up().assert_success();
 }
 
+/// An open bug: see `journal/bugs/fast-clock-at-restore-blocks-backups.md`.
+#[tokio::test]
+#[should_panic(expected = "a correctly restored fleet has no backup")]
+async fn a_fleet_is_backed_up_after_a_restore_with_one_fast_clock() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    serve_restored_store(&mut fleet, 0, "restored-0").await;
+    serve_restored_store(&mut fleet, 1, "restored-1").await;
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+
+    // The test cannot set the clock, so it advances the time that the restore has recorded by one day.
+    let node = &mut fleet.cluster.nodes[0];
+    node.kill().unwrap();
+    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
+    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let time_unix_ms = manifest.properties.get_mut("restore-time").unwrap();
+    *time_unix_ms = (time_unix_ms.parse::<i64>().unwrap() + 86_400_000).to_string();
+    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
+    node.start().unwrap();
+    fleet.wait_until_ready().await;
+    let result = fleet.back_up();
+    assert!(!result.stderr.contains("had voted"), "a correctly restored fleet has no backup: {result:?}");
+    result.assert_success();
+}
+
 /// The store has a backup of its own.
 async fn start_mirrored_store() -> Fleet {
     let directory = create_directory();

@@ -297,6 +297,21 @@ class CrashRecoveryTest extends ParticipantsFixture {
         expectFailure("k66-narayana-keeps-finished-record", () -> assertEquals(0, countRecords(Manager.NARAYANA)));
     }
 
+    @Test
+    void knownBugNarayanaNeverRepeatsACommitThatFailedInRecovery() throws Exception {
+        crashInBookings(Manager.NARAYANA);
+        for (boolean isFailing : List.of(true, false)) {
+            jvmOptions.add("-D" + ManagerProcess.FAIL_REPLAY_PROPERTY + "=" + isFailing);
+            try (ChildProcess jvm = startManager(Manager.NARAYANA)) {
+                runStep(jvm, "scan");
+            }
+        }
+        String key = new Booking(Participant.NODE_0, Participant.POSTGRES, Step.BETWEEN_COMMITS).getKey();
+        assertEquals(1, readCounter(Participant.NODE_0, key));
+        long rowCount = readCounter(Participant.POSTGRES, key);
+        expectFailure("narayana-auto-commit-off-blocks-recovery", () -> assertEquals(1, rowCount));
+    }
+
     private void assertOutcomes(boolean areAllDecided) throws SQLException {
         for (Booking booking : Booking.listAll()) {
             long expectedCount = booking.step() == Step.AFTER_PREPARE && !areAllDecided ? 0 : 1;

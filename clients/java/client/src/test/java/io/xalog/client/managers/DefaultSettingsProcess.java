@@ -24,6 +24,7 @@ import io.xalog.v1.ErrorCode;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionManager;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +73,47 @@ final class DefaultSettingsProcess {
         public void commit(Xid xid, boolean onePhase) throws XAException {
             super.commit(xid, onePhase);
             throw new XAException(XAException.XAER_RMERR);
+        }
+    }
+
+    /** Pauses before its vote, and answers each decision with XAER_RMERR, as PostgreSQL does in a fast shutdown. */
+    private static final class StoppingResource extends HookResource {
+        private static final long serialVersionUID = 1L;
+
+        StoppingResource() {
+            super(DefaultSettingsProcess::waitForResumption, null);
+        }
+
+        @Override
+        public boolean isSameRM(XAResource other) {
+            return other == this;
+        }
+
+        @Override
+        public void commit(Xid xid, boolean onePhase) throws XAException {
+            throw new XAException(XAException.XAER_RMERR);
+        }
+
+        @Override
+        public void rollback(Xid xid) throws XAException {
+            throw new XAException(XAException.XAER_RMERR);
+        }
+    }
+
+    /** Votes against the commit. */
+    private static final class RefusingResource extends HookResource {
+        private static final long serialVersionUID = 1L;
+
+        RefusingResource() {
+            super(() -> {
+                throw new XAException(XAException.XAER_RMFAIL);
+            }, null);
+        }
+
+        /** It would otherwise join the branch of another hook, and get no prepare. */
+        @Override
+        public boolean isSameRM(XAResource other) {
+            return other == this;
         }
     }
 
@@ -135,6 +177,8 @@ final class DefaultSettingsProcess {
             case "fail-in-commit" -> manager.getTransaction().enlistResource(new BusyResource(null));
             case "crash-in-commit-and-fail-in-replay" ->
                     manager.getTransaction().enlistResource(new BusyResource(CRASH));
+            case "stop-after-vote" -> manager.getTransaction().enlistResource(new StoppingResource());
+            case "fail-in-prepare" -> manager.getTransaction().enlistResource(new RefusingResource());
             case "close-beside-scans" -> closeAtomikosBesideScans();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown command " + command);
@@ -176,6 +220,13 @@ final class DefaultSettingsProcess {
     private static Void fillVolume() throws IOException {
         ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + ProcessHandle.current().pid()),
                 Path.of("prlimit.log").toAbsolutePath());
+        return null;
+    }
+
+    /** Prints "result paused", and returns when the file "resume" exists. */
+    private static Void waitForResumption() throws Exception {
+        System.out.println("result paused");
+        waitUntil("the file resume exists", () -> Files.exists(Path.of("resume")));
         return null;
     }
 

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -281,6 +282,29 @@ class LogImportTest extends ApplicationFixture {
         Files.move(upgradedDirectory.resolve(logName), directory.resolve("jvm").resolve(logName));
         startApplication(Manager.ATOMIKOS, "jvm", "booking");
         waitForOutcome(VALUE);
+    }
+
+    @Test
+    void knownBugLogOfAnotherAtomikosClaimsTheBranchesOfALostLog() throws Exception {
+        try (ChildProcess jvm = startJvm(Manager.ATOMIKOS, "new", Manager.ATOMIKOS.getRequiredProperties("other"))) {
+            assertEquals("ok", runCommands(jvm, "register-without-adapter init"));
+        }
+        expectRollbackAfterLossOfOwnLog("atomikos-other-managers-tmlog-claims-branches");
+    }
+
+    @Test
+    void knownBugFirstImportClaimsTheBranchesOfADowngradedRunWhoseLogIsLost() throws Exception {
+        Files.writeString(Files.createDirectories(directory.resolve("new")).resolve("tmlog0.log"), "");
+        startApplication(Manager.ATOMIKOS, "new", "booking").close();
+        expectRollbackAfterLossOfOwnLog("atomikos-second-upgrade-rolls-back-commit");
+    }
+
+    /** The restart is in the directory "new". The branch without a context stands for a database's. */
+    private void expectRollbackAfterLossOfOwnLog(String bugName) throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        expectFailure(bugName, () -> assertLeftToOperator(Manager.ATOMIKOS, "new",
+                Manager.ATOMIKOS.getRequiredProperties("booking"), "has not seen its transaction begin"));
+        assertNull(createClient(nodes.get(1)).get(KEY));
     }
 
     @Test

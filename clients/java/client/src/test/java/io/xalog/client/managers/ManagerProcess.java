@@ -15,6 +15,7 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,7 +23,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.xa.PGXAConnection;
 import org.postgresql.xa.PGXADataSource;
 
 /**
@@ -34,6 +39,8 @@ import org.postgresql.xa.PGXADataSource;
 final class ManagerProcess {
     /** Leaves PostgreSQL unregistered, as a pool does until its first use. */
     static final String OMIT_DATABASE_PROPERTY = "xalog.test.omitDatabase";
+    /** Answers recovery's commits in PostgreSQL with XAER_RMERR, as pgjdbc 42.7.11 does without autoCommit. */
+    static final String FAIL_REPLAY_PROPERTY = "xalog.test.failReplay";
     static final Booking BOOKING_DURING_COPY =
             new Booking(Participant.POSTGRES, Participant.NODE_1, Step.BETWEEN_COMMITS);
 
@@ -52,8 +59,20 @@ final class ManagerProcess {
                 .map(endpoint -> XalogClient.newBuilder(endpoint).build())
                 .toList();
         List<XAResource> others = Boolean.getBoolean(OMIT_DATABASE_PROPERTY)
-                ? List.of() : List.of(postgres.getXAConnection().getXAResource());
+                ? List.of() : List.of(openRecoveryResource());
         manager = Manager.valueOf(arguments[0]).start(Path.of(arguments[1]), clients, others);
+    }
+
+    private XAResource openRecoveryResource() throws SQLException {
+        if (!Boolean.getBoolean(FAIL_REPLAY_PROPERTY)) {
+            return postgres.getXAConnection().getXAResource();
+        }
+        return new PGXAConnection(postgres.getConnection().unwrap(BaseConnection.class)) {
+            @Override
+            public void commit(Xid xid, boolean onePhase) throws XAException {
+                throw new XAException(XAException.XAER_RMERR);
+            }
+        };
     }
 
     /** Arguments: the manager, its log directory, the JDBC URL and two endpoints. */

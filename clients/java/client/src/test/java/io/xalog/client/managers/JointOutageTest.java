@@ -1,0 +1,55 @@
+package io.xalog.client.managers;
+
+import static io.xalog.client.KnownBugs.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.xalog.testing.ChildProcess;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Under Narayana, a database and a node stop together after their votes. */
+class JointOutageTest extends ApplicationFixture {
+    private ChildProcess jvm;
+
+    /** Returns the result of the commit. The node, which is the second, is then still down. */
+    private String commitDuringOutage(String lastCommands) throws Exception {
+        nodes.add(startNode("second"));
+        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
+        properties.put(DefaultSettingsProcess.REQUEST_TIMEOUT_PROPERTY, "15");
+        jvm = startJvm(Manager.NARAYANA, "jvm", properties);
+        assertEquals("paused",
+                runCommands(jvm, "register init connect begin write-second stop-after-vote " + lastCommands));
+        nodes.get(1).kill();
+        Files.createFile(directory.resolve("jvm/resume"));
+        return jvm.readUntil("result ");
+    }
+
+    private void restartSecondNode() throws Exception {
+        nodes.get(1).start();
+        useClient(configureClient(nodes.get(1).getEndpoint()));
+    }
+
+    @Test
+    void knownBugCallerGetsARollbackExceptionForABranchThatCommits() throws Exception {
+        String result = commitDuringOutage("commit");
+        restartSecondNode();
+        nodes.remove(node);
+        waitForOutcome(VALUE);
+        expectFailure("narayana-reports-rollback-of-commit",
+                () -> assertFalse(result.startsWith("jakarta.transaction.RollbackException"), result));
+    }
+
+    @Test
+    void knownBugBranchStaysInDoubtAfterAFailedRollbackOfTheDatabase() throws Exception {
+        assertContains("HeuristicMixedException", commitDuringOutage("fail-in-prepare commit"));
+        jvm.close();
+        restartSecondNode();
+        assertEquals(1, recoverXids(resource).size());
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
+        int branchCount = recoverXids(resource).size();
+        expectFailure("narayana-failed-rollback-stays-in-doubt", () -> assertEquals(0, branchCount));
+    }
+}

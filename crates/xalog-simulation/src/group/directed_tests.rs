@@ -28,7 +28,7 @@ use super::{
 use crate::{
     World,
     mirrored::network::{Host, Network},
-    requests::{build_execute, build_put},
+    requests::{build_delete, build_execute, build_put},
 };
 
 const SEED_COUNT: u64 = 8;
@@ -479,5 +479,39 @@ fn successor_has_the_time_of_the_first_vote_after_a_fleet_restore() {
         fixture.isolate_member(LEADER_INDEX);
         let successor = fixture.later_leaderships.select_next_some().await;
         assert!(!get_vote_time(&successor.engine).is_empty(), "the time of the first vote is lost");
+    });
+}
+
+/// An open bug: `journal/bugs/full-follower-is-elected.md`. Which follower wins depends on the seed.
+#[test]
+#[should_panic(expected = "a full leader refuses a delete")]
+fn group_serves_deletes_after_a_follower_has_spent_its_reserve_and_the_leader_crashes() {
+    run_schedule(async |mut fixture| {
+        // It enlarges the reserve by twice its length.
+        commit_value(&fixture.leader_engine, "row", 1 << 20).await;
+        sleep(Duration::from_secs(5)).await;
+        let disk = fixture.processes[RETAINED_INDEX].host.disk.clone();
+        disk.take_free_space();
+        for index in 0..100 {
+            if disk.read_file("/data/reserve").len() <= 1 << 20 {
+                break;
+            }
+            commit_value(&fixture.leader_engine, &format!("{index}"), 50_000).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        fixture.isolate_member(LEADER_INDEX);
+        let mut leader = fixture.later_leaderships.select_next_some().await;
+        fixture.restart_process(LEADER_INDEX);
+        fixture.network.0.lock().cut_links.clear();
+        while let Ok(successor) =
+            timeout(Duration::from_secs(12), fixture.later_leaderships.select_next_some()).await
+        {
+            leader = successor;
+        }
+        let xid = Xid { global_transaction_id: "delete".into(), ..Xid::default() };
+        let request = build_execute(xid, vec![build_delete(b"row")], Completion::Commit);
+        let response = leader.engine.handle_durably(request, &"client".into()).await;
+        assert!(matches!(response, Ok(Response::Execute(_))), "a full leader refuses a delete: {response:?}");
     });
 }

@@ -1,6 +1,6 @@
 # What the correctness fixes cost on the request path
 
-A node without mirrors writes 46% more bytes since it [copies its newest batch](#the-copy-of-the-newest-batch). The earlier fixes cost one node and a group nothing beyond the noise. Under Narayana, median throughput is 4% and 8% lower and median p99 is 13% and 17% higher. The likely cause is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
+A node without mirrors writes 46% more bytes since it [copies its newest batch](#the-copy-of-the-newest-batch). The earlier fixes cost one node and a group nothing beyond the noise. [At fa8395a](#jta-and-the-storm-at-fa8395a), resolving 100,000 branches in doubt takes three times as long as at 0.2.0, and median throughput under Narayana is 8% lower with Zipf 0.7 and 31% higher with one sailing, on a host too noisy to establish either. At 3d62c6f, on a quieter host, it was 4% and 8% lower, and median p99 was 13% and 17% higher. The likely cause of that is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
 
 ## Method
 
@@ -62,10 +62,48 @@ No other booking failed. The throughput ranges of the two commits overlap in eve
 | One node, one booking in flight | p50 | 0.87, 0.84, 0.78 | 0.90, 0.82, 0.86 | +3% |
 | One group, interactive | Bookings/s | 33,464, 33,335, 34,914 | 33,034, 35,792, 30,604 | -1% |
 
+## JTA and the storm at fa8395a
+
+Release builds of a1a6512 and fa8395a alternated three times on the same kind of VM, a1a6512 first. Each turn ran these commands, and every audit passed:
+
+```sh
+BACKENDS=xalog ROUND_COUNT=1 DURATION_SECONDS=60 WARMUP_SECONDS=15 benchmarks/jta/run DIRECTORY
+sudo xalog storm --workload workloads/fleet.toml --duration 3s --directory DIRECTORY
+```
+
+The host was busy, and more so in the turns of a1a6512. In turns of about 205 s, the vCPUs waited for it for 1,837, 729 and 628 s at a1a6512, and for 631, 109 and 183 s at fa8395a. Units are as above.
+
+| Workload | Figure | a1a6512 | fa8395a | Change of the median |
+|---|---|---|---|---|
+| JTA, Zipf 0.7 | Bookings/s | 4,595, 11,351, 15,568 | 8,335, 10,707, 10,434 | -8% |
+| | p50 | 23.8, 11.3, 7.9 | 18.2, 13.9, 14.1 | +25% |
+| | p99 | 987, 459, 315 | 504, 393, 387 | -14% |
+| | Gave up | 231, 5, 1 | 0, 1, 4 | |
+| | Longest gap | 32, 21, 9 | 24, 13, 14 | |
+| | CPU in all processes | 2,035, 1,390, 1,144 | 1,463, 1,383, 1,312 | -1% |
+| | Sync | 755, 473, 311 | 425, 489, 389 | |
+| JTA, one sailing | Bookings/s | 12,140, 13,283, 12,905 | 13,333, 16,851, 20,003 | +31% |
+| | p50 | 20.4, 18.4, 19.3 | 19.3, 14.3, 12.0 | -26% |
+| | p99 | 36.4, 35.1, 32.5 | 37.4, 29.7, 25.9 | -15% |
+| | Longest gap | 38, 30, 18 | 30, 32, 17 | |
+| | CPU in all processes | 1,224, 1,231, 1,183 | 1,169, 1,094, 962 | -11% |
+| | Sync | 385, 355, 403 | 489, 379, 341 | |
+| Storm | Until the last node serves, ms | 173, 302, 329 | 367, 152, 147 | -50% |
+| | From then until all are resolved, ms | 210, 232, 128 | 1,183, 662, 486 | +215% |
+| | Survivors' p99 before the crash | 17.5, 20.0, 18.4 | 37.9, 15.7, 13.8 | -15% |
+| | Survivors' p99 in the worst second | 71, 105, 81 | 137, 85, 60 | +4% |
+| | Sync | 315, 294, 460 | 237, 264, 199 | |
+
+No other booking failed.
+
+- Every resolution at fa8395a took at least twice as long as any at a1a6512, although the host favoured fa8395a. The likely cause is that the coordinator now asks the participants before it resends a logged commit; no run isolated it.
+- The gain with one sailing is probably the host's: a1a6512 reached 18,357 to 19,055 bookings/s in the first comparison.
+- With Zipf 0.7, the cost may be more than 8%. The two quiet turns of fa8395a are about 20% below a1a6512's 12,882 to 13,419 of the first comparison, which ran on another VM.
+
 ## Not measured
 
-- The commits between 3d62c6f and 0efec45, and those after aa9b368.
+- Any commit after fa8395a. For one node and a group, also the commits between 3d62c6f and 0efec45, and those after aa9b368.
 - A request that only writes and does not prepare, which [now waits for a follower](bugs/replaced-leader-answers-writes.md). The interactive mode sends its writes with the prepare, which always waited.
 - Java work whose writes are [no longer deferred](bugs/k91-deferred-write-skew.md), and PostgreSQL under the new decision log.
 - Failover and transfer times, although a mirror now takes three syncs instead of two to write its state.
-- Cold stores, restarts, backups and forty nodes.
+- Cold stores, `bench-storage restart`, backups, and the throughput of forty nodes.

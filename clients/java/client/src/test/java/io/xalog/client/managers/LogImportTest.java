@@ -299,6 +299,22 @@ class LogImportTest extends ApplicationFixture {
         expectRollbackAfterLossOfOwnLog("atomikos-second-upgrade-rolls-back-commit");
     }
 
+    @Test
+    void knownBugRunningAtomikosWithAnotherNamePreventsARestart() throws Exception {
+        nodes.add(startNode("second"));
+        startApplication(Manager.ATOMIKOS, "jvm", "booking").close();
+        Path log = findFile(".*\\.decisions");
+        // The log is moved in later, because this client refuses to use Atomikos's own log beside it.
+        ChildProcess otherJvm = startJvm(Manager.ATOMIKOS, "shared", Manager.ATOMIKOS.getRequiredProperties("other"));
+        assertEquals("ok",
+                runCommands(otherJvm, "register-without-adapter init connect begin write-first write-second commit"));
+        Files.move(log, directory.resolve("shared").resolve(log.getFileName()));
+        ChildProcess jvm = startJvm(Manager.ATOMIKOS, "shared", Manager.ATOMIKOS.getRequiredProperties("booking"));
+        String result = runCommands(jvm, "register init");
+        expectFailure("atomikos-other-jvm-blocks-restart", () -> assertEquals("ok", result));
+        assertContains("in use already", result);
+    }
+
     /** The restart is in the directory "new". The branch without a context stands for a database's. */
     private void expectRollbackAfterLossOfOwnLog(String bugName) throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);

@@ -5,6 +5,7 @@ import com.arjuna.ats.arjuna.coordinator.AbstractRecord;
 import com.arjuna.ats.arjuna.coordinator.ActionManager;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.RecordList;
+import com.arjuna.ats.arjuna.coordinator.TwoPhaseOutcome;
 import com.arjuna.ats.arjuna.state.InputBuffer;
 import com.arjuna.ats.arjuna.state.OutputBuffer;
 import com.arjuna.ats.internal.arjuna.common.UidHelper;
@@ -22,6 +23,7 @@ final class CommitReversal {
 
     private final VarHandle pastFirstParticipant = findField("pastFirstParticipant", boolean.class);
     private final VarHandle preparedList = findField("preparedList", RecordList.class);
+    private final VarHandle heuristicDecision = findField("heuristicDecision", int.class);
 
     private static VarHandle findField(String name, Class<?> type) {
         try {
@@ -33,8 +35,8 @@ final class CommitReversal {
     }
 
     /**
-     * Must run on the thread that logs the decision. A xalog node may still cause the reversal, because it reports a
-     * rollback only if the branch has rolled back, and the caller then gets a RollbackException.
+     * Must run on the thread that has just logged the decision. A xalog node may still cause the reversal, because it
+     * reports a rollback only if the branch has rolled back, and the caller then gets a RollbackException.
      */
     void disableInTransaction(Uid uid) {
         BasicAction action = ActionManager.manager().get(uid);
@@ -42,6 +44,8 @@ final class CommitReversal {
             AbstractRecord first = participants.peekFront();
             if (first != null && !NarayanaAdapter.isXalogParticipant(first)) {
                 pastFirstParticipant.set(action, true);
+                // As after an acknowledged commit. Otherwise the caller is told of a rollback if no branch answers.
+                heuristicDecision.compareAndSet(action, TwoPhaseOutcome.PREPARE_OK, TwoPhaseOutcome.HEURISTIC_COMMIT);
             }
         }
     }

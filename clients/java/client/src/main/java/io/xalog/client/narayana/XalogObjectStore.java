@@ -101,11 +101,11 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     @Override
     public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
-        if (isTransactionType(type)) {
-            reversal.disableInTransaction(uid);
-        }
         try {
             log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
+            if (isTransactionType(type)) {
+                reversal.disableInTransaction(uid);
+            }
             return true;
         } catch (IOException exception) {
             throw new ObjectStoreException(exception);

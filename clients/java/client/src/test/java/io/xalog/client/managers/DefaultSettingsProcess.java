@@ -70,6 +70,11 @@ final class DefaultSettingsProcess {
         }
 
         @Override
+        public boolean isSameRM(XAResource other) {
+            return other instanceof BusyResource;
+        }
+
+        @Override
         public void commit(Xid xid, boolean onePhase) throws XAException {
             super.commit(xid, onePhase);
             throw new XAException(XAException.XAER_RMERR);

@@ -15,13 +15,12 @@ class JointOutageTest extends ApplicationFixture {
     private ChildProcess jvm;
 
     /** Returns the result of the commit. The node, which is the second, is then still down. */
-    private String commitDuringOutage(String lastCommands) throws Exception {
+    private String commitDuringOutage(String commands) throws Exception {
         nodes.add(startNode("second"));
         Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
         properties.put(DefaultSettingsProcess.REQUEST_TIMEOUT_PROPERTY, "15");
         jvm = startJvm(Manager.NARAYANA, "jvm", properties);
-        assertEquals("paused",
-                runCommands(jvm, "register init connect begin write-second stop-after-vote " + lastCommands));
+        assertEquals("paused", runCommands(jvm, "register init connect begin " + commands));
         nodes.get(1).kill();
         Files.createFile(directory.resolve("jvm/resume"));
         return jvm.readUntil("result ");
@@ -33,8 +32,17 @@ class JointOutageTest extends ApplicationFixture {
     }
 
     @Test
+    void callerGetsAMixedOutcomeIfTheDatabaseIsTheFirstParticipant() throws Exception {
+        String result = commitDuringOutage("fail-in-commit write-second stop-after-vote commit");
+        restartSecondNode();
+        nodes.remove(node);
+        waitForOutcome(VALUE);
+        assertContains("HeuristicMixedException", result);
+    }
+
+    @Test
     void knownBugCallerGetsARollbackExceptionForABranchThatCommits() throws Exception {
-        String result = commitDuringOutage("commit");
+        String result = commitDuringOutage("write-second stop-after-vote commit");
         restartSecondNode();
         nodes.remove(node);
         waitForOutcome(VALUE);
@@ -44,7 +52,8 @@ class JointOutageTest extends ApplicationFixture {
 
     @Test
     void knownBugBranchStaysInDoubtAfterAFailedRollbackOfTheDatabase() throws Exception {
-        assertContains("HeuristicMixedException", commitDuringOutage("fail-in-prepare commit"));
+        assertContains("HeuristicMixedException",
+                commitDuringOutage("write-second stop-after-vote fail-in-prepare commit"));
         jvm.close();
         restartSecondNode();
         assertEquals(1, recoverXids(resource).size());

@@ -100,7 +100,7 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[What the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[What the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
 
 ## Bugs
 
@@ -109,8 +109,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
+- [Another Atomikos application in the log directory keeps a JVM from restarting](bugs/atomikos-other-jvm-blocks-restart.md)
+- [Under Atomikos, another manager's log claims the transactions of a lost log](bugs/atomikos-other-managers-tmlog-claims-branches.md)
+- [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
+- [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md) (open, in part)
+- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
+- [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
@@ -126,6 +132,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md) (open, in part)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
 - [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
+- [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
 - [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md) (open, in part)
 - [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md)
 - [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
@@ -136,18 +143,27 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
+- [Narayana never repeats a commit that PostgreSQL has answered with `XAER_RMERR`](bugs/narayana-auto-commit-off-blocks-recovery.md)
+- [After a failed rollback in PostgreSQL, Narayana leaves a node's branch in doubt](bugs/narayana-failed-rollback-stays-in-doubt.md)
+- [Narayana throws `RollbackException` for a transaction that then commits](bugs/narayana-reports-rollback-of-commit.md) (open, in part)
+- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
+- [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
+- [A mirrored or restored node reads its whole log before it uses the copy of its checkpoint](bugs/replica-ignores-checkpoint-copy.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
+- [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
+- [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md) (open, in part)
 - [A leader whose `index/` volume stalls stays if its log's volume fills first](bugs/stalled-index-fills-log-and-keeps-leader.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
+- [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
 
 ### Closed
 
@@ -215,7 +231,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
-- [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
@@ -253,7 +268,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The Python client goes on with an old disk](bugs/k3-python-client-uses-old-disk.md)
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
-- [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
 - [A delayed promise request overwrote the successor's promise](bugs/k5-delayed-fence.md)
@@ -281,10 +295,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
+- [Narayana reverses a logged commit when PostgreSQL answers that its branch is busy](bugs/narayana-busy-database-branch-rolls-back-nodes.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [Narayana's recovery lacks the client's orphan filters until registerClients runs](bugs/narayana-early-recovery-ignores-ranges.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)
 - [Narayana's old store is not imported, although the user follows the errors' advice](bugs/narayana-import-is-skipped.md)
+- [With a wrapping plugin, Narayana deletes a commit whose branch a standby does not list](bugs/narayana-named-pool-standby-drops-commit.md)
 - [One failed read of a commit record makes recovery roll back an acknowledged booking](bugs/narayana-read-error-expires-commit-record.md)
 - [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
 - [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
@@ -338,6 +354,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
 - [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
+- [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
 - [Fast writes fill a smaller mirror past the limit for deletes](bugs/rows-fill-the-mirror-past-the-delete-limit.md)
 - [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
@@ -350,7 +367,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
-- [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)

@@ -144,6 +144,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [Narayana never repeats a commit that PostgreSQL has answered with `XAER_RMERR`](bugs/narayana-auto-commit-off-blocks-recovery.md)
+- [Narayana reverses a logged commit when PostgreSQL answers that its branch is busy](bugs/narayana-busy-database-branch-rolls-back-nodes.md) (open, in part)
 - [After a failed rollback in PostgreSQL, Narayana leaves a node's branch in doubt](bugs/narayana-failed-rollback-stays-in-doubt.md)
 - [Narayana throws `RollbackException` for a transaction that then commits](bugs/narayana-reports-rollback-of-commit.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md)
@@ -158,6 +159,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
 - [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md) (open, in part)
+- [One stalled follower makes a group refuse values](bugs/stalled-follower-refuses-values.md)
 - [A leader whose `index/` volume stalls stays if its log's volume fills first](bugs/stalled-index-fills-log-and-keeps-leader.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
@@ -295,7 +297,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
-- [Narayana reverses a logged commit when PostgreSQL answers that its branch is busy](bugs/narayana-busy-database-branch-rolls-back-nodes.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [Narayana's recovery lacks the client's orphan filters until registerClients runs](bugs/narayana-early-recovery-ignores-ranges.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)

@@ -1,6 +1,6 @@
 # Narayana reverses a logged commit when PostgreSQL answers that its branch is busy
 
-Status: fixed
+Status: open, in part
 Scripts: java9/narayana-busy-database-branch-rolls-back-nodes
 
 - **Found by:** a model tester.

@@ -70,9 +70,7 @@ final class Branch {
                 && (adapter == null || !adapter.tryDeferLocks(xid, this::endDeferral))) {
             buffer.disableDeferral();
         }
-        if (attempt != null) {
-            attempt.addBranch(this);
-        }
+        TransactionAttempt.observeBranch(this);
     }
 
     /** Ends the deferral if {@link Retries} is its only reason. */

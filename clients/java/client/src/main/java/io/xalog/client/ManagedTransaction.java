@@ -12,6 +12,11 @@ public interface ManagedTransaction {
         POSSIBLY_COMMITTED,
     }
 
+    /** Equal for all views of one transaction. */
+    default Object getId() {
+        return this;
+    }
+
     /** Also valid after the transaction's end. */
     Outcome getOutcome();
 

@@ -52,6 +52,11 @@ public abstract class ManagerAdapter {
         TransactionAttempt.observeTransaction(this::findManagedTransaction);
     }
 
+    /** For a manager that can begin a transaction without a lookup that finds it. The next report replaces this one. */
+    protected static void reportNewTransaction(ManagedTransaction transaction) {
+        TransactionAttempt.observeTransaction(() -> transaction);
+    }
+
     /** This thread's transactions, at most one of each manager. */
     static List<ManagedTransaction> listCurrentTransactions() {
         return INSTALLED.values().stream()

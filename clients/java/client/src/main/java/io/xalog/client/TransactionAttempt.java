@@ -5,6 +5,7 @@ import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.ExecuteRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -28,9 +29,10 @@ final class TransactionAttempt {
     /** The work can only suspend these, and use transactions of its own meanwhile. */
     private final List<ManagedTransaction> callerTransactions = ManagerAdapter.listCurrentTransactions();
     private final Set<Branch> branches = new LinkedHashSet<>();
-    // The two sets below need no monitor, because another thread adds to them while it holds its own locks.
+    // The two collections below need no monitor, because another thread adds to them while it holds its own locks.
     private final Set<Branch> otherThreadBranches = ConcurrentHashMap.newKeySet();
-    private final Set<ManagedTransaction> transactions = ConcurrentHashMap.newKeySet();
+    /** The latest report of each transaction, by its ID. */
+    private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
     private volatile boolean isFinished;
     private XalogException failure;
 
@@ -80,7 +82,7 @@ final class TransactionAttempt {
         }
     }
 
-    synchronized void addBranch(Branch branch) {
+    private synchronized void addBranch(Branch branch) {
         branches.add(branch);
     }
 
@@ -95,7 +97,7 @@ final class TransactionAttempt {
             ManagedTransaction transaction = lookup.get();
             for (TransactionAttempt observer : observers) {
                 if (transaction != null && !observer.callerTransactions.contains(transaction)) {
-                    observer.transactions.add(transaction);
+                    observer.transactions.put(transaction.getId(), transaction);
                 }
             }
         } finally {
@@ -119,7 +121,7 @@ final class TransactionAttempt {
     synchronized XalogException findRetryableFailure(Exception workFailure) {
         boolean canRetry = failure != null && failure.isRetryable()
                 && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
-                && transactions.stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
+                && transactions.values().stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;
     }
 
@@ -143,7 +145,7 @@ final class TransactionAttempt {
         Stream<Outcome> branchOutcomes = allBranches.stream()
                 .filter(branch -> !branch.isReadOnly() || !rolledBackIds.contains(getGlobalId(branch)))
                 .map(branch -> branch.getOutcome(this));
-        Stream<Outcome> transactionOutcomes = transactions.stream()
+        Stream<Outcome> transactionOutcomes = transactions.values().stream()
                 .filter(transaction -> rolledBack.stream().map(Branch::getXid).noneMatch(transaction::hasBranch))
                 .map(ManagedTransaction::getOutcome);
         return Stream.concat(branchOutcomes, transactionOutcomes).toList();

@@ -160,6 +160,15 @@ class RetriesTest extends NodeFixture {
     }
 
     @Test
+    void workIsNotRepeatedWhileAThreadThatItCreatedHasBegunATransaction() {
+        assertThrows(XalogException.class, () -> runCounted(TIMEOUT, () -> {
+            assertEquals(1, attemptCount);
+            closeAfterTest(createPool().submit(client::beginTransaction).get());
+            throw createRefusal(Duration.ZERO);
+        }));
+    }
+
+    @Test
     void knownBugWorkIsRepeatedAfterACommitOnAnExistingThread() throws Exception {
         ExecutorService pool = createPool();
         pool.submit(client::getStoreId).get();

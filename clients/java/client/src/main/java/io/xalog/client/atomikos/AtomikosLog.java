@@ -23,16 +23,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
 final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private static final String KEY_PREFIX = "transaction/";
-    private static final String IMPORT_DIGEST_KEY = "imported-digest";
+    /** Outlasts the delivery of an imported decision, so that the next start does not import it again. */
+    private static final String IMPORTED_KEY_PREFIX = "imported-transaction/";
+    /** Atomikos's own IDs end with the time in milliseconds and a counter of five digits. */
+    private static final long NUMBERS_PER_MILLISECOND = 100_000;
     /** The series of Atomikos's own IDs, which a previous log may have decided, and that of the generated ones. */
     private static final String TIME_SERIES = "time";
     private static final String GENERATED_SERIES = "generated";
@@ -40,9 +45,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private final DecisionLog log;
     private final TransactionRanges ranges;
     private final String managerName = Configuration.getConfigProperties().getTmUniqueName();
-    /** The length tells booking-1 from booking-10. */
-    private final Pattern transactionIdPattern =
-            Pattern.compile(Pattern.quote(managerName) + "\\d{" + TransactionIdGenerator.DIGIT_COUNT + "}");
+    private final Predicate<String> ownIdFilter = createOwnIdFilter();
     private final OltpLogImp writer = new OltpLogImp();
     private final CoordinatorObserver observer = new CoordinatorObserver(this);
     private final GuardedRecoveryManager otherResourcesManager = new GuardedRecoveryManager(this);
@@ -72,11 +75,8 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     static AtomikosLog openLog() {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
         try {
-            RunHistory.importPreviousLog(log, AtomikosSettings.resolveFile(".id"), false, () -> readPreviousLog(log));
-            // A downgrade can add decisions to the previous log without leaving an ID file.
-            if (!Arrays.equals(log.findRecord(IMPORT_DIGEST_KEY), PreviousAtomikosLog.computeDigest())) {
-                log.writeRecords(readPreviousDecisions());
-            }
+            RunHistory.importPreviousLog(
+                    log, AtomikosSettings.resolveFile(".id"), hasDecisionToImport(log), () -> readPreviousLog(log));
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();
@@ -85,27 +85,51 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         }
     }
 
-    /** It has the decisions of Atomikos's own IDs only if it exists, and no later log has been lost. */
+    /**
+     * A downgrade can add decisions to the previous log without leaving an ID file. This takes no lock, because an
+     * application with another name may be using those files.
+     */
+    private static boolean hasDecisionToImport(DecisionLog log) throws IOException {
+        Predicate<String> isOwnId = createOwnIdFilter();
+        return PreviousAtomikosLog.selectDecisions(PreviousAtomikosLog.readRecords()).stream()
+                .filter(record -> isOwnId.test(record.id))
+                .anyMatch(record -> !Arrays.equals(log.findRecord(IMPORTED_KEY_PREFIX + record.id),
+                        new AtomikosRecord(record, null).encodeRecord()));
+    }
+
+    /**
+     * The files do not name their manager, so only a record with its name shows that it used them. They then stand for
+     * the transactions that began before the last such record expired, since an orphan has no record. They stand for
+     * none that begins after this import, as in a downgrade, and for none if a later log has been lost.
+     */
     private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
-        Map<String, byte[]> records = readPreviousDecisions();
-        if (!PreviousAtomikosLog.listVersions().isEmpty() && !RunHistory.mayReplaceLostLog(log)) {
-            TransactionRanges.addImportedRange(records, TIME_SERIES, Long.MAX_VALUE);
+        Collection<PendingTransactionRecord> previousRecords = PreviousAtomikosLog.readRecordsExclusively();
+        Map<String, byte[]> records = new HashMap<>();
+        for (PendingTransactionRecord record : PreviousAtomikosLog.selectDecisions(previousRecords)) {
+            byte[] value = new AtomikosRecord(record, null).encodeRecord();
+            records.put(KEY_PREFIX + record.id, value);
+            records.put(IMPORTED_KEY_PREFIX + record.id, value);
+        }
+        Predicate<String> isOwnId = createOwnIdFilter();
+        OptionalLong lastExpiryMillis = previousRecords.stream()
+                .filter(record -> isOwnId.test(record.id))
+                .mapToLong(record -> record.expires)
+                .max();
+        if (lastExpiryMillis.isPresent() && !RunHistory.mayReplaceLostLog(log)) {
+            long endMillis = Math.min(lastExpiryMillis.getAsLong(), System.currentTimeMillis());
+            TransactionRanges.addImportedRange(records, TIME_SERIES, endMillis * NUMBERS_PER_MILLISECOND);
         }
         return records;
     }
 
-    private static Map<String, byte[]> readPreviousDecisions() throws IOException {
-        Map<String, byte[]> records = new HashMap<>();
-        // The digest is computed first, so that a concurrent change causes another import.
-        records.put(IMPORT_DIGEST_KEY, PreviousAtomikosLog.computeDigest());
-        for (PendingTransactionRecord record : PreviousAtomikosLog.readRecords()) {
-            records.put(KEY_PREFIX + record.id, new AtomikosRecord(record, null).encodeRecord());
-        }
-        return records;
+    /** The length tells booking-1 from booking-10. */
+    private static Predicate<String> createOwnIdFilter() {
+        String quotedName = Pattern.quote(Configuration.getConfigProperties().getTmUniqueName());
+        return Pattern.compile(quotedName + "\\d{" + TransactionIdGenerator.DIGIT_COUNT + "}").asMatchPredicate();
     }
 
     boolean hasOwnName(String transactionId) {
-        return transactionIdPattern.matcher(transactionId).matches();
+        return ownIdFilter.test(transactionId);
     }
 
     void addTransaction(String transactionId) {

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,8 +23,8 @@ final class PreviousAtomikosLog {
     private PreviousAtomikosLog() {
     }
 
-    /** The records of the transactions that have committed or that another manager decides. */
-    static Collection<PendingTransactionRecord> readRecords() throws IOException {
+    /** Fails if an Atomikos is using the files. */
+    static Collection<PendingTransactionRecord> readRecordsExclusively() throws IOException {
         ConfigProperties settings = Configuration.getConfigProperties();
         LogFileLock lock = new LogFileLock(settings.getLogBaseDir(), settings.getLogBaseName());
         try {
@@ -35,36 +33,32 @@ final class PreviousAtomikosLog {
             throw new IOException(exception.getMessage(), exception);
         }
         try {
-            Map<String, PendingTransactionRecord> records = new HashMap<>();
-            for (Path version : listVersions()) {
-                readFile(version, records);
-            }
-            records.values().removeIf(record -> record.state.isFinalState());
-            // A subtransaction's vote is recorded too. Without its root's decision, it must not prevent the rollback.
-            return PendingTransactionRecord.collectLineages(
-                    record -> record.state == TxState.COMMITTING
-                            || record.isForeignInDomain(settings.getTmUniqueName()),
-                    records.values());
+            return readRecords();
         } finally {
             lock.releaseLock();
         }
     }
 
-    /** Identifies the content of all versions. */
-    static byte[] computeDigest() throws IOException {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            for (Path version : listVersions()) {
-                digest.update(Files.readAllBytes(version));
-            }
-            return digest.digest();
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JVM lacks SHA-256", exception);
+    /** The last record of each transaction, also of the finished ones since Atomikos's last checkpoint. */
+    static Collection<PendingTransactionRecord> readRecords() throws IOException {
+        Map<String, PendingTransactionRecord> records = new HashMap<>();
+        for (Path version : listVersions()) {
+            readFile(version, records);
         }
+        return records.values();
+    }
+
+    /** The records of the unfinished transactions that have committed or that another manager decides. */
+    static Collection<PendingTransactionRecord> selectDecisions(Collection<PendingTransactionRecord> records) {
+        String managerName = Configuration.getConfigProperties().getTmUniqueName();
+        // A subtransaction's vote is recorded too. Without its root's decision, it must not prevent the rollback.
+        return PendingTransactionRecord.collectLineages(
+                record -> record.state == TxState.COMMITTING || record.isForeignInDomain(managerName),
+                records.stream().filter(record -> !record.state.isFinalState()).toList());
     }
 
     /** In order. A crash during a checkpoint leaves two versions, of which the later may be incomplete. */
-    static List<Path> listVersions() throws IOException {
+    private static List<Path> listVersions() throws IOException {
         ConfigProperties settings = Configuration.getConfigProperties();
         Pattern namePattern = Pattern.compile(Pattern.quote(settings.getLogBaseName()) + "\\d+\\.log");
         try (Stream<Path> files = Files.list(Path.of(settings.getLogBaseDir()))) {

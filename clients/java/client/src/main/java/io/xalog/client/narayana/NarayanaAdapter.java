@@ -35,6 +35,7 @@ final class NarayanaAdapter extends ManagerAdapter {
             instance.installAdapter();
             // Narayana runs this whenever a thread looks up its transaction, as it must to use, suspend or end it.
             ThreadActionData.addSetup(instance::reportCurrentTransaction);
+            NewTransaction.installListener(ManagerAdapter::reportNewTransaction);
         }
         return instance;
     }

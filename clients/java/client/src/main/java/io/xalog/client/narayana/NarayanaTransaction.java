@@ -16,6 +16,11 @@ record NarayanaTransaction(BasicAction action) implements ManagedTransaction {
     private static final int MAX_CAUSE_COUNT = 100;
 
     @Override
+    public Object getId() {
+        return action.get_uid();
+    }
+
+    @Override
     public Outcome getOutcome() {
         return switch (action.status()) {
             case ActionStatus.RUNNING -> Outcome.ACTIVE;

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.atomikos.recovery.PendingTransactionRecord;
+import com.atomikos.recovery.TxState;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
@@ -105,13 +107,21 @@ abstract class ApplicationFixture extends NodeFixture {
             Files.createDirectories(logDirectory.resolve(FILE_STORE + "defaultStore/" + TRANSACTION_DIRECTORY));
             Files.writeString(logDirectory.resolve(FILE_STORE + "xalog-" + name + ".id"), LOG_ID);
         } else {
-            Files.writeString(logDirectory.resolve("tmlog0.log"), "", CREATE, APPEND);
+            logFinishedTransaction(directoryName, name, System.currentTimeMillis());
             Files.writeString(logDirectory.resolve("xalog-tmlog.id"), LOG_ID);
         }
         Xid orphanXid = prepareOrphan(manager, name, "");
         ChildProcess jvm = startFrequentScans(manager, directoryName, manager.getRequiredProperties(name));
         waitUntil("the JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
         return jvm;
+    }
+
+    /** Appends to Atomikos's own log, as a previous release with this manager's name would have. */
+    void logFinishedTransaction(String directoryName, String name, long expiryMillis) throws IOException {
+        String line = new PendingTransactionRecord(name + "0".repeat(18), TxState.TERMINATED, expiryMillis, name)
+                .toRecord();
+        Files.writeString(Files.createDirectories(directory.resolve(directoryName)).resolve("tmlog0.log"), line,
+                CREATE, APPEND);
     }
 
     /** Returns when a new JVM has logged expectedWarning, and requires that the second node's branch is in doubt. */

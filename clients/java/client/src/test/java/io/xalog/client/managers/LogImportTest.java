@@ -1,6 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -284,23 +283,42 @@ class LogImportTest extends ApplicationFixture {
         waitForOutcome(VALUE);
     }
 
-    @Test
-    void knownBugLogOfAnotherAtomikosClaimsTheBranchesOfALostLog() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logOfAnotherAtomikosClaimsNoBranchOfALostLog(boolean hasRecord) throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
         try (ChildProcess jvm = startJvm(Manager.ATOMIKOS, "new", Manager.ATOMIKOS.getRequiredProperties("other"))) {
             assertEquals("ok", runCommands(jvm, "register-without-adapter init"));
         }
-        expectRollbackAfterLossOfOwnLog("atomikos-other-managers-tmlog-claims-branches");
+        if (hasRecord) {
+            logFinishedTransaction("new", "other", Long.MAX_VALUE);
+        }
+        assertRestartLeavesBranchInDoubt();
     }
 
     @Test
-    void knownBugFirstImportClaimsTheBranchesOfADowngradedRunWhoseLogIsLost() throws Exception {
-        Files.writeString(Files.createDirectories(directory.resolve("new")).resolve("tmlog0.log"), "");
+    void firstImportClaimsNoBranchOfADowngradedRunWhoseLogIsLost() throws Exception {
+        logFinishedTransaction("new", "booking", Long.MAX_VALUE);
         startApplication(Manager.ATOMIKOS, "new", "booking").close();
-        expectRollbackAfterLossOfOwnLog("atomikos-second-upgrade-rolls-back-commit");
+        crashWithOwnLog(Manager.ATOMIKOS);
+        assertRestartLeavesBranchInDoubt();
     }
 
     @Test
-    void knownBugRunningAtomikosWithAnotherNamePreventsARestart() throws Exception {
+    void oldCopyOfAtomikosLogClaimsNoTransactionThatBeganAfterItsLastExpiry() throws Exception {
+        logFinishedTransaction("new", "booking", System.currentTimeMillis() - 1);
+        crashWithOwnLog(Manager.ATOMIKOS);
+        assertRestartLeavesBranchInDoubt();
+    }
+
+    /** The restart is in the directory "new". The branch without a context stands for a database's. */
+    private void assertRestartLeavesBranchInDoubt() throws Exception {
+        assertLeftToOperator(Manager.ATOMIKOS, "new", Manager.ATOMIKOS.getRequiredProperties("booking"),
+                "has not seen its transaction begin");
+    }
+
+    @Test
+    void runningAtomikosWithAnotherNameDoesNotPreventARestart() throws Exception {
         nodes.add(startNode("second"));
         startApplication(Manager.ATOMIKOS, "jvm", "booking").close();
         Path log = findFile(".*\\.decisions");
@@ -310,17 +328,7 @@ class LogImportTest extends ApplicationFixture {
                 runCommands(otherJvm, "register-without-adapter init connect begin write-first write-second commit"));
         Files.move(log, directory.resolve("shared").resolve(log.getFileName()));
         ChildProcess jvm = startJvm(Manager.ATOMIKOS, "shared", Manager.ATOMIKOS.getRequiredProperties("booking"));
-        String result = runCommands(jvm, "register init");
-        expectFailure("atomikos-other-jvm-blocks-restart", () -> assertEquals("ok", result));
-        assertContains("in use already", result);
-    }
-
-    /** The restart is in the directory "new". The branch without a context stands for a database's. */
-    private void expectRollbackAfterLossOfOwnLog(String bugName) throws Exception {
-        crashWithOwnLog(Manager.ATOMIKOS);
-        expectFailure(bugName, () -> assertLeftToOperator(Manager.ATOMIKOS, "new",
-                Manager.ATOMIKOS.getRequiredProperties("booking"), "has not seen its transaction begin"));
-        assertNull(createClient(nodes.get(1)).get(KEY));
+        assertEquals("ok", runCommands(jvm, "register init"));
     }
 
     @Test

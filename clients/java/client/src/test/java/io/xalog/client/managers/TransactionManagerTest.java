@@ -453,6 +453,37 @@ abstract class TransactionManagerTest {
         assertEquals(1, commitCount.get());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesRequireTheRollbackOfATransactionThatACreatedThreadHasOnlyBegun(boolean isRolledBack) throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        ExecutorService pool = Executors.newSingleThreadExecutor();
+        Callable<Void> rollback = () -> {
+            manager.rollback();
+            return null;
+        };
+        Retries.VoidWork<Exception> work = () -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                pool.submit(() -> {
+                    manager.begin();
+                    return isRolledBack ? rollback.call() : null;
+                }).get();
+                failRetryably();
+            }
+        };
+        try {
+            if (isRolledBack) {
+                Retries.runTransaction(Duration.ofMinutes(1), work);
+            } else {
+                assertThrows(XalogException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), work));
+                pool.submit(rollback).get();
+            }
+        } finally {
+            pool.shutdown();
+        }
+        assertEquals(isRolledBack ? 2 : 1, attemptCount.get());
+    }
+
     private void addOnWorkerThread() throws Exception {
         Transaction transaction = manager.suspend();
         FutureTask<Transaction> work = new FutureTask<>(() -> {

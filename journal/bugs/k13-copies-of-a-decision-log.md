@@ -6,7 +6,7 @@ Scripts: coordinator/second-resolve-splits-commit (K13)
 - **Found by:** the developers, by reasoning. The tests reproduce each case.
 - **Symptom:** (1) An old log was used without every node listed, and released a commit that a node still needed. (2) A process with a copy of the log rolled back and released a running transaction, and its owner then reported `Delivery::Complete`. (3) A copy from within an epoch rolls back one branch of an unmarked commit and stops; the newer log returns and commits the others. (4) A disk and the log return to a moment at which a branch was in doubt, and the sibling's release rolls it back.
 - **Cause:** (1) and (2) took a release for more than it shows. In (3) and (4), nothing tells the copy from the original.
-- **Attempts:** (1) is fixed; see `second-resolve-splits-commit.md`, and `old-log-releases-without-unpinned-node.md` for a case that remains. (2) is fixed: the owner reports `Conflict` if its logged commit meets a release.
+- **Attempts:** (1) is fixed; see `second-resolve-splits-commit.md` and `old-log-releases-without-unpinned-node.md`. (2) is fixed: the owner reports `Conflict` if its logged commit meets a release.
 - **(3) is fixed** for logs that are used one after the other, while the participants answer. Recovery asks the participants before it resends a logged commit. It commits once one has committed, or the vote is marked, or all have answered and none is rolled back. Otherwise it follows the rollback, and reports a conflict. [No caller was told](k4-lost-log-rolls-back-pending-commit.md) of that commit. Cost: one more round trip for each logged commit after a restart; if no participant has received an unmarked commit and one is down, the others keep their locks for `delivery_timeout` longer. Sending every decision through one participant first lost: it costs each commit a fourth sync.
 - **Still open, a silent participant:** After `delivery_timeout`, recovery commits the branches that it can reach, and the silent node may be the one that the copy rolled back. Waiting without a limit was built, and closed this. It failed `storm_with_a_second_crash_loses_nothing`: after an ordinary crash, one paused node kept committed keys locked on all others. The coordinator sees the same in both runs, so it can serve only one.
 - **Still open, two processes at once:** The later epoch fences the earlier one on each node, but only while it is connected. The owner is paused after it has logged a commit, a process with a copy rolls back one branch and dies, and the owner then commits the other and reports `Conflict`. For the owner and that node, this equals a run without the copy, unless the fence is durable. A durable fence was not built: it needs a replicated record for each coordinator on each node, and the manual already requires one process for each ID.

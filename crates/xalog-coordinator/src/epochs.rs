@@ -15,6 +15,10 @@ use crate::{id::TransactionId, tuning::MAX_RECORDED_EPOCH_COUNT};
 pub(crate) struct EpochHistory(Vec<u64>);
 
 impl EpochHistory {
+    pub fn get_first_epoch(&self) -> u64 {
+        self.0.first().copied().unwrap_or(0)
+    }
+
     pub fn get_last_epoch(&self) -> u64 {
         self.0.last().copied().unwrap_or(0)
     }

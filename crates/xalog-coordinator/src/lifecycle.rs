@@ -94,11 +94,13 @@ async fn start_epoch(
     let mut epochs = logged_epochs.unwrap_or_default();
     epochs.add_epoch(choose_epoch(epochs.get_last_epoch(), unix_time_ns, rand::random()));
     let mut pins = state.get_pins();
-    pins.start_epoch(&list_endpoints(nodes), &[&state.retired_keys[..], &options.retired_stores].concat());
+    let retired_keys = [&state.retired_keys[..], &options.retired_stores].concat();
+    pins.start_epoch(&epochs, &list_endpoints(nodes), &retired_keys, options.repin_endpoints);
     let start = Record::Epochs { coordinator_id, epochs: epochs.clone() };
     let retirements = options.retired_stores.iter().copied().map(Record::Retired);
     let losses = options.accepted_loss_stores.iter().copied().map(Record::AcceptedLoss);
-    for record in [start].into_iter().chain(retirements).chain(losses).chain([Record::Pins(pins)]) {
+    // The epoch is last, so that a copy of the log that has it also has its endpoints.
+    for record in retirements.chain(losses).chain([Record::Pins(pins), start]) {
         log.append(&record.encode());
         state.apply_record(record);
     }
@@ -117,9 +119,8 @@ fn restore_stores(state: LoggedState) -> StoreSet {
     }
 }
 
-fn resume_commit(shared: &Shared, id: TransactionId, mut stores: Vec<StoreKey>) {
-    stores.retain(|key| !shared.stores.retired_keys.contains(key));
-    if !stores.is_empty() {
+fn resume_commit(shared: &Shared, id: TransactionId, stores: Vec<StoreKey>) {
+    if stores.iter().any(|key| !shared.stores.retired_keys.contains(key)) {
         let mut shard = shared.table.lock_shard(id);
         shard.entries.insert(id, shared.start_resolution(id, Resolution::LoggedCommit(stores)));
     }
@@ -214,7 +215,7 @@ impl Coordinator {
     ) -> Result<Option<Vec<String>>, OpenError> {
         let Some(mut state) = read_logged_state(directory).await? else { return Ok(None) };
         state.stores.retain(|key, _| !retired_stores.contains(key));
-        let mut endpoints = state.get_pins().unanswered_endpoints;
+        let mut endpoints = state.get_pins().list_unpinned_endpoints();
         endpoints.extend(state.stores.into_values().map(|store| store.endpoint));
         endpoints.sort();
         endpoints.dedup();

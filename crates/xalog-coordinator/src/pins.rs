@@ -3,11 +3,21 @@
 use serde::{Deserialize, Serialize};
 use xalog_client::split_endpoint;
 
-use crate::StoreKey;
+use crate::{StoreKey, epochs::EpochHistory};
 
 /// A store keeps its pin when its endpoint gains or loses members.
 pub(crate) fn shares_address(left: &str, right: &str) -> bool {
     split_endpoint(left).any(|address| split_endpoint(right).any(|other| other == address))
+}
+
+/// A listed endpoint that has not answered. The log may be a copy from before its answer, so the endpoint may serve
+/// an unknown participant of the epochs that have listed it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct UnansweredEndpoint {
+    endpoint: String,
+    first_epoch: u64,
+    /// The first epoch that has not listed it.
+    end_epoch: Option<u64>,
 }
 
 /// Encoded with postcard in the decision log.
@@ -15,8 +25,7 @@ pub(crate) fn shares_address(left: &str, right: &str) -> bool {
 pub(crate) struct PinTable {
     /// A store keeps its earlier endpoints, which may be other names of the same node.
     pins: Vec<(String, StoreKey)>,
-    /// Of the latest epoch. They may serve a participant that an old or replaced log does not know.
-    pub unanswered_endpoints: Vec<String>,
+    unanswered_endpoints: Vec<UnansweredEndpoint>,
 }
 
 impl PinTable {
@@ -34,11 +43,48 @@ impl PinTable {
         keys.next().filter(|&first_key| keys.all(|key| key == first_key))
     }
 
-    pub fn start_epoch(&mut self, endpoints: &[&str], retired_keys: &[StoreKey]) {
+    /// Starts the last of `epochs`. If `is_repinning`, a pinned endpoint may serve an unknown store too.
+    pub fn start_epoch(
+        &mut self,
+        epochs: &EpochHistory,
+        endpoints: &[&str],
+        retired_keys: &[StoreKey],
+        is_repinning: bool,
+    ) {
+        let epoch = epochs.get_last_epoch();
         self.pins.retain(|(_, key)| !retired_keys.contains(key));
-        let new_endpoints =
-            endpoints.iter().filter(|endpoint| self.list_pinned_stores(endpoint).next().is_none());
-        self.unanswered_endpoints = new_endpoints.map(ToString::to_string).collect();
+        let mut new_endpoints = endpoints.to_vec();
+        new_endpoints.retain(|endpoint| is_repinning || self.list_pinned_stores(endpoint).next().is_none());
+        for unanswered in self.unanswered_endpoints.iter_mut().filter(|each| each.end_epoch.is_none()) {
+            // A start that was interrupted before its epoch was recorded may have had a faster clock.
+            unanswered.first_epoch = unanswered.first_epoch.min(epoch);
+            match new_endpoints.iter().position(|endpoint| *endpoint == unanswered.endpoint) {
+                Some(index) => _ = new_endpoints.remove(index),
+                None => unanswered.end_epoch = Some(epoch),
+            }
+        }
+        self.unanswered_endpoints
+            .retain(|each| each.end_epoch.is_none_or(|end| end > epochs.get_first_epoch()));
+        self.unanswered_endpoints.extend(new_endpoints.into_iter().map(|endpoint| UnansweredEndpoint {
+            endpoint: endpoint.into(),
+            first_epoch: epoch,
+            end_epoch: None,
+        }));
+    }
+
+    /// The endpoints of the latest epoch that have no pin.
+    pub fn list_unpinned_endpoints(&self) -> Vec<String> {
+        let listed = self.unanswered_endpoints.iter().filter(|each| each.end_epoch.is_none());
+        let unpinned = listed.filter(|each| self.list_pinned_stores(&each.endpoint).next().is_none());
+        unpinned.map(|each| each.endpoint.clone()).collect()
+    }
+
+    /// Whether `epoch` has listed an endpoint that has not answered, and that the latest epoch may not scan.
+    pub fn may_lack_participant(&self, epoch: u64) -> bool {
+        let has_listed = |each: &UnansweredEndpoint| {
+            each.end_epoch.is_some_and(|end| (each.first_epoch..end).contains(&epoch))
+        };
+        self.unanswered_endpoints.iter().any(has_listed)
     }
 
     /// Refuses store `key` at `endpoint` if another store belongs there, or if it belongs at another of
@@ -69,7 +115,7 @@ impl PinTable {
 
     /// Takes the addresses of `endpoint` from any other store.
     pub fn pin_store(&mut self, endpoint: &str, key: StoreKey) {
-        self.unanswered_endpoints.retain(|unanswered| unanswered != endpoint);
+        self.unanswered_endpoints.retain(|unanswered| unanswered.endpoint != endpoint);
         self.pins.retain_mut(|(pinned, pinned_key)| {
             if *pinned_key == key {
                 return !shares_address(pinned, endpoint);

@@ -31,7 +31,9 @@ impl Shared {
         deadline: &mut Option<Instant>,
     ) -> Result<Decision, Undecided> {
         let ask_store = |&store: &StoreKey| self.get_branch(id, store).map(move |result| (store, result));
-        let mut results: FuturesUnordered<_> = stores.iter().map(ask_store).collect();
+        let is_retired = |store: &StoreKey| self.stores.retired_keys.contains(store);
+        let mut results: FuturesUnordered<_> =
+            stores.iter().filter(|store| !is_retired(store)).map(ask_store).collect();
         let (mut missing_stores, mut rolled_back_store) = (Vec::new(), None);
         let (mut has_open_branch, mut has_accepted_loss) = (false, false);
         loop {
@@ -67,7 +69,8 @@ impl Shared {
                 None => Err(Undecided::Unanswered(missing_stores)),
             };
         }
-        if has_accepted_loss && !has_open_branch {
+        // A retired store may have committed its branch.
+        if has_accepted_loss && !has_open_branch && !stores.iter().any(is_retired) {
             let xid = self.id.encode_xid(id);
             tracing::warn!(%xid, "an accepted loss of data has discarded a commit on every participant");
             self.recovery_results.discarded_xids.lock().push(xid);

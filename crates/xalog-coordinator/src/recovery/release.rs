@@ -3,7 +3,7 @@
 //! A transaction is released on a participant only when it is finished: rolled back, or committed
 //! and acknowledged by *every* participant. A branch in doubt whose sibling's outcome is released
 //! therefore was not committed. That takes a scan of every participant, so the outcomes of an epoch that the
-//! log lacks are never released.
+//! log lacks are never released, and those of an epoch with an unanswered endpoint only after its answer.
 
 use std::{
     collections::VecDeque,
@@ -73,6 +73,7 @@ fn list_releasable_ranges(
     end: TransactionId,
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
+    let pins = shared.pins.lock().clone();
     let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
     let start = TransactionId { epoch: first_epoch, sequence: 0 };
     let mut running_ids = Vec::new();
@@ -92,7 +93,8 @@ fn list_releasable_ranges(
         let mut ranges =
             common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
         filter_ranges(&mut ranges);
-        (store, ranges.into_iter().flat_map(|range| shared.epochs.list_recorded_ranges(range)).collect())
+        let recorded_ranges = ranges.into_iter().flat_map(|range| shared.epochs.list_recorded_ranges(range));
+        (store, recorded_ranges.filter(|range| !pins.may_lack_participant(range.start.epoch)).collect())
     };
     shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
 }

@@ -35,7 +35,11 @@ impl Shared {
         for &store in stores.iter().filter(|store| !self.stores.retired_keys.contains(store)) {
             self.stores.get_or_create_store(store);
         }
-        let participants = stores.iter().map(|&store| Participant::new(store, false)).collect();
+        // A logged commit waits for no retired store.
+        let is_done = |store| {
+            matches!(resolution, Resolution::LoggedCommit(_)) && self.stores.retired_keys.contains(store)
+        };
+        let participants = stores.iter().map(|store| Participant::new(*store, is_done(store))).collect();
         let phase = match resolution {
             Resolution::LoggedCommit(_) => Phase::Committing { log_sequence: 0 },
             _ => Phase::Resolving { is_unprovable: false },

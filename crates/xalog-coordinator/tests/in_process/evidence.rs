@@ -254,3 +254,24 @@ async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_a
     cluster.nodes[0].replace_directory(backup).await;
     assert_old_client_does_not_undo_loss(cluster, -3_600_000).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_a_retired_store_may_have_is_not_reported_as_discarded() {
+    let mut cluster = Cluster::start(2).await;
+    let first = cluster.open_coordinator().await;
+    let backup = cluster.copy_disk(0);
+    let xid = prepare_puts(&first, 0..2, "k").await.log_commit().await.unwrap().get_xid();
+    first.close().await;
+    cluster.nodes[1].decide(&xid, Decision::Commit, None).await;
+    xalog_mirror::accept_data_loss(&Environment::from_os(), &backup).unwrap();
+    cluster.nodes[0].replace_directory(backup).await;
+
+    let options = CoordinatorOptions {
+        accepted_loss_stores: vec![cluster.nodes[0].get_store_key().await],
+        retired_stores: vec![cluster.nodes[1].get_store_key().await],
+        ..build_options()
+    };
+    let report = cluster.open_at(&cluster.get_endpoints()[..1], options).await.recover(TIMEOUT).await;
+    assert!(report.is_complete() && report.discarded_xids.is_empty(), "{report:?}");
+    assert_eq!(Vec::from_iter(report.conflicts.iter().map(|conflict| &conflict.xid)), [&xid]);
+}

@@ -88,29 +88,54 @@ async fn old_log_keeps_the_outcomes_of_a_lost_run_after_a_run_with_a_slow_clock(
     assert_commit_is_kept(&cluster, &xid).await;
 }
 
-/// An open bug: see `journal/bugs/old-log-releases-without-unpinned-node.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the commit was released")]
-async fn old_log_keeps_the_outcomes_of_a_run_whose_unanswered_endpoint_is_omitted() {
-    let mut cluster = Cluster::start(2).await;
+/// The log is copied before the second endpoint of `cluster` first answers an owner with `options`.
+async fn check_omitted_endpoint(
+    mut cluster: Cluster,
+    options: CoordinatorOptions,
+    retired_stores: Vec<StoreKey>,
+) {
     cluster.nodes[1].stop().await;
-    let owner = cluster.open_without_waiting(build_options()).await;
+    let owner = cluster.open_without_waiting(options).await;
     commit_puts(&owner, [0], "first").await;
     let backup = cluster.back_up(&cluster.get_coordinator_directory());
     cluster.nodes[1].start().await;
-    assert!(owner.recover(TIMEOUT).await.is_complete());
+    wait_until(async || owner.begin().execute_and_commit(build_puts([1], "second")).await.is_ok()).await;
     let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
     owner.close().await;
     cluster.nodes[0].decide(&decided.get_xid(), Decision::Commit, None).await;
     backup.restore();
 
-    let second = cluster.open_at(&cluster.get_endpoints()[..1], build_release_options()).await;
-    second.recover(TIMEOUT).await;
-    assert_eq!(
-        cluster.nodes[0].get_state(&decided.get_xid()).await,
-        Some(Committed),
-        "the commit was released"
-    );
+    let options = CoordinatorOptions { retired_stores, ..build_release_options() };
+    for _ in 0..2 {
+        let partial = cluster.open_at(&cluster.get_endpoints()[..1], options.clone()).await;
+        assert!(partial.recover(TIMEOUT).await.is_complete());
+        cluster.nodes[0].wait_for_release(&commit_puts(&partial, [0], "later").await).await;
+        let state = cluster.nodes[0].get_state(&decided.get_xid()).await;
+        assert_eq!(state, Some(Committed), "the commit was released");
+        partial.close().await;
+    }
+    let logged_endpoints =
+        Coordinator::list_logged_endpoints(&cluster.get_coordinator_directory(), &[]).await;
+    assert_eq!(logged_endpoints.unwrap().unwrap(), cluster.get_endpoints()[..1]);
+
+    let _complete = cluster.open_with(build_release_options()).await;
+    assert_eq!(cluster.list_presence("k").await, [true; 2]);
+    cluster.nodes[0].wait_for_release(&decided.get_xid()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_log_keeps_the_outcomes_of_a_run_whose_unanswered_endpoint_is_omitted() {
+    check_omitted_endpoint(Cluster::start(2).await, build_options(), Vec::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_log_keeps_the_outcomes_of_a_run_that_has_repinned_an_omitted_endpoint() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.open_coordinator().await.close().await;
+    let (replaced_store, directory) = (cluster.nodes[1].get_store_key().await, cluster.get_path("new"));
+    cluster.nodes[1].replace_directory(directory).await;
+    let options = CoordinatorOptions { repin_endpoints: true, ..build_options() };
+    check_omitted_endpoint(cluster, options, vec![replaced_store]).await;
 }
 
 const EARLIER_COORDINATOR_ID: [u8; 8] = [7; 8];

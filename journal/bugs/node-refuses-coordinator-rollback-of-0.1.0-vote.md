@@ -1,10 +1,11 @@
 # After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0
 
-Status: open
+Status: fixed
 Scripts: coordinator8/node-refuses-coordinator-rollback-of-0.1.0-vote
 
 - **Found by:** a model tester, on real processes, in [the fix for other managers](k19-restoring-one-store-splits-transactions.md). No release had it.
 - **Symptom:** A store has a vote in doubt from a coordinator of 0.1.0, is upgraded, and accepts a loss. `resolve --accept-data-loss` proves the rollback, gets `INVALID_STATE`, and exits with 6. The keys stay locked until an operator decides. Nothing is lost.
 - **Cause:** `check_rollback_after_loss` exempts only the current format ID of xalog's coordinator.
-- **Fix:** None. Exempting the format ID of 0.1.0 would also admit the presumed rollback of a coordinator that still runs 0.1.0. Left to try: a field of the request which says that the rollback is proven.
-- **Test:** `crates/xalog-coordinator/tests/in_process/lost_epochs.rs`, `proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted_loss`, expected to fail. The test before it is its control.
+- **Fix:** Recovery sets the new field `RollbackRequest.is_verified`, which the node accepts in place of the format ID. Older nodes ignore it.
+- **Option that lost:** Exempting the format ID of 0.1.0 would also admit the presumed rollback of a coordinator that still runs 0.1.0.
+- **Test:** `crates/xalog-coordinator/tests/in_process/lost_epochs.rs`, `proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted_loss`.

@@ -106,6 +106,7 @@ impl MarkedTransaction {
                 incarnation: voter.incarnation,
                 synced_position: voter.synced_position,
             }),
+            is_verified: false,
         };
         call_store(transport, voter.store, Request::Rollback(request))
     }

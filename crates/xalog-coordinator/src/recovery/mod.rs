@@ -15,7 +15,7 @@ use std::{collections::hash_map, sync::atomic::Ordering};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Xid};
+use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Request, Xid};
 
 use crate::{
     Decision,
@@ -224,7 +224,11 @@ impl<'a> RecoveryWorker<'a> {
                 }
                 _ => continue,
             };
-            let request = build_decision_request(decision, xid);
+            let mut request = build_decision_request(decision, xid);
+            // The format ID of release 0.1.0 does not tell the node that the participants were asked.
+            if let Request::Rollback(rollback) = &mut request {
+                rollback.is_verified = true;
+            }
             requests.push((id, decision, self.store.get_stream(id).client.send_request(request)));
         }
         let mut failures = Vec::new();

@@ -214,9 +214,7 @@ async fn proven_rollback_of_a_vote_of_release_0_2_is_delivered_after_an_accepted
     recover_vote_from_before_accepted_loss(FORMAT_ID, (1 << 63) + 1000).await;
 }
 
-/// An open bug: see `journal/bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the branch waits for the operator")]
 async fn proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted_loss() {
     recover_vote_from_before_accepted_loss(i32::from_be_bytes(*b"xalg"), 1000).await;
 }

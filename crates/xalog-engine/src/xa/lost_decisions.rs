@@ -14,6 +14,7 @@ impl Node {
     /// Needs no lock until the rollback: a branch cannot become prepared before a loss that is already accepted.
     pub(super) fn check_rollback_after_loss(&self, request: &RollbackRequest) -> Result<(), RequestError> {
         if request.xid.as_ref().is_none_or(|xid| xid.format_id == COORDINATOR_FORMAT_ID)
+            || request.is_verified
             || request.heuristic_reason.is_some()
             || request.condition() == RollbackCondition::UnlessVoted
             || self.options.trusts_rollbacks

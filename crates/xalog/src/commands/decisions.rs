@@ -106,7 +106,7 @@ pub async fn run_rollback(
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),
         condition: condition.into(),
-        known_point: None,
+        ..Default::default()
     };
     let response = client.resend_after_failover(|| client.rollback(request.clone())).await?;
     // The outcomes of xalog's coordinator never expire.

@@ -256,16 +256,18 @@ class CommitResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., heuristic: _Optional[bool] = ...) -> None: ...
 
 class RollbackRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "condition", "known_point")
+    __slots__ = ("xid", "heuristic_reason", "condition", "known_point", "is_verified")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
+    IS_VERIFIED_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     condition: RollbackCondition
     known_point: HistoryPoint
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ...) -> None: ...
+    is_verified: bool
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., is_verified: _Optional[bool] = ...) -> None: ...
 
 class RollbackResponse(_message.Message):
     __slots__ = ("state", "was_unknown", "heuristic", "retained_age_ms")

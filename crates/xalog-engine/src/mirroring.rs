@@ -23,7 +23,7 @@ pub use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
     recovery::ownership::REPLICA_FILE_NAME,
     space::MirrorReserve,
-    xa::queries::STALE_PROPERTY,
+    xa::stale_mark::STALE_PROPERTY,
 };
 
 /// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations

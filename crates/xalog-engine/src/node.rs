@@ -1,6 +1,6 @@
 //! The components of an open store, which requests and workers share.
 
-use std::sync::{Arc, OnceLock, atomic::AtomicU64};
+use std::sync::{Arc, atomic::AtomicU64};
 
 use futures::future::BoxFuture;
 use xalog_log::Log;
@@ -21,7 +21,7 @@ use crate::{
     state::{State, retention::RetentionClock, values::ValueReader},
     status::counters::{Counters, RecoveryReport},
     store_view::StoreView,
-    xa::{commit_hold::CommitHolds, first_vote::FirstVote},
+    xa::{commit_hold::CommitHolds, first_vote::FirstVote, stale_mark::StaleMark},
 };
 
 pub(crate) struct Node {
@@ -45,7 +45,7 @@ pub(crate) struct Node {
     pub retention_clock: RetentionClock,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
-    pub stale_reason: OnceLock<String>,
+    pub stale_mark: StaleMark,
     pub last_forget_sequence: AtomicU64,
     pub read_count: AtomicU64,
     pub lifetime: Lifetime,

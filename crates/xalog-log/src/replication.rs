@@ -102,10 +102,6 @@ pub trait Replicator: Send + Sync {
     fn estimate_space(&self, _manifest: &Manifest, _index_bytes: u64) -> Option<ReplicaSpace> {
         None
     }
-    /// Waits, for a limited time, until the copies that are connected have the manifest's property `name`.
-    fn wait_for_property(&self, _name: &'static str) -> BoxFuture<'_, ()> {
-        Box::pin(std::future::ready(()))
-    }
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
 }

@@ -104,6 +104,7 @@ impl MirrorSet {
                 (promised.id, version, promised.is_admitted);
             (mirror.highest_tip, mirror.session_error) = (promised.tip.or(reached_tip), None);
             (mirror.process_id, mirror.has_joined) = (promised.process_id, promised.has_joined());
+            mirror.start_id = promised.start_id;
         });
         Ok(promised)
     }

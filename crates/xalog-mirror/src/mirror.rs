@@ -38,11 +38,11 @@ pub struct Mirror {
     space_guard: SpaceGuard,
     /// Set in a process that can be a group's member.
     process_id: Option<u64>,
+    /// See [`ReplicaStatus::start_id`].
+    start_id: u64,
     reserve: FollowerReserve,
     /// That member has become the leader.
     is_closed: AtomicBool,
-    /// This process has answered a `Promise` or a `Vote`, and so has shown its copy to the sender.
-    has_promised: AtomicBool,
 }
 
 impl Mirror {
@@ -65,13 +65,13 @@ impl Mirror {
         }
         let mirror = Arc::new(Self {
             space_guard: SpaceGuard::new(&replica),
+            start_id: process_id.unwrap_or_else(|| replica.files.environment.scheduler.generate_random()),
             replica,
             state: RwLock::new(state),
             failure: SetOnce::new(),
             process_id,
             reserve,
             is_closed: AtomicBool::new(false),
-            has_promised: AtomicBool::new(false),
         });
         mirror.refill_reserve(None).map(|()| mirror)
     }
@@ -277,17 +277,17 @@ impl Mirror {
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
                 // A transport reconnects by itself, and the snapshot would erase the evidence of a rollback.
-                if matches!(request, Request::Install(_)) && !self.has_promised.load(Ordering::Acquire) {
+                if matches!(request, Request::Install { start_id: Some(id), .. } if id != self.start_id) {
                     return Err(MirrorError::HandshakeNeeded);
                 }
                 // A snapshot that was pinned before the damage would leave an admitted copy without confirmed records.
-                if matches!(request, Request::Install(_))
+                if matches!(request, Request::Install { .. })
                     && state.is_admitted
                     && self.replica.get_tip().is_none()
                 {
                     fail!(Refused, "the copy was damaged after the last handshake of epoch {epoch}");
                 }
-                if let (Request::Install(snapshot), Role::Member) = (&request, state.role) {
+                if let (Request::Install { snapshot, .. }, Role::Member) = (&request, state.role) {
                     check_discarded_tail(&self.replica, snapshot)?;
                 }
                 if let Request::ReserveSpace(reserve) = &request {
@@ -333,7 +333,6 @@ impl Mirror {
         }
         state.is_admitted &= membership.contains_id(state.id);
         (state.store_id, state.promised_epoch, state.membership) = (Some(store_id), epoch, membership);
-        self.has_promised.store(true, Ordering::Release);
         Ok(())
     }
 
@@ -380,6 +379,7 @@ impl Mirror {
         ReplicaStatus {
             id: state.id,
             process_id: self.process_id,
+            start_id: self.start_id,
             store_id: state.store_id,
             promised_epoch: state.promised_epoch,
             membership: state.membership.clone(),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    time::sleep,
 };
 use xalog_engine::{Engine, StoreError};
 use xalog_log::{LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
@@ -26,7 +26,7 @@ use crate::{
     split_brain::require_accepted_risk,
     startup::Statuses,
     state::{FormerMember, Member, MembershipVersion, ReplicaState},
-    tuning::{MEMBERSHIP_RETRY_DELAY, PROPERTY_TIMEOUT},
+    tuning::MEMBERSHIP_RETRY_DELAY,
 };
 
 pub type RepairRequest = (SegmentId, oneshot::Sender<bool>);
@@ -74,16 +74,6 @@ impl Replicator for SetReplicator {
     fn estimate_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
         let mirrors = self.state.lock().list_mirror_spaces();
         estimate_least_space(&mirrors, manifest, index_bytes)
-    }
-
-    fn wait_for_property(&self, name: &'static str) -> BoxFuture<'_, ()> {
-        let is_installed = move |state: &SetState| {
-            let mut mirrors = state.list_members().map(|(_, mirror)| mirror);
-            mirrors.all(|mirror| {
-                mirror.confirmed_tip.is_none() || mirror.installed_properties.contains_key(name)
-            })
-        };
-        Box::pin(async move { drop(timeout(PROPERTY_TIMEOUT, self.state.wait_until(is_installed)).await) })
     }
 
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {

@@ -76,7 +76,11 @@ pub enum Request {
         file: FileEntry,
         offset: u64,
     },
-    Install(Box<Snapshot>),
+    Install {
+        snapshot: Box<Snapshot>,
+        /// The [`ReplicaStatus::start_id`] from the sender's handshake. `None` within one process.
+        start_id: Option<u64>,
+    },
     ListMirrors,
     AddMirror {
         address: String,
@@ -163,6 +167,8 @@ pub struct ReplicaStatus {
     pub loss: LossRecord,
     /// Random for each start of a group's member. `None` from a mirror, which never leads.
     pub process_id: Option<u64>,
+    /// Random for each start of a member or a mirror. Its disk cannot be rolled back while this stays the same.
+    pub start_id: u64,
 }
 
 impl ReplicaStatus {

@@ -286,7 +286,7 @@ impl Replica {
                 return Ok((Response::Space(self.report_space(reserve)?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
-            Request::Install(snapshot) => {
+            Request::Install { snapshot, .. } => {
                 self.install_snapshot(*snapshot)?;
                 self.report_installation();
                 Bytes::new()

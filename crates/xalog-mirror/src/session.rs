@@ -274,7 +274,7 @@ impl Session<'_> {
                 let (request, version) =
                     self.set.create_promise_request(self.address, link.epoch, true).await;
                 let status = link.call_for_status(request).await?;
-                if self.inspect(|mirror| (mirror.id, mirror.process_id) != (status.id, status.process_id)) {
+                if self.inspect(|mirror| (mirror.id, mirror.start_id) != (status.id, status.start_id)) {
                     fail!(Unreachable, "it was replaced");
                 }
                 self.update(|mirror| {

@@ -44,8 +44,6 @@ pub struct MirrorState {
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,
     pub checkpoint_error: Option<String>,
-    /// Of the manifest in the last snapshot that it has installed.
-    pub installed_properties: BTreeMap<String, String>,
     /// In a group: why its last readmission failed.
     pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.
@@ -54,6 +52,8 @@ pub struct MirrorState {
     pub space_report: Option<Arc<SpaceReport>>,
     /// See [`ReplicaStatus::process_id`].
     pub process_id: Option<u64>,
+    /// [`ReplicaStatus::start_id`] in the last handshake, which alone compares the copy with `highest_tip`.
+    pub start_id: u64,
     /// It has stored a membership that lists it.
     pub has_joined: bool,
     /// In a group: the member that it replaces once it has caught up, if that has another address.

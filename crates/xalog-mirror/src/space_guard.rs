@@ -40,7 +40,7 @@ impl SpaceGuard {
             {
                 self.check_space(replica, previous.next_batch.segment)?;
             }
-            Request::Install(snapshot) => snapshot_head = Some(snapshot.tip.last_batch.segment),
+            Request::Install { snapshot, .. } => snapshot_head = Some(snapshot.tip.last_batch.segment),
             _ => {}
         }
         let is_append = matches!(request, Request::Append { .. });

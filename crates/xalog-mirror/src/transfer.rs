@@ -48,12 +48,19 @@ pub struct Transfer {
     links: Vec<(Link, Link)>,
     min_chunk_size: u32,
     is_urgent: AtomicBool,
+    /// Of the only process that may install the snapshot. See [`Request::Install`].
+    pub destination_start_id: Option<u64>,
 }
 
 impl Transfer {
     pub fn new(pace: Pace, connect: impl Fn() -> Result<(Link, Link)>) -> Result<Self> {
         let links = (0..pace.connection_count).map(|_| connect()).collect::<Result<_>>()?;
-        Ok(Self { links, min_chunk_size: pace.min_chunk_size, is_urgent: AtomicBool::new(false) })
+        Ok(Self {
+            links,
+            min_chunk_size: pace.min_chunk_size,
+            is_urgent: AtomicBool::new(false),
+            destination_start_id: None,
+        })
     }
 
     /// An urgent transfer sends the largest chunks. The destination syncs each, so they limit its speed.
@@ -67,7 +74,8 @@ impl Transfer {
     }
 
     pub async fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
-        self.links[0].1.call(Request::Install(Box::new(snapshot))).await.map(drop)
+        let request = Request::Install { snapshot: Box::new(snapshot), start_id: self.destination_start_id };
+        self.links[0].1.call(request).await.map(drop)
     }
 
     pub async fn copy_files(&self, snapshot: &Snapshot, progress: &TransferProgress) -> Result<()> {

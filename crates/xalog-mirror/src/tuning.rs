@@ -37,8 +37,6 @@ pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 pub const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 /// Before a session starts again, or repeats one of its steps.
 pub const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// For the snapshot that takes a property of the manifest to a mirror. Below the clients' default timeouts.
-pub const PROPERTY_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failed write of the state file.
 pub const MEMBERSHIP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Between attempts to tell a dropped mirror of its removal.

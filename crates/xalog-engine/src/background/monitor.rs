@@ -53,9 +53,11 @@ async fn run_monitor(node: &Arc<Node>) {
                 .get_replicator()
                 .map_or(!node.options.has_mirrors, |replicator| replicator.is_connected());
             node.retention_clock
-                .advance_clock(&node.log, is_connected && node.stale_reason.get().is_none(), |name, value| {
-                    node.save_property(name, value)
-                })
+                .advance_clock(
+                    &node.log,
+                    is_connected && node.stale_mark.get_reason().is_none(),
+                    |name, value| node.save_property(name, value),
+                )
                 .await;
         }
         if let Err(error) = update_space(node, needs) {

@@ -12,7 +12,7 @@ use std::{
     mem,
     path::Path,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -55,7 +55,7 @@ use crate::{
     status::counters::RecoveryReport,
     xa::{
         first_vote::{RecoveredVote, restore_first_vote_time},
-        queries::STALE_PROPERTY,
+        stale_mark::{STALE_KEY_PREFIX, StaleMark},
         vote_fence::parse_fence_key,
     },
 };
@@ -245,6 +245,7 @@ fn assemble_node(
     // Taken before any table is restored, so that it lists the tables of the checkpoint file.
     let index_pin = state.index.pin_state();
     restore_heuristics(&state, log.get_directory(), options)?;
+    let stale_mark = StaleMark::restore(&state, &log.get_directory().get_manifest())?;
     let checkpoint_length = environment
         .file_system
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
@@ -258,8 +259,6 @@ fn assemble_node(
         None => log.start()?,
     };
     restore_first_vote_time(&log, last_vote);
-    let stale_reason =
-        log.get_manifest().properties.get(STALE_PROPERTY).cloned().map_or_else(OnceLock::new, OnceLock::from);
     // The cache is still empty, so the memtable may take half of its memory.
     let memtable_bytes =
         if standby_bytes > 0 { state.index.get_memtable_bytes().min(options.cache_size / 2) } else { 0 };
@@ -301,7 +300,7 @@ fn assemble_node(
             was_rebuilt: progress.is_rebuilding(),
             duration: Default::default(),
         },
-        stale_reason,
+        stale_mark,
         last_forget_sequence: AtomicU64::new(0),
         read_count: AtomicU64::new(0),
         lifetime: Default::default(),
@@ -372,6 +371,9 @@ fn restore_heuristics(
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {
+        if key.starts_with(&STALE_KEY_PREFIX) {
+            continue;
+        }
         if let Some(id) = parse_fence_key(&key) {
             state.branches.lock_shard(&id).fenced_ids.insert(id.clone());
             continue;

@@ -121,7 +121,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         incarnation: node.log.get_incarnation(),
         durable_sequence: node.log.get_durable_sequence(),
         properties: node.log.get_manifest().properties.clone(),
-        stale_reason: node.stale_reason.get().cloned(),
+        stale_reason: node.stale_mark.get_reason().cloned(),
         recovery: node.recovery_report.clone(),
         active_count,
         oldest_active_age: oldest_start_time.map(|time| time.elapsed()),

@@ -30,6 +30,7 @@ mod lost_decisions;
 mod prefetch;
 pub mod queries;
 pub mod read_barrier;
+pub mod stale_mark;
 pub mod transaction_lookup;
 pub mod update;
 pub mod vote_fence;
@@ -69,7 +70,7 @@ impl Node {
         if self.lifetime.is_stopped() {
             return Err(self.lifetime.refuse_stopped());
         }
-        self.check_not_stale()?;
+        self.check_not_stale().await?;
         if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
             let can_clean = || {
                 self.options.is_cleaner_enabled

@@ -24,8 +24,6 @@ use crate::{
     xa::transaction_lookup::precedes_accepted_loss,
 };
 
-/// The manifest property that marks a store as stale. Its value is the reason.
-pub const STALE_PROPERTY: &str = "stale";
 /// A start or an election adds 1 to the epoch counter, and an accepted loss sets it to a count of seconds. A
 /// smaller difference may be either, and counts as this store's own lost history.
 const MIN_ACCEPTED_LOSS_COUNTER_STEP: u64 = 1 << 20;
@@ -176,34 +174,6 @@ impl Node {
                 member_addresses: Vec::new(),
             }),
             0,
-        ))
-    }
-
-    async fn mark_stale(self: &Arc<Self>, reason: String) -> RequestError {
-        tracing::error!(reason, "the store is stale, and refuses every request from now on");
-        self.stale_reason.get_or_init(|| reason);
-        self.persist_stale_mark().await;
-        // After a failover before this reply, the client presents its point to the successor.
-        if let Some(replicator) = self.log.get_replicator() {
-            replicator.wait_for_property(STALE_PROPERTY).await;
-        }
-        self.check_not_stale().expect_err("the store was just marked")
-    }
-
-    /// On a full volume the mark stays in memory, and the monitor tries again.
-    pub async fn persist_stale_mark(self: &Arc<Self>) {
-        if let Some(reason) = self.stale_reason.get()
-            && !self.log.get_manifest().properties.contains_key(STALE_PROPERTY)
-        {
-            self.save_property(STALE_PROPERTY, reason.clone()).await;
-        }
-    }
-
-    pub fn check_not_stale(&self) -> Result<(), RequestError> {
-        let Some(reason) = self.stale_reason.get() else { return Ok(()) };
-        Err(RequestError::new(
-            ErrorCode::StaleStore,
-            format!("store {} lacks acknowledged records: {reason}", self.log.get_store_id()),
         ))
     }
 

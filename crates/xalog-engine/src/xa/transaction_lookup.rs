@@ -168,7 +168,6 @@ impl Node {
         self: &Arc<Self>,
         xid: Option<Xid>,
     ) -> Result<GetTransactionResponse, RequestError> {
-        self.check_not_stale()?;
         let (node, first_id) = (self.clone(), to_first_branch_id(xid)?);
         let job = move || {
             find_transaction(
@@ -197,12 +196,15 @@ impl Engine {
     ) -> Result<GetTransactionResponse, Box<xalog_proto::Error>> {
         let node = self.get_node();
         let read_barrier = ReadBarrier::for_request(&node.log, &Request::GetBranch(Default::default()));
-        let response = node.get_transaction(xid).await.map_err(|refusal| refusal.error)?;
+        let result = match node.check_not_stale().await {
+            Ok(()) => Ok(node.get_transaction(xid).await.map_err(|refusal| refusal.error)?),
+            Err(refusal) => Err(refusal.error),
+        };
         let mut reply = node.reply_at_log_end(Response::GetBranch(Default::default()));
         if let Some(read_barrier) = read_barrier {
             read_barrier.apply_to_reply(&node.log, &mut reply);
         }
         self.wait_until_sendable(&reply).await.map_err(|_| node.lifetime.refuse_stopped().error)?;
-        Ok(response)
+        result
     }
 }

@@ -18,7 +18,7 @@ pub(super) trait Message {
 
 impl Message for Call {
     fn get_checkpoint(&mut self) -> Option<&mut Bytes> {
-        let Request::Install(snapshot) = &mut self.request else { return None };
+        let Request::Install { snapshot, .. } = &mut self.request else { return None };
         snapshot.checkpoint.as_mut()
     }
 }

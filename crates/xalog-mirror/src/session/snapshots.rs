@@ -19,9 +19,11 @@ use crate::{
 impl Session<'_> {
     fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
         let (transport, epoch) = (&self.set.node.transport, self.set.engine.get_log().get_incarnation());
-        Transfer::new(pace, || {
+        let mut transfer = Transfer::new(pace, || {
             Ok((self.set.store.connect(), Link::new(transport.connect_for_files(self.address)?, epoch)))
-        })
+        })?;
+        transfer.destination_start_id = Some(self.inspect(|mirror| mirror.start_id));
+        Ok(transfer)
     }
 
     fn has_cleaning_budget(&self) -> bool {
@@ -46,10 +48,7 @@ impl Session<'_> {
 
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
         let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
-        self.update(|mirror| {
-            (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None);
-            mirror.installed_properties.clone_from(&installed_manifest.properties);
-        });
+        self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod mirror_rejoin;
 mod mirror_setup;
 mod mirror_slow_disk;
 mod mirror_space;
+mod mirror_stale_mark;
 mod mirror_witness;
 mod mirrored;
 mod races;

@@ -170,29 +170,6 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
     });
 }
 
-/// The promise of the new membership reaches the restarted process before the next heartbeat does.
-#[test]
-#[should_panic(expected = "a rolled-back mirror counts without a witness")]
-fn a_checkpoint_does_not_hide_a_rollback_during_a_change_of_the_membership() {
-    for delay_ms in (0..1000).step_by(100) {
-        build_runtime().block_on(async {
-            let mut setup = start_idle_store(1).await;
-            let image = setup.mirror_disks[0].fork(1);
-            setup.write_rows([1], Some(1)).await;
-            setup.mirror_disks.push(SimulatedDisk::new(3));
-            setup.start_mirror(1);
-            sleep(Duration::from_secs(3)).await;
-            setup.get_engine().write_checkpoint().await.unwrap();
-            sleep(Duration::from_millis(delay_ms)).await;
-            setup.restart_mirror_on(0, image);
-            add_mirror(setup.get_node(), 1).await;
-            sleep(START_TIMEOUT).await;
-            let phase = setup.get_node().list_mirrors()[0].phase;
-            assert_ne!(phase, MirrorPhase::Counting, "a rolled-back mirror counts without a witness");
-        });
-    }
-}
-
 #[test]
 #[should_panic(expected = "the start reads the whole log")]
 fn a_mirrored_node_with_a_damaged_checkpoint_starts_from_its_copy() {

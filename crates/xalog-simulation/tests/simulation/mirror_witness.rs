@@ -3,11 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xalog_engine::mirroring::STALE_PROPERTY;
-use xalog_log::{Manifest, metadata_file};
 use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
-use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint, Request, Response};
 
 use crate::mirror_setup::{START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, try_start};
 
@@ -166,20 +163,24 @@ fn a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks() {
     }
 }
 
+/// The promise of the new membership reaches the restarted process before the next heartbeat does.
 #[test]
-fn every_mirror_has_the_stale_mark_before_its_client_learns_of_it() {
-    build_runtime().block_on(async {
-        let setup = start_idle_store(2).await;
-        let (engine, log) = (setup.get_engine(), setup.get_engine().get_log());
-        let store_id = engine.get_store_id().0.to_vec();
-        let point = HistoryPoint { store_id, incarnation: log.get_incarnation(), synced_position: 1000 };
-        let request = GetStoreInfoRequest { known_point: Some(point), ..Default::default() };
-        let response = engine.handle_durably(Request::GetStoreInfo(request), &"client".into()).await;
-        assert!(matches!(response, Ok(Response::Error(error)) if error.code() == ErrorCode::StaleStore));
-        for disk in &setup.mirror_disks {
-            let manifest: Manifest =
-                metadata_file::decode(&disk.read_file(MANIFEST_PATH), MANIFEST_PATH.as_ref()).unwrap();
-            assert!(manifest.properties.contains_key(STALE_PROPERTY), "a successor would serve");
-        }
-    });
+fn a_checkpoint_does_not_hide_a_rollback_during_a_change_of_the_membership() {
+    for delay_ms in (0..1000).step_by(100) {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            let image = setup.mirror_disks[0].fork(1);
+            setup.write_rows([1], Some(1)).await;
+            setup.mirror_disks.push(SimulatedDisk::new(3));
+            setup.start_mirror(1);
+            sleep(Duration::from_secs(3)).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_millis(delay_ms)).await;
+            setup.restart_mirror_on(0, image);
+            add_mirror(setup.get_node(), 1).await;
+            sleep(START_TIMEOUT).await;
+            let phase = setup.get_node().list_mirrors()[0].phase;
+            assert_ne!(phase, MirrorPhase::Counting, "a rolled-back mirror counts without a witness");
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! Open bugs of a group that runs on old disks. Each test states the promise, and is expected to fail.
+//! A group that runs on old disks.
 
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
@@ -28,7 +28,6 @@ async fn assert_successor_is_stale(fixture: &mut Fixture) {
     assert!(is_stale, "the successor of a stale leader serves rows");
 }
 
-/// The control of the next two tests.
 #[test]
 fn successor_is_stale_after_the_reply_to_the_only_client() {
     run_schedule(async |mut fixture| {
@@ -38,9 +37,7 @@ fn successor_is_stale_after_the_reply_to_the_only_client() {
     });
 }
 
-/// An open bug: `journal/bugs/failover-loses-stale-mark.md`.
 #[test]
-#[should_panic(expected = "the successor of a stale leader serves rows")]
 fn successor_is_stale_after_the_first_reply_to_one_of_two_clients() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;
@@ -54,15 +51,31 @@ fn successor_is_stale_after_the_first_reply_to_one_of_two_clients() {
     });
 }
 
-/// An open bug: `journal/bugs/failover-loses-stale-mark.md`.
 #[test]
-#[should_panic(expected = "the successor of a stale leader serves rows")]
 fn successor_is_stale_although_it_was_unreachable_when_the_mark_was_set() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;
         fixture.isolate_member(RETAINED_INDEX);
         present_later_point(&fixture.leader_engine).await;
         assert_successor_is_stale(&mut fixture).await;
+    });
+}
+
+/// The last process that had the mark in its memory is gone, and every member has restarted.
+#[test]
+fn group_is_stale_after_a_power_loss_that_follows_the_reply() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(RETAINED_INDEX);
+        present_later_point(&fixture.leader_engine).await;
+        for index in 0..MEMBER_COUNT {
+            let disk = fixture.processes[index].host.disk.fork(fixture.seed);
+            disk.lose_power();
+            fixture.start_process(index, &disk);
+        }
+        fixture.network.0.lock().cut_links.clear();
+        let successor = fixture.later_leaderships.select_next_some().await;
+        assert!(is_refused_as_stale(&successor.engine, build_read(vec![build_get(b"row", false)])).await);
     });
 }
 

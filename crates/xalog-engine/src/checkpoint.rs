@@ -133,6 +133,8 @@ pub struct Checkpointer {
     pub is_removal_urgent: AtomicBool,
     pub index_directory: PathBuf,
     published: Mutex<Arc<PublishedCheckpoint>>,
+    /// Set while a checkpoint's records are durable, so that only this node's disks delay it.
+    write_start_time: Mutex<Option<Instant>>,
     /// The length of the checkpoint's file without its prepared branches.
     base_length: AtomicU64,
     /// By the start of this process.
@@ -148,12 +150,17 @@ impl Checkpointer {
             index_directory,
             base_length: AtomicU64::new(published.file_length),
             published: Mutex::new(Arc::new(published)),
+            write_start_time: Mutex::new(None),
             replayed_bytes,
         }
     }
 
     pub fn get_published(&self) -> Arc<PublishedCheckpoint> {
         self.published.lock().clone()
+    }
+
+    pub fn get_write_start_time(&self) -> Option<Instant> {
+        *self.write_start_time.lock()
     }
 }
 
@@ -284,6 +291,7 @@ impl Checkpointer {
             let requests = self.trigger.take_requests();
             if !requests.is_empty() || self.is_checkpoint_due(store) {
                 let result = self.write_checkpoint(store).await;
+                *self.write_start_time.lock() = None;
                 answer_requests(requests, &result);
                 match result {
                     Ok(()) => cleaner_trigger.wake_workers(),
@@ -318,6 +326,7 @@ impl Checkpointer {
             prepared.iter().filter(|branch| branch.sequence <= previous_sequence).count() as u64;
         store.environment.yield_at("checkpoint.after_cut").await;
         store.log.wait_until_durable(position.sequence).await?;
+        *self.write_start_time.lock() = Some(Instant::now());
         // Before the flush, which may need its space.
         let (file_system, copy_path) =
             (&*store.environment.file_system, self.index_directory.join(CHECKPOINT_COPY_FILE_NAME));

@@ -15,6 +15,7 @@ use crate::{
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node, standby::Promotion},
     reply::Reply,
+    space::SpaceDemand,
     state::stream_presence::StreamPresence,
     status::{
         EngineStatus,
@@ -169,14 +170,22 @@ impl Engine {
         self.get_node().space.is_space_urgent()
     }
 
-    /// Whether new branches stop until a checkpoint is published, although the volume has space. Uses no disk.
+    /// What another copy needs to admit values, if this volume is full. Uses no disk.
+    pub fn get_successor_demand(&self) -> Option<SpaceDemand> {
+        let node = self.get_node();
+        node.space.get_successor_demand(node.state.index.get_statistics().disk_bytes)
+    }
+
+    /// Whether work is refused until a checkpoint is published. A full volume counts only while a disk keeps that work
+    /// waiting, because every member's volume may be full. Uses no disk.
     pub fn is_checkpoint_overdue(&self) -> bool {
         let node = self.get_node();
         let (checkpointer, store) = (&node.checkpointer, node.get_store_view());
         let pressure = checkpointer
             .compute_checkpoint_pressure(store)
             .max(checkpointer.compute_memtable_pressure(store));
-        pressure >= 1.0 && !node.space.is_full()
+        (pressure >= 1.0 && !node.space.is_full())
+            || node.space.is_blocked_by_disk(checkpointer.get_write_start_time())
     }
 
     /// Lists up to `limit` active, in-doubt and heuristically decided branches, oldest first, each

@@ -8,6 +8,7 @@ mod heartbeats;
 mod member;
 mod readmission;
 mod replacement;
+mod space_transfer;
 mod vm_generation;
 
 pub use election::{Heartbeat, LeaderHint, MemberReport, MemberRole};

@@ -102,6 +102,18 @@ impl SetState {
         mirrors.filter_map(describe_mirror).collect()
     }
 
+    /// The reports of all members, or `None` unless each of them counts and keeps up with batches and snapshots.
+    pub fn list_current_reports(&self) -> Option<Vec<Arc<SpaceReport>>> {
+        let is_current = |mirror: &MirrorState| {
+            self.is_counting(mirror)
+                && mirror.is_following_cleaner()
+                && mirror.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
+        };
+        self.list_members()
+            .map(|(_, mirror)| mirror.space_report.clone().filter(|_| is_current(mirror)))
+            .collect()
+    }
+
     /// Whether the queue has every batch that a mirror at `tip` lacks.
     pub fn has_batches_after(&self, tip: LogTip) -> bool {
         tip >= self.sent_tip

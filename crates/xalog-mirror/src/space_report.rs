@@ -4,12 +4,17 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use xalog_engine::SpaceDemand;
 use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SpaceReport {
     /// Includes the reserve. It is measured last, so a file that is added meanwhile counts twice and is never missed.
     pub available_bytes: u64,
+    /// Likewise for the volume of `index/`, which may be the same.
+    pub index_available_bytes: u64,
+    /// The free inodes and those of the reserve, on the volume that has fewer. `u64::MAX` if neither has a limit.
+    pub available_inode_count: u64,
     /// What the node has asked for.
     pub reserve_length: u64,
     pub table_bytes: u64,
@@ -20,6 +25,13 @@ pub struct SpaceReport {
 }
 
 impl SpaceReport {
+    /// Whether this copy would admit values as the node of a store with `manifest`.
+    pub fn meets_demand(&self, manifest: &Manifest, demand: SpaceDemand) -> bool {
+        let space = self.estimate_space(manifest, demand.index_bytes, false);
+        space.eventual_bytes.min(self.index_available_bytes) >= demand.byte_count
+            && self.available_inode_count >= demand.inode_count
+    }
+
     /// `manifest` and `index_bytes` are the node's.
     pub fn estimate_space(
         &self,

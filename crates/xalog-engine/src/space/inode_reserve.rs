@@ -44,6 +44,13 @@ impl InodeReserve {
         self.file_system.count_free_inodes(self.directory.parent().expect("it was joined to its parent"))
     }
 
+    /// The free inodes and the files of the reserve, or `None` if the volume has no limit.
+    pub fn count_usable_inodes(&self) -> io::Result<Option<u64>> {
+        let _guard = self.change_lock.lock();
+        let file_count = RESERVED_INODE_COUNT - self.get_missing_count();
+        Ok(self.count_free_inodes()?.map(|free_count| free_count.saturating_add(file_count)))
+    }
+
     fn get_path(&self, number: u64) -> PathBuf {
         self.directory.join(number.to_string())
     }

@@ -1,9 +1,12 @@
 //! Makes the mirror with the most space one more volume of the store. See `journal/mirror-space.md`.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
 use xalog_log::ReplicaSpace;
 use xalog_proto::ErrorCode;
 
+use super::{DiskSpace, inode_reserve::RESERVED_INODE_COUNT};
 use crate::{request_error::RequestError, store_view::StoreView};
 
 /// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
@@ -12,6 +15,32 @@ pub struct MirrorReserve {
     pub length: u64,
     /// The bytes that must stay available after the mirror allocates a spare segment.
     pub spare_segment_floor: u64,
+}
+
+/// The free space and the reserve with which another copy would admit the values that this volume refuses.
+#[derive(Clone, Copy, Debug)]
+pub struct SpaceDemand {
+    pub byte_count: u64,
+    pub inode_count: u64,
+    /// The node's tables, which that copy must receive first.
+    pub index_bytes: u64,
+}
+
+impl DiskSpace {
+    /// `None` unless this volume is full. Uses no disk.
+    pub fn get_successor_demand(&self, index_bytes: u64) -> Option<SpaceDemand> {
+        let required_bytes = self.required_bytes.load(Relaxed);
+        // A quota leaves bytes that are reported as free, and may do so on the other volumes too.
+        let unusable_bytes =
+            if self.reserve.get_missing_inode_count() > 0 { 0 } else { self.get_available_bytes() };
+        // A second headroom covers the files that only a node has, so an equal volume never meets the demand.
+        let margin_bytes = required_bytes.saturating_sub(self.reserve.get_missing_bytes());
+        self.is_full().then(|| SpaceDemand {
+            byte_count: self.reserve.get_length() + required_bytes.max(unusable_bytes) + margin_bytes,
+            inode_count: 2 * RESERVED_INODE_COUNT,
+            index_bytes,
+        })
+    }
 }
 
 pub fn refuse_for_mirrors() -> RequestError {

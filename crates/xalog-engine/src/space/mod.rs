@@ -27,7 +27,7 @@ use xalog_proto::{ErrorCode, RollbackCondition};
 pub use self::{
     closed_store::{FollowerReserve, use_reserve},
     inode_reserve::INODE_RESERVE_DIRECTORY_NAME,
-    mirrors::{MirrorReserve, refuse_for_mirrors},
+    mirrors::{MirrorReserve, SpaceDemand, refuse_for_mirrors},
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
@@ -42,6 +42,8 @@ pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
 const DECISION_DELAY: Duration = Duration::from_secs(1);
 /// Background work that lacks space fails again within this time.
 const FAILED_WORK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Many times the interval of [`DiskSpace::update_state`].
+const STALLED_UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A vote enlarges two checkpoints, and a merge.
 const RESERVE_BYTES_PER_VOTE_BYTE: u64 = 3;
 /// Prepared deletes of up to one byte in this many of a segment rely on the segments in the reserve.
@@ -89,6 +91,9 @@ pub struct DiskSpace {
     is_at_cleaning_floor: AtomicBool,
     /// When background work last failed for lack of space.
     failed_work_time: Mutex<Option<Instant>>,
+    /// When [`Self::update_state`] last ended, and when a write was last refused.
+    update_time: Mutex<Instant>,
+    refusal_time: Mutex<Option<Instant>>,
     /// Held while the reserve's target is lowered, so that it stays large enough for an admitted record.
     peak_size: Mutex<PeakSize>,
     /// The latest segment for which decisions were delayed, and until when.
@@ -114,6 +119,8 @@ impl DiskSpace {
             reserve_owner_rollback_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
             failed_work_time: Mutex::new(None),
+            update_time: Mutex::new(Instant::now()),
+            refusal_time: Mutex::new(None),
             decision_delay: Mutex::new(None),
             allocation_lock: Default::default(),
         }
@@ -142,6 +149,16 @@ impl DiskSpace {
     /// Whether background work must free all that it can, for this volume or for those of the mirrors.
     pub fn is_space_urgent(&self) -> bool {
         self.is_full() || self.are_mirrors_low.load(Relaxed)
+    }
+
+    /// Whether writes lack space while a disk may have stalled. `checkpoint_start_time` is that of the running
+    /// checkpoint's writes, without which no file is removed. The update writes to each reserve, and only it renews
+    /// the limits of writes and wakes the checkpointer.
+    pub fn is_blocked_by_disk(&self, checkpoint_start_time: Option<Instant>) -> bool {
+        let update_time =
+            Some(*self.update_time.lock()).filter(|time| time.elapsed() >= STALLED_UPDATE_TIMEOUT);
+        let start_time = checkpoint_start_time.into_iter().chain(update_time).min();
+        start_time.is_some() && (self.is_space_urgent() || *self.refusal_time.lock() >= start_time)
     }
 
     /// The part of the free space above the level at which new values are refused, here or on the mirrors.
@@ -247,6 +264,7 @@ impl DiskSpace {
 
     #[cold]
     pub fn refuse_write(&self, record_bytes: u64) -> RequestError {
+        *self.refusal_time.lock() = Some(Instant::now());
         if self.reserve.get_missing_inode_count() > 0 {
             let message = "the volume has no free inode; delete other files on it, or delete rows";
             return RequestError::new(ErrorCode::StorageFull, message);
@@ -456,6 +474,30 @@ impl DiskSpace {
             // A victim that waits to be recycled frees nothing. Pinned files stay until the volume is full.
             log.get_directory().delete_recyclable_files()?;
         }
+        *self.update_time.lock() = Instant::now();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use xalog_platform::simulated_disk::SimulatedDisk;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_during_a_stalled_update_shows_a_blocked_disk() {
+        let reserve = Reserve::new(&SimulatedDisk::new(1).get_file_system(), Path::new("/data"), &["log"]);
+        let space = DiskSpace::new(Arc::new(reserve));
+        sleep(STALLED_UPDATE_TIMEOUT).await;
+        assert!(!space.is_blocked_by_disk(None), "no write lacks space");
+        space.refuse_write(0);
+        assert!(space.is_blocked_by_disk(None));
+
+        sleep(STALLED_UPDATE_TIMEOUT).await;
+        *space.update_time.lock() = Instant::now();
+        assert!(!space.is_blocked_by_disk(Some(Instant::now())), "the refusal precedes the checkpoint");
     }
 }

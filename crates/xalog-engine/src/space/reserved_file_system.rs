@@ -99,7 +99,7 @@ impl FileSystem for ReservedFileSystem {
     }
 
     fn count_free_inodes(&self, path: &Path) -> io::Result<Option<u64>> {
-        self.file_system.count_free_inodes(path)
+        self.reserve.find_file(path).inodes.count_usable_inodes()
     }
 
     fn is_hard_linked(&self, path: &Path) -> bool {

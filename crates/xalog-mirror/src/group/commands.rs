@@ -111,7 +111,7 @@ impl GroupMember {
 
     /// Steps down in favor of the follower at `address`, or of the one with the latest log. The followers
     /// then hold an ordinary election, without its timeout.
-    async fn transfer_leadership(&self, address: Option<&str>) -> Result<()> {
+    pub(super) async fn transfer_leadership(&self, address: Option<&str>) -> Result<()> {
         let set = self.require_leadership()?;
         if address.is_some_and(|address| {
             set.state.lock().membership.find_id(address) == Some(set.store.get_directory_id())

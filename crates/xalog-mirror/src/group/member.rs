@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -44,6 +47,8 @@ pub struct GroupMember {
     pub(super) election: Watched<Election>,
     /// Those for whose damage this process has transferred its leadership.
     pub(super) unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
+    /// How often this process has transferred its leadership because its volume was full.
+    pub(super) space_transfer_count: AtomicU32,
     process_id: u64,
     follower: Mutex<Option<Arc<Mirror>>>,
     vm_generation: Option<VmGeneration>,
@@ -66,6 +71,7 @@ impl GroupMember {
             node,
             election: Watched::new(Election::new()),
             unrepaired_segments: Mutex::default(),
+            space_transfer_count: AtomicU32::new(0),
             follower: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),
@@ -198,6 +204,9 @@ impl GroupMember {
     /// Ends the leadership with the engine, and the engine with the leadership.
     fn spawn_leader_monitor(self: &Arc<Self>, engine: &Engine) {
         let (member, engine, set) = (self.clone(), engine.clone(), self.node.get_mirror_set());
+        if let Some(set) = &set {
+            set.spawn_task(self.clone().transfer_while_full(set.clone()));
+        }
         self.node.transport.spawn(Box::pin(async move {
             let log = engine.get_log();
             loop {

@@ -70,14 +70,25 @@ impl Replica {
     pub(super) fn report_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
+        let index_directory = &self.files.index_directory;
         Ok(SpaceReport {
             reserve_length: reserve.length,
             segments: directory.get_manifest().segments.clone(),
             open_head_number: tip.next_batch.segment.get_number(),
             // The next snapshot creates a lost `index/` again, and sends every table.
             table_bytes: self.staging.measure_files(is_table_file_name).unwrap_or(0),
+            available_inode_count: self
+                .count_available_inodes(&self.files.log_directory)?
+                .min(self.count_available_inodes(index_directory).unwrap_or(u64::MAX)),
+            index_available_bytes: self.measure_free_bytes(index_directory).unwrap_or(0),
             available_bytes: self.measure_available_bytes()?,
         })
+    }
+
+    fn count_available_inodes(&self, path: &Path) -> Result<u64> {
+        let count =
+            self.files.environment.file_system.count_free_inodes(path).with_path(IoAction::Inspect, path)?;
+        Ok(count.unwrap_or(u64::MAX))
     }
 
     fn measure_free_bytes(&self, path: &Path) -> Result<u64> {

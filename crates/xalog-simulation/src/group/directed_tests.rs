@@ -1,6 +1,7 @@
 //! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
 
 mod damage;
+mod full_volumes;
 mod old_disks;
 
 use std::{cell::Cell, sync::Arc, time::Duration};
@@ -421,9 +422,7 @@ fn group_recovers_from_a_crash_of_its_leader_during_a_replacement() {
     });
 }
 
-/// An open bug: `journal/bugs/stalled-index-fills-log-and-keeps-leader.md`.
 #[test]
-#[should_panic(expected = "a full leader without checkpoints stays")]
 fn leader_whose_stalled_checkpoint_fills_its_volume_is_replaced() {
     run_schedule(async |mut fixture| {
         let host = &fixture.processes[LEADER_INDEX].host;
@@ -482,9 +481,8 @@ fn successor_has_the_time_of_the_first_vote_after_a_fleet_restore() {
     });
 }
 
-/// An open bug: `journal/bugs/full-follower-is-elected.md`. Which follower wins depends on the seed.
+/// Which follower wins depends on the seed.
 #[test]
-#[should_panic(expected = "a full leader refuses a delete")]
 fn group_serves_deletes_after_a_follower_has_spent_its_reserve_and_the_leader_crashes() {
     run_schedule(async |mut fixture| {
         // It enlarges the reserve by twice its length.

@@ -12,6 +12,8 @@ XA lets a resource manager forget a finished branch, so its codes cannot say "al
 | `XAER_INVAL` | A hazard | Success during recovery |
 | `XA_HEURRB` | Reports it | Reports it |
 
+The client has since [corrected Narayana's reading](bugs/narayana-reports-rollback-of-commit.md) of the codes that report no outcome.
+
 ## Choices
 
 - Everything that leaves a branch in doubt is `XAER_RMFAIL`, a stale or corrupt store included.

@@ -1,6 +1,5 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.coordinator.AbstractRecord;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to Narayana's log and to each thread's transaction. */
@@ -85,10 +83,6 @@ final class NarayanaAdapter extends ManagerAdapter {
         AtomicInteger otherCount = new AtomicInteger();
         transaction.getResources().forEach((resource, info) -> otherCount.addAndGet(isXalogResource(resource) ? 0 : 1));
         return otherCount.get();
-    }
-
-    static boolean isXalogParticipant(AbstractRecord participant) {
-        return participant.value() instanceof XAResource resource && isXalogResource(resource);
     }
 
     /** A subclass is a subordinate transaction, whose parent may already have collected votes. */

@@ -3,6 +3,8 @@ package io.xalog.client.narayana;
 import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.coordinator.ActionManager;
+import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
 import com.arjuna.ats.arjuna.objectstore.ObjectStoreAPI;
 import com.arjuna.ats.arjuna.objectstore.StateStatus;
@@ -36,9 +38,9 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     /** Narayana creates up to three stores with the same settings. They share the log, which stays open. */
     private static DecisionLog sharedLog;
     private static ProcessHistory sharedHistory;
+    private static NarayanaFields sharedFields;
 
     private final DecisionLog log = openSharedLog();
-    private final CommitReversal reversal = new CommitReversal();
 
     /** Narayana requires this signature. The settings of its action store apply to all three. */
     public XalogObjectStore(ObjectStoreEnvironmentBean ignoredSettings) {
@@ -46,6 +48,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     static synchronized DecisionLog openSharedLog() {
         if (sharedLog == null) {
+            sharedFields = new NarayanaFields();
             Path directory = Path.of(arjPropertyManager.getObjectStoreEnvironmentBean().getObjectStoreDir());
             String name = arjPropertyManager.getCoreEnvironmentBean().getNodeIdentifier();
             DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
@@ -63,6 +66,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             Runtime.getRuntime().addShutdownHook(new Thread(() ->
                     log.flushUpdates().completeOnTimeout(null, EXIT_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()));
             sharedLog = log;
+            sharedFields.overrideRecordType(ReplayedXAResourceRecord.TYPE);
             // An XARecoveryModule opens the store before it copies this list, whoever starts the recovery.
             JTAEnvironmentBean settings = jtaPropertyManager.getJTAEnvironmentBean();
             List<XAResourceOrphanFilter> filters = new ArrayList<>(settings.getXaResourceOrphanFilters());
@@ -79,7 +83,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     /** Requires {@link #openSharedLog}. */
     static synchronized List<XAResourceOrphanFilter> listOrphanFilters() {
-        return List.of(new ExpiredRecordFilter(sharedLog), sharedHistory);
+        return List.of(new ExpiredRecordFilter(sharedLog), new HeuristicFilter(sharedLog), sharedHistory);
     }
 
     DecisionLog getLog() {
@@ -102,9 +106,11 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     @Override
     public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
         try {
-            log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
-            if (isTransactionType(type)) {
-                reversal.disableInTransaction(uid);
+            BasicAction action = isTransactionType(type) ? ActionManager.manager().get(uid) : null;
+            if (action == null) {
+                log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
+            } else {
+                new SecondPhase(sharedFields, log, action).writeRecord(state.buffer());
             }
             return true;
         } catch (IOException exception) {
@@ -115,10 +121,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     @Override
     public InputObjectState read_committed(Uid uid, String type) {
         byte[] value = log.findRecord(buildKey(uid, type));
-        if (value == null) {
-            return null;
-        }
-        return new InputObjectState(uid, type, isTransactionType(type) ? CommitReversal.disableInRecord(value) : value);
+        return value == null ? null : new InputObjectState(uid, type, value);
     }
 
     @Override

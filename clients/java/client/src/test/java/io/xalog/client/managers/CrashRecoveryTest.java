@@ -298,7 +298,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
     }
 
     @Test
-    void knownBugNarayanaNeverRepeatsACommitThatFailedInRecovery() throws Exception {
+    void narayanaRepeatsACommitThatFailedInRecovery() throws Exception {
         crashInBookings(Manager.NARAYANA);
         for (boolean isFailing : List.of(true, false)) {
             jvmOptions.add("-D" + ManagerProcess.FAIL_REPLAY_PROPERTY + "=" + isFailing);
@@ -308,8 +308,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
         }
         String key = new Booking(Participant.NODE_0, Participant.POSTGRES, Step.BETWEEN_COMMITS).getKey();
         assertEquals(1, readCounter(Participant.NODE_0, key));
-        long rowCount = readCounter(Participant.POSTGRES, key);
-        expectFailure("narayana-auto-commit-off-blocks-recovery", () -> assertEquals(1, rowCount));
+        assertEquals(1, readCounter(Participant.POSTGRES, key));
     }
 
     private void assertOutcomes(boolean areAllDecided) throws SQLException {

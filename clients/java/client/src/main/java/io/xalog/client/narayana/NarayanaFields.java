@@ -1,0 +1,50 @@
+package io.xalog.client.narayana;
+
+import com.arjuna.ats.arjuna.coordinator.BasicAction;
+import com.arjuna.ats.arjuna.coordinator.RecordList;
+import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeManager;
+import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The private state of Narayana that the client needs. The constructor fails if a release has changed it. */
+final class NarayanaFields {
+    private final VarHandle preparedList = findField(BasicAction.class, "preparedList", RecordList.class);
+    private final VarHandle heuristicList = findField(BasicAction.class, "heuristicList", RecordList.class);
+    private final VarHandle heuristicDecision = findField(BasicAction.class, "heuristicDecision", int.class);
+    private final VarHandle recordTypes = findField(RecordTypeManager.class, "_map", ArrayList.class);
+
+    private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException(
+                    "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3", exception);
+        }
+    }
+
+    /** Returns null in a one-phase commit. */
+    RecordList getPreparedList(BasicAction action) {
+        return (RecordList) preparedList.get(action);
+    }
+
+    RecordList getHeuristicList(BasicAction action) {
+        return (RecordList) heuristicList.get(action);
+    }
+
+    /** outcome is a TwoPhaseOutcome, and selects the exception of the caller's commit. */
+    void setHeuristicDecision(BasicAction action, int outcome) {
+        heuristicDecision.set(action, outcome);
+    }
+
+    /** RecordTypeManager.add appends, and the first entry of a type wins. */
+    @SuppressWarnings("unchecked")
+    void overrideRecordType(RecordTypeMap entry) {
+        RecordTypeManager manager = RecordTypeManager.manager();
+        synchronized (manager) {
+            ((List<RecordTypeMap>) recordTypes.get(manager)).add(0, entry);
+        }
+    }
+}

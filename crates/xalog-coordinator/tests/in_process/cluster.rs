@@ -282,6 +282,15 @@ pub struct Cluster {
     directory: TempDir,
 }
 
+impl Drop for Cluster {
+    /// `TempDir` alone stops at the first directory in which a running node or log has just created a file.
+    fn drop(&mut self) {
+        while fs::remove_dir_all(self.directory.path())
+            .is_err_and(|e| e.kind() == ErrorKind::DirectoryNotEmpty)
+        {}
+    }
+}
+
 impl Cluster {
     pub async fn start(node_count: usize) -> Self {
         let directory = TempDir::new().unwrap();

@@ -156,7 +156,7 @@ impl RetentionClock {
 
     /// The age below which no outcome has expired. `None` if no outcome of any age has.
     pub fn get_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
-        let horizon = self.get_outcome_horizon().max(read_outcome_horizon(manifest));
+        let horizon = self.get_outcome_horizon().max(read_lookup_horizon(manifest));
         (horizon > 0).then(|| u64::from(self.get_timestamp().saturating_sub(horizon)) * 1000)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! `XALOG_WRITE_FIXTURE=1` writes the copy of the current version. A released one is never rewritten.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use xalog_engine::{
     EngineOptions,
@@ -10,7 +10,9 @@ use xalog_engine::{
     records::{LogRecord, VALUE_CHECKSUM_SIZE, compute_value_checksum, get_payload_location},
 };
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
-use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_platform::{
+    scheduler::Scheduler, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler,
+};
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode,
@@ -287,6 +289,21 @@ async fn lookup_doubts_missing_outcomes_of_version_1_after_an_upgrade_through_ve
         let response = node.lose_power().await.engine.get_transaction(to_xid("expired")).await.unwrap();
         assert!(response.outcome_horizon_unix_s * 1000 > vote_time_unix_ms, "{name}: {response:?}");
     }
+}
+
+/// Release 0.2.0 saves only its clock if it runs without a retention period.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_1_through_version_2() {
+    let node = open_fixture(1);
+    let upgrade_time_unix_ms = node.scheduler.get_unix_time_ms();
+    let clock = format!("600000 {upgrade_time_unix_ms} 0 0");
+    node.engine.get_log().set_property("retention-clock", Some(&clock)).unwrap();
+    node.engine.get_log().set_property("outcome-horizon", None).unwrap();
+    let node = node.restart_with_clock_step(3_600_000).await;
+    let response = node.roll_back("expired", None).await.unwrap();
+    assert!(response.proves_rollback(Duration::from_secs(3500)), "{response:?}");
+    assert!(!response.proves_rollback(Duration::from_secs(3700)), "{response:?}");
+    assert!(node.commit("expired").await.unwrap_err().has_unproven_rollback);
 }
 
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.

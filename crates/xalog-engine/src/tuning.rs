@@ -194,6 +194,10 @@ pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub const STANDBY_REPLAY_INTERVAL: Duration = Duration::from_millis(5);
 /// Each round replays what has arrived during the previous one.
 pub const STANDBY_CATCH_UP_ROUND_COUNT: usize = 3;
+/// A follower with a standby holds up to five copies of a checkpoint's bytes during an installation, beside the
+/// branches of two replays. A standby replays a checkpoint up to this length, or up to the share below if that is more.
+pub const MIN_STANDBY_CHECKPOINT_LIMIT: usize = 32 << 20;
+pub const BRANCH_MEMORY_PER_STANDBY_CHECKPOINT_BYTE: usize = 32;
 
 // Warm-up
 

@@ -2,7 +2,8 @@
 //!
 //! A standby is a restart in progress: a checkpoint and a prefix of the tail after it. It writes no file.
 //! Each new checkpoint starts another replay, which catches up before that checkpoint is installed, so
-//! one of the two always matches the directory. See `journal/standby.md`.
+//! one of the two always matches the directory. See `journal/standby.md`. A checkpoint that is too large to be in
+//! memory several times is not replayed, and promotion then recovers as a restart does.
 
 use std::{
     mem,
@@ -27,7 +28,10 @@ use crate::{
     recovery::{INDEX_DIRECTORY_NAME, attach_reserve, replay::TailReplay},
     space::Reserve,
     state::{State, branches::BranchTable},
-    tuning::{STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_INTERVAL},
+    tuning::{
+        BRANCH_MEMORY_PER_STANDBY_CHECKPOINT_BYTE, MIN_STANDBY_CHECKPOINT_LIMIT,
+        STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_INTERVAL,
+    },
 };
 
 /// One checkpoint, with the part of the log after it that has been replayed.
@@ -177,6 +181,11 @@ impl Shared {
         self.source.lock().clone().filter(|_| !self.is_stopped.load(Ordering::SeqCst))
     }
 
+    fn is_too_large(&self, checkpoint_length: u64) -> bool {
+        let limit = self.options.limits.max_branch_memory_bytes / BRANCH_MEMORY_PER_STANDBY_CHECKPOINT_BYTE;
+        checkpoint_length > limit.max(MIN_STANDBY_CHECKPOINT_LIMIT) as u64
+    }
+
     async fn run_worker(self: Arc<Self>) {
         while !self.is_stopped.load(Ordering::SeqCst) {
             match self.advance_current_replay() {
@@ -212,7 +221,13 @@ impl Shared {
         previous: Option<CheckpointReplay>,
     ) -> Result<Option<CheckpointReplay>, StoreError> {
         let path = self.index_directory.join(CHECKPOINT_FILE_NAME);
-        let Some(bytes) = metadata_file::read_bytes(&*self.environment.file_system, &path)? else {
+        let file_system = &*self.environment.file_system;
+        let length = file_system.open_for_reading(&path).and_then(|file| file.get_length());
+        if length.is_ok_and(|length| self.is_too_large(length)) {
+            tracing::debug!(path = %path.display(), "the checkpoint is too large for a standby");
+            return Ok(None);
+        }
+        let Some(bytes) = metadata_file::read_bytes(file_system, &path)? else {
             return Ok(None);
         };
         let staged = self.staged.lock().take_if(|replay| replay.is_based_on(directory, &bytes));
@@ -250,6 +265,9 @@ impl Shared {
             return Ok(());
         }
         drop(mem::take(&mut *self.staged.lock()));
+        if self.is_too_large(checkpoint_bytes.len() as u64) {
+            return Ok(());
+        }
         let mut replay = self.start_replay(&directory, checkpoint_bytes.to_vec())?;
         let get_tip =
             || self.get_source().filter(|(source, _)| Arc::ptr_eq(source, &directory)).map(|(_, tip)| tip);

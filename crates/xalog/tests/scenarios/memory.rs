@@ -129,9 +129,7 @@ async fn a_mirror_receives_a_checkpoint_of_several_chunks() {
     wait_until("the mirror has the node's checkpoint", is_mirrored).await;
 }
 
-/// Known bug: a follower holds the bytes and the branches of two checkpoints while it installs one.
 #[tokio::test]
-#[should_panic(expected = "bytes were resident")]
 async fn a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizing_rule() {
     let _permit = acquire_large_test_permit().await;
     let (mut node, max_bytes) = start_node_with_small_cache();
@@ -165,6 +163,13 @@ async fn a_follower_with_as_many_in_doubt_branches_as_fit_stays_within_the_sizin
     })
     .await;
     group.members.iter().for_each(|member| assert_process_memory(member, max_bytes));
+
+    // The successor has no replay of so large a checkpoint.
+    let leader = group.wait_for_leader().await;
+    group.wait_until_redundant().await;
+    group.members[leader].kill().unwrap();
+    create_branch(&group.connect_to_leader().await, "1").commit().await.unwrap();
+    assert_process_memory(&group.members[group.wait_for_leader().await], max_bytes);
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use crate::{
     node::Node,
     request_error::RequestError,
     state::values::ReadFailure,
-    tuning::{MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
+    tuning::{MAX_FAILED_READ_REPAIR_COUNT, MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
 };
 
 #[derive(Clone, Copy)]
@@ -35,6 +35,13 @@ impl ReadPriority {
     pub fn for_new_work(client: &str) -> Self {
         Self::Unadmitted(AdmissionTicket::new(client, None))
     }
+}
+
+struct RepairAttempt {
+    /// Of the error that caused it.
+    description: String,
+    /// As of its end. A mirror that connects afterwards has not been asked.
+    refusal: RequestError,
 }
 
 impl Node {
@@ -69,7 +76,7 @@ impl Node {
         mut failure: ReadFailure,
     ) -> Result<T, RequestError> {
         let (mut load_count, mut _permit, mut buffer_permit) = (0, None, None);
-        let mut waiter_permit = None;
+        let (mut waiter_permit, mut repair_attempts) = (None, Vec::new());
         loop {
             // Taken before any await, because it belongs to this thread's latest read.
             let load =
@@ -105,11 +112,7 @@ impl Node {
                     read(self, ReadMode::CachedOnly)
                 }
                 ReadFailure::DamagedValue(error) => {
-                    self.counters.add_damaged_read();
-                    tracing::error!(%error, "cannot read a value");
-                    if !self.get_store_view().repair_from_mirror(&error).await {
-                        return Err(self.refuse_damaged_value(&error));
-                    }
+                    self.attempt_repair(&error, &mut repair_attempts).await?;
                     read(self, ReadMode::CachedOnly)
                 }
                 ReadFailure::Store(StoreError::Log(error)) if error.is_resource_exhausted() => {
@@ -135,6 +138,31 @@ impl Node {
                 Err(next_failure) => failure = next_failure,
             }
         }
+    }
+
+    /// Returns when the value should be read again, also if the repair has replaced nothing: another one may have
+    /// preceded it, or only the read may have failed. Fails if `error` has outlasted the attempts for it.
+    async fn attempt_repair(
+        &self,
+        error: &LogError,
+        attempts: &mut Vec<RepairAttempt>,
+    ) -> Result<(), RequestError> {
+        let description = error.to_string();
+        let earlier = Vec::from_iter(attempts.iter().filter(|attempt| attempt.description == description));
+        let max_count = if error.is_failed_read() { MAX_FAILED_READ_REPAIR_COUNT } else { 1 };
+        if earlier.len() >= max_count {
+            let refusal =
+                earlier.last().map(|attempt| &attempt.refusal).filter(|refusal| refusal.error.retryable);
+            return Err(refusal.cloned().unwrap_or_else(|| self.refuse_damaged_value(error)));
+        }
+        self.counters.add_damaged_read();
+        tracing::error!(%error, "cannot read a value");
+        if self.log.get_replicator().is_none() {
+            return Err(self.refuse_damaged_value(error));
+        }
+        self.get_store_view().repair_from_mirror(error).await;
+        attempts.push(RepairAttempt { description, refusal: self.refuse_damaged_value(error) });
+        Ok(())
     }
 
     /// A value is lost only if no other copy has it, which a node that cannot ask any does not know.

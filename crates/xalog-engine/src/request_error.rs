@@ -2,6 +2,7 @@
 
 use xalog_proto::{BranchState, Error, ErrorCode};
 
+#[derive(Clone)]
 pub struct RequestError {
     pub error: Box<Error>,
     /// The error reports state, so it may be sent only once the log is durable up to its present end.

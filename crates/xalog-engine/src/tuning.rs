@@ -178,6 +178,8 @@ pub const MAX_REBUILD_THREAD_COUNT: usize = 16;
 pub const MAX_REPAIR_THREAD_COUNT: usize = 4;
 /// For mirrors that make no progress. It is short beside a pass over a large log.
 pub const TABLE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The repairs that one read asks for while the device fails it. Wrong bytes get one, because they do not change.
+pub const MAX_FAILED_READ_REPAIR_COUNT: usize = 3;
 /// The `retry_after_us` of a read that needs a damaged table.
 pub const DAMAGED_READ_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Every decision that needs a damaged table waits for this long after the first one did. A burst of them

@@ -1,6 +1,9 @@
 //! Replaces the damaged batches and index tables of a running node with a mirror's.
 
-use std::sync::{Arc, Weak};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -111,7 +114,7 @@ impl MirrorSet {
     }
 
     pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
-        let mut last_repaired_segment = None;
+        let mut repaired_segments = BTreeSet::new();
         while let Some((segment, responder)) = requests.recv().await {
             let result = retry_while_exhausted(|| self.repair_segment(segment)).await;
             if let Err(error) = &result {
@@ -124,8 +127,12 @@ impl MirrorSet {
             }
             // The requests that queued during a repair report the same damage.
             let is_repaired =
-                result.is_ok_and(|batch_count| batch_count > 0 || last_repaired_segment == Some(segment));
-            last_repaired_segment = (is_repaired && !requests.is_empty()).then_some(segment);
+                result.is_ok_and(|batch_count| batch_count > 0 || repaired_segments.contains(&segment));
+            if requests.is_empty() {
+                repaired_segments.clear();
+            } else if is_repaired {
+                repaired_segments.insert(segment);
+            }
             let _ = responder.send(is_repaired);
         }
     }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use xalog_log::{LogError, SegmentId, batch::BATCH_HEADER_SIZE};
 use xalog_mirror::promote_mirror;
@@ -83,9 +84,51 @@ fn damage_first_value(setup: &Setup) {
     setup.node_disk.flip_bit(&path, offset as u64, 0);
 }
 
-async fn read_first_row(setup: &Setup) -> Response {
-    let request = build_read(vec![build_get(&0u64.to_be_bytes(), false)]);
+async fn read_row(setup: &Setup, key: u64) -> Response {
+    let request = build_read(vec![build_get(&key.to_be_bytes(), false)]);
     setup.wait_for("the read", setup.get_engine().handle_request(request, &"client".into())).await.response
+}
+
+async fn read_first_row(setup: &Setup) -> Response {
+    read_row(setup, 0).await
+}
+
+/// Most of the requests for a repair find that an earlier one has replaced the batch.
+#[test]
+fn concurrent_reads_of_two_damaged_segments_all_get_their_values() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows(0..40, Some(7)).await;
+        setup.write_rows([40], Some(8)).await;
+        sleep(Duration::from_secs(5)).await;
+        damage_first_value(&setup);
+        let log = setup.get_engine().get_log();
+        let find_value = |segment| {
+            let path = log.get_segment_path(segment);
+            let offset = setup.node_disk.read_file(&path).windows(100).position(|bytes| bytes == [8; 100])?;
+            Some((path, offset as u64))
+        };
+        let (path, offset) = log.list_segments().into_iter().skip(1).find_map(find_value).unwrap();
+        setup.node_disk.flip_bit(path, offset, 0);
+        for response in join_all([0, 40].repeat(8).into_iter().map(|key| read_row(&setup, key))).await {
+            assert!(matches!(response, Response::Read(_)), "{response:?}");
+        }
+    });
+}
+
+#[test]
+fn a_value_whose_reads_fail_for_a_moment_is_not_reported_as_corrupted() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows(0..40, Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        (0..2).for_each(|_| {
+            setup.node_disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000"))
+        });
+        let response = read_first_row(&setup).await;
+        assert_eq!(setup.node_disk.take_injected_faults().len(), 2);
+        assert!(matches!(response, Response::Read(_)), "{response:?}");
+    });
 }
 
 #[test]

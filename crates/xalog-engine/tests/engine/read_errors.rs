@@ -84,6 +84,36 @@ async fn failed_reads_of_the_output_of_a_pass_do_not_stop_the_node() {
     }
 }
 
+/// The output is listed, and no repair can replace it. The restart discards it, because no checkpoint knows it.
+#[tokio::test(start_paused = true)]
+async fn damage_to_an_output_before_its_swap_stops_the_node_and_loses_nothing() {
+    let node = create_used_node().await;
+    let mut hold = node.scheduler.hold_point("cleaner.after_publish");
+    let damage_output = async {
+        hold.wait_until_reached().await;
+        let log = node.engine.get_log();
+        let output = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
+        let path = log.get_segment_path(output);
+        let offset = node.disk.read_file(&path).windows(3).position(|bytes| bytes == b"key").unwrap();
+        node.disk.flip_bit(path, offset as u64, 0);
+        drop(hold);
+        output
+    };
+    let segments = vec![SegmentId::from_head_number(0)];
+    let (_, output) = tokio::join!(node.engine.clean_segments(segments.clone()), damage_output);
+    let failure = node.engine.wait_for_failure().await.to_string();
+    assert!(failure.contains("differs from what the cleaner has just written"), "{failure}");
+
+    let node = node.lose_power().await;
+    assert_eq!(node.engine.clean_segments(segments).await.unwrap(), []);
+    assert!(!node.engine.get_log().list_segments().contains(&output));
+    node.commit("in doubt").await.unwrap();
+    let node = node.rebuild().await;
+    for key in ["key", "pending"] {
+        assert_eq!(node.read_value(key).await.unwrap(), b"value");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_starts_although_the_details_of_a_heuristic_decision_are_unreadable() {
     let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });

@@ -10,7 +10,7 @@ Scripts: replication/checkpoint-read-error-deletes-index
   same effect.
 - **Fix:** Only bytes that were read and are wrong cause a rebuild. Any other error ends the start, and names the file.
   A table counts as damaged after two failed attempts. Cost: a checkpoint on a bad sector must be deleted by the
-  operator.
+  operator, unless [its copy](replica-ignores-checkpoint-copy.md) is intact.
 - **Also found,** by the simulation's errors at every read: two failed reads of the table of heuristic decisions still
   caused a rebuild, so that recovery is now repeated first. Two failed reads of such a decision's details listed it
   with the error as its reason; they now end the start.

@@ -177,22 +177,6 @@ pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -
     file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)
 }
 
-/// Returns whether there was a copy, which is now the checkpoint. It may be damaged too.
-pub fn restore_checkpoint_from_copy(
-    file_system: &dyn FileSystem,
-    index_directory: &Path,
-) -> Result<bool, LogError> {
-    let copy_path = index_directory.join(CHECKPOINT_COPY_FILE_NAME);
-    match file_system.rename_file(&copy_path, &index_directory.join(CHECKPOINT_FILE_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        result => {
-            result.with_path(IoAction::Rename, &copy_path)?;
-            tracing::warn!(path = %copy_path.display(), "replaced an unusable checkpoint with its copy");
-            Ok(true)
-        }
-    }
-}
-
 impl Checkpointer {
     /// Bytes of head segments, counted from the checkpoint at which this process started.
     pub fn get_log_bytes(&self, store: StoreView<'_>) -> u64 {

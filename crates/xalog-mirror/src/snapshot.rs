@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
-    mirroring::{CHECKPOINT_FILE_NAME, CheckpointHeader},
+    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
     Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
@@ -200,9 +200,14 @@ impl StoreFiles {
         }
     }
 
-    /// Returns `None` if the checkpoint is missing or damaged.
+    /// Returns the checkpoint that a start would use: the file, or else its copy. `None` if neither is intact.
     pub fn read_checkpoint(&self) -> Result<Option<(Bytes, CheckpointHeader)>, LogError> {
-        let path = self.get_checkpoint_path();
+        let read_file = |name| self.read_checkpoint_file(name).transpose();
+        [CHECKPOINT_FILE_NAME, CHECKPOINT_COPY_FILE_NAME].into_iter().find_map(read_file).transpose()
+    }
+
+    fn read_checkpoint_file(&self, name: &str) -> Result<Option<(Bytes, CheckpointHeader)>, LogError> {
+        let path = self.index_directory.join(name);
         let bytes = catch_file_damage(metadata_file::read_bytes(&*self.environment.file_system, &path))?;
         Ok(bytes
             .flatten()

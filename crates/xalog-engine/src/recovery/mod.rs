@@ -27,8 +27,8 @@ use xalog_platform::{Environment, file_system::ReadMode};
 use crate::{
     admission::AdmissionQueue,
     checkpoint::{
-        CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, InheritedBacklog,
-        PublishedCheckpoint, restore_checkpoint_from_copy,
+        CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches,
+        InheritedBacklog, PublishedCheckpoint,
     },
     error::StoreError,
     format::{
@@ -210,16 +210,8 @@ fn assemble_node(
     let (mut checkpoint, standby_replay) = match source {
         StateSource::WholeLog => (None, None),
         StateSource::Checkpoint(replays) => {
-            let read_file =
-                || read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest());
-            let checkpoint = match read_file() {
-                Ok(None) | Err(StoreError::IndexDamaged(_))
-                    if restore_checkpoint_from_copy(&*environment.file_system, &index_directory)? =>
-                {
-                    read_file()?
-                }
-                result => result?,
-            };
+            let checkpoint =
+                read_checkpoint_or_copy(environment, &index_directory, &log.get_directory().get_manifest())?;
             let replay =
                 checkpoint.as_ref().and_then(|checkpoint| replays.select_replay(checkpoint.get_file_bytes()));
             (checkpoint, replay)
@@ -307,13 +299,50 @@ fn assemble_node(
     })
 }
 
+/// [`read_checkpoint`], which replaces a missing, damaged or unreadable file with its copy. The copy is checked
+/// first, because an unreadable checkpoint may be intact.
+fn read_checkpoint_or_copy(
+    environment: &Environment,
+    index_directory: &Path,
+    manifest: &Manifest,
+) -> Result<Option<Checkpoint<EncodedBranches>>, StoreError> {
+    let result = read_checkpoint(environment, index_directory, manifest);
+    match &result {
+        Ok(None) | Err(StoreError::IndexDamaged(_)) => {}
+        Err(StoreError::Log(error @ LogError::Io { action: IoAction::Open | IoAction::Read, .. }))
+            if !error.is_resource_exhausted() => {}
+        _ => return result,
+    }
+    let copy = match read_checkpoint_file(environment, index_directory, CHECKPOINT_COPY_FILE_NAME, manifest) {
+        Ok(None) | Err(StoreError::IndexDamaged(_)) => return result,
+        copy => copy?,
+    };
+    let (file_system, path) = (&environment.file_system, index_directory.join(CHECKPOINT_COPY_FILE_NAME));
+    file_system
+        .rename_file(&path, &index_directory.join(CHECKPOINT_FILE_NAME))
+        .with_path(IoAction::Rename, &path)?;
+    file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)?;
+    let reason = result.err().map(|error| error.to_string());
+    tracing::warn!(path = %path.display(), reason, "replaced an unusable checkpoint with its copy");
+    Ok(copy)
+}
+
 /// Returns a checkpoint that is consistent with the manifest, or `None` if there is no checkpoint.
 pub(crate) fn read_checkpoint(
     environment: &Environment,
     index_directory: &Path,
     manifest: &Manifest,
 ) -> Result<Option<Checkpoint<EncodedBranches>>, StoreError> {
-    let path = index_directory.join(CHECKPOINT_FILE_NAME);
+    read_checkpoint_file(environment, index_directory, CHECKPOINT_FILE_NAME, manifest)
+}
+
+fn read_checkpoint_file(
+    environment: &Environment,
+    index_directory: &Path,
+    file_name: &str,
+    manifest: &Manifest,
+) -> Result<Option<Checkpoint<EncodedBranches>>, StoreError> {
+    let path = index_directory.join(file_name);
     let checkpoint = match Checkpoint::read_file(&*environment.file_system, &path) {
         Ok(Some(checkpoint)) => checkpoint,
         Ok(None) => return Ok(None),

@@ -1,5 +1,10 @@
 //! A start whose checkpoint is damaged or missing uses the copy, instead of reading the whole log.
 
+use std::path::Path;
+
+use xalog_engine::{Engine, RecoveryProgress, StoreError};
+use xalog_log::LogError;
+use xalog_platform::simulated_disk::{Fault, IoKind};
 use xalog_proto::Completion;
 
 use crate::support::*;
@@ -55,4 +60,35 @@ async fn a_damaged_or_outdated_copy_causes_a_rebuild() {
         node.disk.flip_bit(PATH, 20, 0);
         assert!(restart_and_check_state(node).await);
     }
+}
+
+/// Closes `node`, and makes the next start's first operation of `kind` on the checkpoint fail.
+async fn fail_checkpoint_access(node: &TestNode, kind: IoKind) {
+    node.engine.close().await;
+    node.disk.crash_process();
+    node.disk.schedule_fault(Fault::fail_next(kind, "checkpoint"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_with_an_unreadable_checkpoint_uses_the_copy() {
+    for kind in [IoKind::Open, IoKind::Read] {
+        let node = create_checkpointed_node().await;
+        fail_checkpoint_access(&node, kind).await;
+        let node = TestNode::open(node.disk, get_small_options());
+        assert_eq!(node.disk.take_injected_faults().len(), 1);
+        assert!(!node.engine.get_status().recovery.was_rebuilt);
+        assert!(!restart_and_check_state(node).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_does_not_replace_an_unreadable_checkpoint() {
+    let node = create_checkpointed_node().await;
+    node.disk.flip_bit(COPY_PATH, 20, 0);
+    fail_checkpoint_access(&node, IoKind::Read).await;
+    let (environment, progress) =
+        (node.scheduler.create_environment(&node.disk), RecoveryProgress::default());
+    let error = Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
+    assert!(matches!(error, Some(StoreError::Log(LogError::Io { .. }))), "{error:?}");
+    assert!(!restart_and_check_state(node).await);
 }

@@ -278,3 +278,31 @@ fn a_mirror_that_has_never_caught_up_does_not_keep_the_cleaner_from_a_dead_damag
         setup.audit_mirror().await;
     });
 }
+
+#[test]
+fn a_mirrored_node_with_a_damaged_checkpoint_starts_from_its_copy() {
+    let count_reads_of_start = |is_damaged| {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            setup.write_rows(0..100, Some(1)).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            setup.crash_node();
+            assert!(!setup.node_disk.read_file("/data/index/checkpoint.copy").is_empty());
+            if is_damaged {
+                setup.node_disk.flip_bit("/data/index/checkpoint", 20, 0);
+            }
+            let (disk, kind) = (setup.node_disk.clone(), Some(IoKind::Read));
+            let previous_count = disk.get_operation_count(kind);
+            setup.start_node().await;
+            assert!(!setup.get_engine().get_status().recovery.was_rebuilt);
+            disk.get_operation_count(kind) - previous_count
+        })
+    };
+    let (intact_count, damaged_count) = (count_reads_of_start(false), count_reads_of_start(true));
+    // The margin is for the reads of the damaged checkpoint.
+    assert!(
+        damaged_count <= intact_count + 5,
+        "the start reads the whole log: {damaged_count} reads, and {intact_count} with an intact checkpoint"
+    );
+}

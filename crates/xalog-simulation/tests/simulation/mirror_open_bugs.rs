@@ -5,10 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use xalog_log::{SegmentId, StoreId, metadata_file};
 use xalog_mirror::protocol::MirrorPhase;
-use xalog_platform::{
-    simulated_disk::{IoKind, SimulatedDisk},
-    simulated_scheduler::build_runtime,
-};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::Response;
 use xalog_simulation::requests::{build_get, build_read};
 
@@ -168,33 +165,4 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
         assert_ne!(phase, MirrorPhase::Awaited, "the upgraded node waits for the operator");
         result.unwrap().unwrap();
     });
-}
-
-#[test]
-#[should_panic(expected = "the start reads the whole log")]
-fn a_mirrored_node_with_a_damaged_checkpoint_starts_from_its_copy() {
-    let count_reads_of_start = |is_damaged| {
-        build_runtime().block_on(async {
-            let mut setup = start_idle_store(1).await;
-            setup.write_rows(0..100, Some(1)).await;
-            setup.get_engine().write_checkpoint().await.unwrap();
-            sleep(Duration::from_secs(5)).await;
-            setup.crash_node();
-            assert!(!setup.node_disk.read_file("/data/index/checkpoint.copy").is_empty());
-            if is_damaged {
-                setup.node_disk.flip_bit("/data/index/checkpoint", 20, 0);
-            }
-            let (disk, kind) = (setup.node_disk.clone(), Some(IoKind::Read));
-            let previous_count = disk.get_operation_count(kind);
-            setup.start_node().await;
-            assert!(!setup.get_engine().get_status().recovery.was_rebuilt);
-            disk.get_operation_count(kind) - previous_count
-        })
-    };
-    let (intact_count, damaged_count) = (count_reads_of_start(false), count_reads_of_start(true));
-    // The margin is for the reads of the damaged checkpoint.
-    assert!(
-        damaged_count <= intact_count + 5,
-        "the start reads the whole log: {damaged_count} reads, and {intact_count} with an intact checkpoint"
-    );
 }

@@ -18,6 +18,11 @@ use crate::{
 
 /// The starts and elections that a lost history is assumed to have had at most.
 const MAX_LOST_START_COUNT: u64 = 1 << 20;
+/// The same for a clock that is behind an earlier loss. It is small because the counter is also the time of the loss,
+/// which a restore with a correct clock must exceed.
+const SLOW_CLOCK_COUNTER_STEP: u64 = 1 << 12;
+/// Quick starts after an accepted loss take the counter ahead of a correct clock, by one second each.
+const MAX_COUNTER_LEAD_S: u64 = 60;
 
 pub fn create_mirror(environment: &Environment, data_directory: &Path) -> Result<()> {
     if ReplicaState::read(environment, data_directory)?.is_some() {
@@ -116,10 +121,14 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
     check_cut_resolved(&replica)?;
     let clock_counter =
         (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
-    // An unset clock does not exceed the starts of the lost history.
-    let counter_step = if clock_counter < MAX_LOST_START_COUNT { MAX_LOST_START_COUNT } else { 1 };
-    let counter =
-        clock_counter.max(get_epoch_counter(directory.get_manifest().get_incarnation_floor()) + counter_step);
+    let floor_counter = get_epoch_counter(directory.get_manifest().get_incarnation_floor());
+    // A clock that is unset or slow does not exceed the starts of the lost history.
+    let counter_step = match clock_counter {
+        ..MAX_LOST_START_COUNT => MAX_LOST_START_COUNT,
+        _ if clock_counter + MAX_COUNTER_LEAD_S < floor_counter => SLOW_CLOCK_COUNTER_STEP,
+        _ => 1,
+    };
+    let counter = clock_counter.max(floor_counter + counter_step);
     directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
     directory.set_property(STALE_PROPERTY, None)?;
     if let Some(mut state) = state {

@@ -1,5 +1,7 @@
 //! Recovery and takeover decide a branch only on proof, and otherwise leave it in doubt.
 
+use std::path::PathBuf;
+
 use xalog_client::AdminClient;
 use xalog_coordinator::{assessment::assess_transaction, *};
 use xalog_platform::{Environment, simulated_scheduler::SimulatedScheduler};
@@ -223,8 +225,7 @@ async fn watcher_asks_neither_of_two_endpoints_that_serve_one_store() {
     assert_eq!(cluster.list_states(&xid).await, [Prepared, Prepared, Unspecified]);
 }
 
-async fn assert_old_client_does_not_undo_loss(mut cluster: Cluster, clock_offset_ms: i64) {
-    let backup = cluster.copy_disk(0);
+async fn assert_old_client_does_not_undo_loss(cluster: &mut Cluster, backup: PathBuf, clock_offset_ms: i64) {
     for _ in 0..2 {
         cluster.nodes[0].stop().await;
         cluster.nodes[0].start().await;
@@ -241,18 +242,21 @@ async fn assert_old_client_does_not_undo_loss(mut cluster: Cluster, clock_offset
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock() {
-    assert_old_client_does_not_undo_loss(Cluster::start(1).await, UNSET_CLOCK_OFFSET_MS).await;
+    let mut cluster = Cluster::start(1).await;
+    let backup = cluster.copy_disk(0);
+    assert_old_client_does_not_undo_loss(&mut cluster, backup, UNSET_CLOCK_OFFSET_MS).await;
 }
 
-/// An open bug: see `journal/bugs/slow-clock-after-earlier-loss-marks-stale.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the store is stale")]
 async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_an_earlier_loss() {
     let mut cluster = Cluster::start(1).await;
     let backup = cluster.copy_disk(0);
     accept_loss_with_clock_offset(&backup, 0);
     cluster.nodes[0].replace_directory(backup).await;
-    assert_old_client_does_not_undo_loss(cluster, -3_600_000).await;
+    // The second restore of the same backup has a correct clock, two hours after the first loss.
+    for (backup, clock_offset_ms) in [(cluster.copy_disk(0), -3_600_000), (cluster.copy_disk(0), 7_200_000)] {
+        assert_old_client_does_not_undo_loss(&mut cluster, backup, clock_offset_ms).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,24 +1,37 @@
-//! Restores a backup whose log is damaged after its checkpoint, as the older copy that it was before the damage.
+//! Restores a backup whose log does not open, as the older copy that it was before the damage.
 
 use xalog_engine::offline::find_earliest_log_end;
-use xalog_log::Manifest;
+use xalog_log::{LogPosition, Manifest, SegmentId};
 
 use crate::{error::Result, replica::Replica, snapshot::Snapshot};
+
+/// Whether the log has every record since its start. A cleaner drops values that only later records replace.
+fn has_whole_history(manifest: &Manifest) -> bool {
+    let head_segments = (0..manifest.next_head_number).map(SegmentId::from_head_number);
+    manifest.next_sealed_number == 0 && manifest.segments.keys().copied().eq(head_segments)
+}
 
 /// Returns the snapshot that ends before the damage, and a description of what it lacks. Returns `None` if the
 /// log is intact, or if no such snapshot is a state that the store has had. Blocks.
 pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, String)>> {
     let files = &replica.files;
-    let (Some(damage), Some(identity), Some(manifest), Some((checkpoint, _))) =
-        (replica.get_damage(), replica.get_identity(), replica.get_manifest(), files.read_checkpoint()?)
+    let (Some(damage), Some(identity), Some(manifest)) =
+        (replica.get_damage(), replica.get_identity(), replica.get_manifest())
     else {
         return Ok(None);
     };
-    let Some(start) = find_earliest_log_end(&files.environment, &files.index_directory, &manifest)? else {
-        return Ok(None);
+    let find_tip = |start: Option<LogPosition>| -> Result<_> {
+        let Some(start) = start else { return Ok(None) };
+        let tip = replica.create_scanner(None).find_tip_before_damage(start.batch)?;
+        Ok(tip.filter(|tip| tip.sequence >= start.sequence))
     };
-    let tip = replica.create_scanner(None).find_tip_before_damage(start.batch)?;
-    let Some(tip) = tip.filter(|tip| tip.sequence >= start.sequence) else { return Ok(None) };
+    let checkpoint_position = find_earliest_log_end(&files.environment, &files.index_directory, &manifest)?;
+    let (tip, checkpoint) = match find_tip(checkpoint_position)? {
+        Some(tip) => (Some(tip), files.read_checkpoint()?.map(|(checkpoint, _)| checkpoint)),
+        // The index is ahead of this tip, so the node rebuilds it.
+        None => (find_tip(has_whole_history(&manifest).then_some(LogPosition::START))?, None),
+    };
+    let Some(tip) = tip.filter(|tip| tip.sequence > 0) else { return Ok(None) };
     let description = format!(
         "{damage}; the log is restored up to record {} of {}",
         tip.sequence, manifest.synced_sequence
@@ -27,5 +40,5 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
     // The file may end at the damage. Its batches up to the tip have just been read.
     manifest.segments.entry(tip.last_batch.segment).and_modify(|length| *length = 0);
     manifest.incarnations.retain(|incarnation| incarnation.id <= tip.incarnation);
-    Ok(Some((files.describe_store(identity, manifest, tip, Some(checkpoint))?, description)))
+    Ok(Some((files.describe_store(identity, manifest, tip, checkpoint)?, description)))
 }

@@ -195,13 +195,16 @@ async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
     assert!(second_segment.exists(), "no segment is restored");
 }
 
-/// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
-#[tokio::test]
-#[should_panic(expected = "no segment is restored")]
-async fn a_backup_with_a_damaged_batch_at_its_checkpoint_restores_its_earlier_records() {
+/// Returns the fixture after a restore that has failed. The damaged batch overwrites `a-slot`.
+async fn restore_with_damaged_checkpoint_batch(is_cleaned: bool) -> Fixture {
     let mut fixture = Fixture::start_with_backup().await;
-    try_put(&fixture.node.create_client(), "last-key", "value").await.unwrap();
+    try_put(&fixture.node.create_client(), "a-slot", "last-value").await.unwrap();
     fixture.node.run_command(&["checkpoint"]).assert_success();
+    if is_cleaned {
+        let client =
+            xalog_client::AdminClient::new(&fixture.node.process.get_endpoint(), build_client_options());
+        client.unwrap().clean_segments(vec![SegmentId::from_head_number(0).to_string()]).await.unwrap();
+    }
     fixture.back_up().assert_success();
     let path = fixture.backup_directory.join("log/manifest");
     let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
@@ -211,8 +214,26 @@ async fn a_backup_with_a_damaged_batch_at_its_checkpoint_restores_its_earlier_re
     let path = path.with_file_name(batch.segment.to_string());
     flip_bits((path, batch.offset as usize + 20), &[4]);
     assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
-    let first_segment = fixture.node.process.data_directory.join("log/head-000000000000.segment");
-    assert!(first_segment.exists(), "no segment is restored");
+    fixture
+}
+
+#[tokio::test]
+async fn a_backup_with_a_damaged_batch_at_its_checkpoint_restores_its_earlier_records() {
+    let mut fixture = restore_with_damaged_checkpoint_batch(false).await;
+    CommandResult::from(fixture.node.process.build_command("accept-data-loss").output().unwrap())
+        .assert_success();
+    fixture.node.process.start().unwrap();
+    assert_eq!(
+        try_get(&fixture.node.create_client(), "a-slot").await.unwrap().as_deref(),
+        Some("live-value")
+    );
+}
+
+/// The cleaner has dropped the value that the damaged record replaces, so the rest would lack the key.
+#[tokio::test]
+async fn a_cleaned_log_is_not_cut_before_its_checkpoint() {
+    let fixture = restore_with_damaged_checkpoint_batch(true).await;
+    assert!(!fixture.node.process.data_directory.join("log/manifest").exists());
 }
 
 #[tokio::test]

@@ -2,7 +2,11 @@
 //!
 //! The store cannot serve before the last step, so no transaction manager can presume an abort first.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_engine::{
@@ -11,7 +15,7 @@ use xalog_engine::{
 };
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
-use xalog_proto::{RecoverRequest, Request, Response, RestoredCut};
+use xalog_proto::{RecoverRequest, Request, Response, RestoredCut, StoreRestore};
 
 use crate::{
     backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot},
@@ -32,6 +36,8 @@ const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
 pub(crate) const RESTORED_CUT_PROPERTY: &str = "restored-cut";
 /// When [`RESTORED_CUT_PROPERTY`] was set, in milliseconds of Unix time.
 pub(crate) const RESTORE_TIME_PROPERTY: &str = "restore-time";
+/// [`RestoredCut::earlier_restores`], each as `STORE_ID:TIME`, separated by spaces.
+pub(crate) const EARLIER_RESTORES_PROPERTY: &str = "earlier-restores";
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {
@@ -64,7 +70,14 @@ pub fn read_restored_cut(properties: &BTreeMap<String, String>) -> Option<Restor
     let name = fields.next()?.into();
     let store_ids = fields.filter_map(|field| Some(field.parse::<StoreId>().ok()?.0.into())).collect();
     let read_time = |property: &str| properties.get(property)?.parse().ok();
+    let parse_restore = |field: &str| {
+        let (store_id, time) = field.split_once(':')?;
+        let store_id = store_id.parse::<StoreId>().ok()?.0.into();
+        Some(StoreRestore { store_id, restore_time_unix_ms: time.parse().ok()? })
+    };
+    let restore_fields = properties.get(EARLIER_RESTORES_PROPERTY).map_or("", String::as_str).split(' ');
     Some(RestoredCut {
+        earlier_restores: restore_fields.filter_map(parse_restore).collect(),
         name,
         store_ids,
         restore_time_unix_ms: read_time(RESTORE_TIME_PROPERTY).unwrap_or(0),
@@ -72,10 +85,36 @@ pub fn read_restored_cut(properties: &BTreeMap<String, String>) -> Option<Restor
     })
 }
 
+/// Records that `restores`, which have ended before this call, precede the store's first vote. Does nothing if the
+/// store has voted.
+pub async fn record_earlier_restores(engine: &Engine, restores: Vec<StoreRestore>) -> Result<()> {
+    let log = engine.get_log();
+    if log.get_replicator().is_some() {
+        // A deposed leader does not know of its successor's votes.
+        let round = log.get_epoch_rounds().get_next_round();
+        log.request_epoch_round(round);
+        log.get_epoch_rounds().wait_for_confirmation(round).await?;
+    }
+    let cut = read_restored_cut(&log.get_manifest().properties);
+    let Some(cut) = cut.filter(|cut| cut.first_vote_time_unix_ms.is_none()) else { return Ok(()) };
+    let format_restore = |restore: &StoreRestore| {
+        let store_id = StoreId(restore.store_id[..].try_into().ok()?);
+        cut.store_ids
+            .contains(&restore.store_id)
+            .then(|| format!("{store_id}:{}", restore.restore_time_unix_ms))
+    };
+    let fields: BTreeSet<_> =
+        cut.earlier_restores.iter().chain(&restores).filter_map(format_restore).collect();
+    let (directory, value) = (log.get_directory().clone(), Vec::from_iter(fields).join(" "));
+    let save_value = move || Ok(directory.set_property(EARLIER_RESTORES_PROPERTY, Some(&value))?);
+    run_blocking(engine.get_environment(), save_value).await
+}
+
 /// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.
 fn record_restore(environment: &Environment, data_directory: &Path, fields: &str) -> Result<()> {
     let replica = Replica::open(environment, data_directory)?;
     let (directory, _) = replica.require_log()?;
+    directory.set_property(EARLIER_RESTORES_PROPERTY, None)?;
     directory
         .set_property(RESTORE_TIME_PROPERTY, Some(&environment.scheduler.get_unix_time_ms().to_string()))?;
     directory.set_property(RESTORED_CUT_PROPERTY, Some(fields))?;

@@ -7,11 +7,16 @@ use serde::{Deserialize, Serialize};
 use xalog_engine::mirroring::FIRST_VOTE_TIME_PROPERTY;
 use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogDirectory, LogError, Manifest};
 
-use crate::cut_restore::{RESTORE_TIME_PROPERTY, RESTORED_CUT_PROPERTY};
+use crate::cut_restore::{EARLIER_RESTORES_PROPERTY, RESTORE_TIME_PROPERTY, RESTORED_CUT_PROPERTY};
 
 /// The bound is last, so that an interrupted [`LossRecord::save_if_later`] is repeated.
-const PROPERTY_NAMES: [&str; 4] =
-    [RESTORE_TIME_PROPERTY, RESTORED_CUT_PROPERTY, FIRST_VOTE_TIME_PROPERTY, ACCEPTED_LOSS_PROPERTY];
+const PROPERTY_NAMES: [&str; 5] = [
+    EARLIER_RESTORES_PROPERTY,
+    RESTORE_TIME_PROPERTY,
+    RESTORED_CUT_PROPERTY,
+    FIRST_VOTE_TIME_PROPERTY,
+    ACCEPTED_LOSS_PROPERTY,
+];
 
 /// A later loss is greater.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -113,6 +113,16 @@ impl Admin for AdminService {
         Ok(self.collect_status().await)
     }
 
+    async fn record_restores(
+        &self,
+        call: Request<RecordRestoresRequest>,
+    ) -> Result<Response<NodeStatus>, Status> {
+        let engine = self.0.wait_for_engine(call.metadata()).await?;
+        let result = xalog_mirror::record_earlier_restores(&engine, call.into_inner().restores).await;
+        result.map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;
+        Ok(self.collect_status().await)
+    }
+
     async fn clean_log(&self, call: Request<CleanLogRequest>) -> Result<Response<NodeStatus>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
         let manifest = engine.get_log().get_manifest();

@@ -45,7 +45,7 @@ pub async fn check_accepted_losses(
     let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
-    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)))?;
+    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)), client_options).await?;
     let is_unlisted =
         |point: &&HistoryPoint| responses.iter().all(|(_, response)| response.store_id != point.store_id);
     if let Some(point) = points.iter().find(is_unlisted) {

@@ -217,7 +217,9 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
     let nodes = endpoints.iter().zip(&results);
     check_restored_cuts(
         nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))),
-    )?;
+        &options,
+    )
+    .await?;
     match failures.iter().max_by_key(|&&status| status as u8) {
         Some(status) => {
             Err(status.with_message(format!("not serving: {} of {store_count} nodes", failures.len())))

@@ -91,7 +91,8 @@ async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> R
         describe_store(&AdminClient::new(&store.leader_address, options.clone())?).await
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
-    check_restored_cuts(stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status)))?;
+    let nodes = stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status));
+    check_restored_cuts(nodes, options).await?;
     Ok(responses.iter().map(|(_, response)| response.time_unix_ms).collect())
 }
 

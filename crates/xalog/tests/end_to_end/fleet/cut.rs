@@ -253,30 +253,61 @@ async fn a_backup_does_not_replace_the_cut_with_a_fleet_that_is_restored_in_part
     fleet.back_up().assert_success();
 }
 
-/// An open bug: see `journal/bugs/fast-clock-at-restore-blocks-backups.md`.
+/// A test cannot set the clock, so this shifts the time that the restore of the store has recorded.
+async fn shift_restore_time(fleet: &mut Fleet, node_index: usize, offset_ms: i64) {
+    let node = &mut fleet.cluster.nodes[node_index];
+    node.kill().unwrap();
+    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
+    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let time_unix_ms = manifest.properties.get_mut("restore-time").unwrap();
+    *time_unix_ms = (time_unix_ms.parse::<i64>().unwrap() + offset_ms).to_string();
+    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
+    node.start().unwrap();
+    fleet.wait_until_ready().await;
+}
+
+const DAY_MS: i64 = 86_400_000;
+
 #[tokio::test]
-#[should_panic(expected = "a correctly restored fleet has no backup")]
 async fn a_fleet_is_backed_up_after_a_restore_with_one_fast_clock() {
     let mut fleet = Fleet::start(2, &[]).await;
     fleet.back_up().assert_success();
     serve_restored_store(&mut fleet, 0, "restored-0").await;
     serve_restored_store(&mut fleet, 1, "restored-1").await;
+    shift_restore_time(&mut fleet, 0, DAY_MS).await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.cluster.nodes[1].restart().unwrap();
+    fleet.wait_until_ready().await;
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.back_up().assert_success();
+}
+
+#[tokio::test]
+async fn status_fails_if_a_second_restore_with_a_slow_clock_leaves_out_a_store_that_has_voted() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    serve_restored_store(&mut fleet, 1, "first-1").await;
+    // A restore may be repeated before the first vote.
+    for name in ["first-0", "second-0"] {
+        serve_restored_store(&mut fleet, 0, name).await;
+        fleet.run_command(&["status"]).assert_success();
+    }
     fleet.commit_everywhere("booking").await;
     fleet.run_command(&["status"]).assert_success();
 
-    // The test cannot set the clock, so it advances the time that the restore has recorded by one day.
-    let node = &mut fleet.cluster.nodes[0];
-    node.kill().unwrap();
-    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
-    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-    let time_unix_ms = manifest.properties.get_mut("restore-time").unwrap();
-    *time_unix_ms = (time_unix_ms.parse::<i64>().unwrap() + 86_400_000).to_string();
-    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
-    node.start().unwrap();
-    fleet.wait_until_ready().await;
-    let result = fleet.back_up();
-    assert!(!result.stderr.contains("had voted"), "a correctly restored fleet has no backup: {result:?}");
-    result.assert_success();
+    serve_restored_store(&mut fleet, 0, "third-0").await;
+    shift_restore_time(&mut fleet, 0, -DAY_MS).await;
+    let status =
+        AdminClient::new(&fleet.get_endpoint(0), build_client_options()).unwrap().get_status().await.unwrap();
+    let restore = xalog_proto::StoreRestore {
+        store_id: status.point.unwrap().store_id,
+        restore_time_unix_ms: status.restored_cut.unwrap().restore_time_unix_ms,
+    };
+    // This request comes too late, and has no effect.
+    let client = AdminClient::new(&fleet.get_endpoint(1), build_client_options()).unwrap();
+    client.record_restores(vec![restore]).await.unwrap();
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
 }
 
 /// The store has a backup of its own.

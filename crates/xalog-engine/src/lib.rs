@@ -43,7 +43,7 @@ pub use recovery::{
     standby::{Promotion, Standby},
 };
 pub use reply::Reply;
-pub use space::{FollowerReserve, SpaceDemand, use_reserve};
+pub use space::{FollowerReserve, RESERVED_INODE_COUNT, SpaceDemand, use_reserve};
 pub use state::stream_presence::StreamPresence;
 pub use status::{
     EngineStatus,

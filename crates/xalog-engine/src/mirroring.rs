@@ -16,6 +16,7 @@ use crate::{
     engine::Engine,
     error::{Failure, StoreError},
     format::records::LogRecord,
+    space::RESERVED_INODE_COUNT,
     store_view::StoreView,
     xa::commit_hold::CommitHold,
 };
@@ -83,7 +84,11 @@ impl StoreView<'_> {
     /// the mirrors use their reserves.
     fn awaits_mirror_removals(&self) -> bool {
         self.estimate_mirror_space(&self.log.get_manifest()).is_some_and(|space| {
+            // No plan counts inodes, so each pass also waits for the checkpoint of the one before.
             space.usable_bytes < space.eventual_bytes.min(self.space.get_mirror_reserve().length)
+                || (space.usable_inode_count < RESERVED_INODE_COUNT
+                    && (space.usable_inode_count < space.eventual_inode_count
+                        || !self.state.segments.lock().retired.is_empty()))
         })
     }
 

@@ -79,6 +79,9 @@ pub struct ReplicaSpace {
     pub usable_bytes: u64,
     /// After it has removed those too.
     pub eventual_bytes: u64,
+    /// Likewise for its inodes.
+    pub usable_inode_count: u64,
+    pub eventual_inode_count: u64,
     /// Its latest snapshot has failed, so it may never remove them.
     pub has_snapshot_failed: bool,
 }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use xalog_engine::RESERVED_INODE_COUNT;
 use xalog_log::{LogTip, Manifest, ReplicaSpace, SegmentId};
 
 use crate::{
@@ -43,6 +44,17 @@ pub struct MirrorSpace {
     is_current: bool,
 }
 
+impl MirrorSpace {
+    /// A mirror that has used a share of its reserved inodes ranks like one that has used as much of its reserved bytes.
+    fn compute_rank(&self, space: &ReplicaSpace) -> impl Ord + use<> {
+        let max_bytes = match space.usable_inode_count {
+            count @ ..RESERVED_INODE_COUNT => self.report.reserve_length * count / RESERVED_INODE_COUNT,
+            _ => u64::MAX,
+        };
+        (space.usable_bytes.min(max_bytes), space.eventual_bytes)
+    }
+}
+
 /// The space of the mirror with the most, because one confirmation suffices. The store also waits for each current
 /// mirror that lacks only a snapshot, which would otherwise fill up and have to discard its copy.
 pub fn estimate_least_space(
@@ -55,9 +67,11 @@ pub fn estimate_least_space(
             .iter()
             .map(|mirror| mirror.report.estimate_space(manifest, index_bytes, mirror.has_snapshot_failed)),
     );
-    let mut limit = *spaces.iter().max_by_key(|space| (space.usable_bytes, space.eventual_bytes))?;
-    let largest_bytes = spaces.iter().map(|space| space.eventual_bytes).max()?;
-    for (mirror, space) in mirrors.iter().zip(&spaces) {
+    let pairs = || mirrors.iter().zip(&spaces);
+    let mut limit = *pairs().max_by_key(|(mirror, space)| mirror.compute_rank(space))?.1;
+    let pairs_with_inodes = pairs().filter(|(_, space)| space.eventual_inode_count >= RESERVED_INODE_COUNT);
+    let largest_bytes = pairs_with_inodes.clone().map(|(_, space)| space.eventual_bytes).max().unwrap_or(0);
+    for (mirror, space) in pairs_with_inodes {
         // A smaller or a filled volume must not make the store refuse what another mirror can take.
         let reserve_length = mirror.report.reserve_length;
         let has_equal_space =
@@ -127,6 +141,17 @@ impl SetState {
         let mut following_mirrors = self.mirrors.values().filter(|mirror| mirror.is_following_cleaner());
         (members.peek().is_none() || members.any(|(_, mirror)| mirror.has_cleaning_budget(manifest)))
             && following_mirrors.all(|mirror| mirror.has_cleaning_budget(manifest))
+    }
+
+    /// Whether the cleaner could go on without the mirror at `address`.
+    pub fn does_other_keep_up(&self, address: &str, manifest: &Manifest) -> bool {
+        self.list_members().any(|(other_address, other)| {
+            other_address != address
+                && self.is_counting(other)
+                && other.confirmed_tip.is_some()
+                && other.checkpoint_error.is_none()
+                && other.has_cleaning_budget(manifest)
+        })
     }
 
     /// False if the mirror at `address` may be the only one that has every acknowledged record. Another

@@ -29,7 +29,7 @@ impl SpaceReport {
     pub fn meets_demand(&self, manifest: &Manifest, demand: SpaceDemand) -> bool {
         let space = self.estimate_space(manifest, demand.index_bytes, false);
         space.eventual_bytes.min(self.index_available_bytes) >= demand.byte_count
-            && self.available_inode_count >= demand.inode_count
+            && space.eventual_inode_count >= demand.inode_count
     }
 
     /// `manifest` and `index_bytes` are the node's.
@@ -41,9 +41,10 @@ impl SpaceReport {
     ) -> ReplicaSpace {
         // A mirror deletes its old tables first if the new ones do not fit beside them.
         let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
-        let (mut head_length, mut later_head_count) = (0, 0);
+        let (mut head_length, mut later_head_count, mut missing_count) = (0, 0, 0);
         for (segment, &length) in &manifest.segments {
             let own_length = self.segments.get(segment).copied();
+            missing_count += u64::from(own_length.is_none());
             let is_later_head = segment.is_head() && segment.get_number() >= self.open_head_number;
             if own_length.is_none() || is_later_head {
                 missing_bytes += u64::from(length.saturating_sub(own_length.unwrap_or(0)));
@@ -52,11 +53,12 @@ impl SpaceReport {
                 (head_length, later_head_count) = (u64::from(length), later_head_count + 1);
             }
         }
-        let mut removed_bytes = 0;
+        let (mut removed_bytes, mut removed_count) = (0, 0);
         for (segment, &length) in &self.segments {
             let is_spare = segment.is_head() && segment.get_number() >= manifest.next_head_number;
             if !is_spare && !manifest.segments.contains_key(segment) {
                 removed_bytes += u64::from(length);
+                removed_count += 1;
                 later_head_count +=
                     u64::from(segment.is_head() && segment.get_number() >= self.open_head_number);
             }
@@ -69,10 +71,15 @@ impl SpaceReport {
             .segments
             .keys()
             .any(|segment| !segment.is_head() && !self.segments.contains_key(segment));
-        let transient_bytes = (unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT) * head_length;
+        let transient_count = unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT;
         ReplicaSpace {
-            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + transient_bytes),
+            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + transient_count * head_length),
             eventual_bytes: (self.available_bytes + removed_bytes).saturating_sub(missing_bytes),
+            usable_inode_count: self.available_inode_count.saturating_sub(missing_count + transient_count),
+            eventual_inode_count: self
+                .available_inode_count
+                .saturating_add(removed_count)
+                .saturating_sub(missing_count),
             has_snapshot_failed,
         }
     }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
+
 use crate::{
     node::Node, request_error::RequestError, space::WriteKind, state::branches::ActiveBranch,
     tuning::MAX_UNSYNCED_BYTES,
@@ -9,15 +11,19 @@ use crate::{
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record
-    /// that found no space after its admission would block every later decision.
-    pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), RequestError> {
+    /// that found no space after its admission would block every later decision. No wait for the mirrors lasts beyond `deadline`.
+    pub async fn admit_large_record(
+        self: &Arc<Self>,
+        branch: &ActiveBranch,
+        deadline: Option<Instant>,
+    ) -> Result<(), RequestError> {
         let (record_bytes, kind) = {
             let workspace = branch.workspace.lock();
             (workspace.byte_count as u64, WriteKind::from_workspace(&workspace))
         };
         let mut admitted_bytes = 0;
         loop {
-            self.admit_record_on_mirrors(record_bytes).await?;
+            self.admit_record_on_mirrors(record_bytes, deadline).await?;
             self.space.check_write(&self.log, kind)?;
             let pending_bytes = self.log.get_pending_bytes();
             let is_covered = self.space.covers_write(pending_bytes + record_bytes);

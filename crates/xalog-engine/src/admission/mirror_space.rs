@@ -7,18 +7,23 @@ use tokio::time::{Instant, sleep};
 use xalog_log::{ReplicaSpace, SPARE_SEGMENT_COUNT};
 
 use crate::{
-    mirroring::MIRROR_SPACE_POLL_INTERVAL, node::Node, request_error::RequestError, space::refuse_for_mirrors,
+    mirroring::MIRROR_SPACE_POLL_INTERVAL,
+    node::Node,
+    request_error::RequestError,
+    space::{BACKGROUND_INODE_COUNT, refuse_for_mirrors},
 };
 
 const MAX_MIRROR_SPACE_WAIT: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Whether the mirror with the most space can take `byte_count` and stay above the floor: now, and after a snapshot.
-    fn check_mirror_space(&self, byte_count: u64) -> Option<(bool, bool)> {
-        let ReplicaSpace { usable_bytes, eventual_bytes, has_snapshot_failed } =
+    /// Whether the mirror with the most space can take `byte_count` and stay above the floor: now, and after a snapshot
+    /// that leaves `inode_count` inodes.
+    fn check_mirror_space(&self, byte_count: u64, inode_count: u64) -> Option<(bool, bool)> {
+        let ReplicaSpace { usable_bytes, eventual_bytes, eventual_inode_count, has_snapshot_failed, .. } =
             self.get_store_view().estimate_mirror_space(&self.log.get_manifest())?;
         let required_bytes = byte_count + self.space.get_mirror_reserve().spare_segment_floor;
-        Some((usable_bytes >= required_bytes, eventual_bytes >= required_bytes && !has_snapshot_failed))
+        let fits_later = eventual_bytes >= required_bytes && eventual_inode_count >= inode_count;
+        Some((usable_bytes >= required_bytes, fits_later && !has_snapshot_failed))
     }
 
     async fn wait_for_snapshot(&self, timeout: Duration, must_wait: impl Fn() -> bool) {
@@ -33,16 +38,23 @@ impl Node {
             let spare_bytes = SPARE_SEGMENT_COUNT * self.log.get_target_segment_size();
             self.log.is_out_of_space()
                 && !self.space.is_full()
-                && self.check_mirror_space(spare_bytes).is_some_and(|(_, fits_later)| fits_later)
+                && self
+                    .check_mirror_space(spare_bytes, BACKGROUND_INODE_COUNT + SPARE_SEGMENT_COUNT)
+                    .is_some_and(|(_, fits_later)| fits_later)
         };
         self.wait_for_snapshot(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
     }
 
     /// A large record extends its segment, so the limit on spare segments does not cover it. A mirror that could
     /// not take it would install no later snapshot either.
-    pub(super) async fn admit_record_on_mirrors(&self, record_bytes: u64) -> Result<(), RequestError> {
-        let check_space = || self.check_mirror_space(self.log.get_pending_bytes() + record_bytes);
-        self.wait_for_snapshot(Duration::MAX, || check_space() == Some((false, true))).await;
+    pub(super) async fn admit_record_on_mirrors(
+        &self,
+        record_bytes: u64,
+        deadline: Option<Instant>,
+    ) -> Result<(), RequestError> {
+        let check_space = || self.check_mirror_space(self.log.get_pending_bytes() + record_bytes, 0);
+        let timeout = deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(Instant::now()));
+        self.wait_for_snapshot(timeout, || check_space() == Some((false, true))).await;
         match check_space() {
             Some((false, _)) => Err(refuse_for_mirrors()),
             _ => Ok(()),

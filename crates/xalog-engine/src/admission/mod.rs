@@ -1,6 +1,7 @@
 //! Admission of new work: memory, the prepared count, large records, and throttling while background
 //! work is behind. Nothing here refuses the decision of a prepared branch.
 
+mod empty_deletes;
 mod fair_queue;
 mod large_record;
 mod memory;

@@ -40,6 +40,11 @@ impl WaitParameters {
         Self { lock_timeout, permits_unlimited_queue: true, retry_period: None }
     }
 
+    /// When the caller gives the work up, if it has said so.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.retry_period.map(|(_, deadline)| deadline)
+    }
+
     pub fn for_execute(request: &ExecuteRequest) -> Self {
         let mut parameters = Self {
             permits_unlimited_queue: request.lock_timeout_ms.is_some(),

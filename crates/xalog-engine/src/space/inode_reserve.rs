@@ -16,6 +16,8 @@ use xalog_platform::file_system::FileSystem;
 pub const INODE_RESERVE_DIRECTORY_NAME: &str = "reserve.inodes";
 /// Half are for spare segments, and half for checkpoints, cleaning and merges.
 pub const RESERVED_INODE_COUNT: u64 = 64;
+/// The second half.
+pub const BACKGROUND_INODE_COUNT: u64 = RESERVED_INODE_COUNT / 2;
 
 pub struct InodeReserve {
     file_system: Arc<dyn FileSystem>,

@@ -44,17 +44,30 @@ impl DiskSpace {
 }
 
 pub fn refuse_for_mirrors() -> RequestError {
-    let message = "the volume of every mirror is nearly full; free some space there or delete rows";
+    let message =
+        "the volume of every mirror is nearly full; free some space or inodes there, or delete rows";
     RequestError::new(ErrorCode::StorageFull, message)
 }
 
-/// Makes spare segments leave `floor` bytes on that mirror. Returns its space, which has no limit without mirrors.
-pub fn limit_log_to_mirrors(store: StoreView<'_>, floor: u64, segment_size: u64) -> ReplicaSpace {
+/// Makes spare segments leave `floor` bytes and `inode_floor` inodes on that mirror. Returns its space, which has no
+/// limit without mirrors.
+pub fn limit_log_to_mirrors(
+    store: StoreView<'_>,
+    floor: u64,
+    inode_floor: u64,
+    segment_size: u64,
+) -> ReplicaSpace {
     let manifest = store.log.get_manifest();
-    let unlimited_space =
-        ReplicaSpace { usable_bytes: u64::MAX, eventual_bytes: u64::MAX, has_snapshot_failed: false };
+    let unlimited_space = ReplicaSpace {
+        usable_bytes: u64::MAX,
+        eventual_bytes: u64::MAX,
+        usable_inode_count: u64::MAX,
+        eventual_inode_count: u64::MAX,
+        has_snapshot_failed: false,
+    };
     let space = store.estimate_mirror_space(&manifest).unwrap_or(unlimited_space);
-    let spare_count = space.usable_bytes.saturating_sub(floor) / segment_size;
+    let spare_count = (space.usable_bytes.saturating_sub(floor) / segment_size)
+        .min(space.usable_inode_count.saturating_sub(inode_floor));
     store.log.limit_spare_segments(manifest.next_head_number + spare_count);
     space
 }

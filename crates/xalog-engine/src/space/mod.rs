@@ -26,15 +26,15 @@ use xalog_proto::{ErrorCode, RollbackCondition};
 
 pub use self::{
     closed_store::{FollowerReserve, use_reserve},
-    inode_reserve::INODE_RESERVE_DIRECTORY_NAME,
+    inode_reserve::{BACKGROUND_INODE_COUNT, INODE_RESERVE_DIRECTORY_NAME, RESERVED_INODE_COUNT},
     mirrors::{MirrorReserve, SpaceDemand, refuse_for_mirrors},
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
     write_kind::WriteKind,
 };
-use self::{inode_reserve::RESERVED_INODE_COUNT, mirrors::limit_log_to_mirrors, peak_size::PeakSize};
-use crate::{request_error::RequestError, store_view::StoreView};
+use self::{mirrors::limit_log_to_mirrors, peak_size::PeakSize};
+use crate::{request_error::RequestError, state::workspace::Workspace, store_view::StoreView};
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
@@ -50,6 +50,8 @@ const RESERVE_BYTES_PER_VOTE_BYTE: u64 = 3;
 const SEGMENT_BYTES_PER_UNRESERVED_VOTE_BYTE: u64 = 4;
 /// The outcomes of rolled-back deletes, of up to 200 bytes each, may take a tenth of a segment in the reserve.
 const SEGMENT_BYTES_PER_RESERVE_ROLLBACK: u64 = 2 << 10;
+/// Bounds an outcome. A deleted row of this length makes up for one branch that has deleted none.
+const OUTCOME_BYTES: u64 = 200;
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// New segments take at most this fraction of the free space each.
 const SEGMENTS_PER_FREE_SPACE: u64 = 16;
@@ -87,6 +89,8 @@ pub struct DiskSpace {
     reserve_rollback_count: AtomicU64,
     /// Likewise the owners' conditional rollbacks of unknown XIDs.
     reserve_owner_rollback_count: AtomicU64,
+    /// Likewise the branches of deletes that found no row, less those for which deleted rows have made up.
+    empty_delete_count: AtomicU64,
     /// One more head segment would leave too little to clean it.
     is_at_cleaning_floor: AtomicBool,
     /// When background work last failed for lack of space.
@@ -117,6 +121,7 @@ impl DiskSpace {
             admitted_bytes: CachePadded::default(),
             reserve_rollback_count: AtomicU64::new(0),
             reserve_owner_rollback_count: AtomicU64::new(0),
+            empty_delete_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
             failed_work_time: Mutex::new(None),
             update_time: Mutex::new(Instant::now()),
@@ -227,6 +232,25 @@ impl DiskSpace {
         if self.is_limit_reached(WriteKind::FreesNothing) {
             self.reserve_rollback_count.fetch_add(1, Relaxed);
         }
+    }
+
+    /// Whether the rest of the reserve is kept for branches that start with the delete of an existing row.
+    pub fn refuses_empty_deletes(&self, log: &Log) -> bool {
+        let count = self.empty_delete_count.load(Relaxed);
+        count > 0 && count > get_rollback_limit(log)
+    }
+
+    /// Follows the admission of the record of `workspace`.
+    pub fn record_deletes(&self, workspace: &Workspace) {
+        if !self.is_limit_reached(WriteKind::FreesNothing) {
+            return;
+        }
+        let deletes = workspace.keys.values().filter(|key| matches!(key.write, Some(None)));
+        let rows = deletes.filter_map(|key| key.committed.flatten());
+        let credit: u64 = rows.map(|row| (u64::from(row.length) / OUTCOME_BYTES).max(1)).sum();
+        let update_count =
+            |count: u64| Some(if credit == 0 { count + 1 } else { count.saturating_sub(credit) });
+        let _ = self.empty_delete_count.fetch_update(Relaxed, Relaxed, update_count);
     }
 
     /// A release may use the first spare segment, because outcomes may be all that can be freed. So may a resolver's
@@ -399,15 +423,20 @@ impl DiskSpace {
         self.reserve.refill_to(if is_close { 0 } else { reserve_size })?;
         let available_bytes = self.reserve.measure_free_bytes()?;
         let missing_inode_count = self.reserve.get_missing_inode_count();
-        let lacks_inodes = missing_inode_count >= RESERVED_INODE_COUNT / 2;
+        let lacks_inodes = RESERVED_INODE_COUNT - missing_inode_count <= BACKGROUND_INODE_COUNT;
         let floor = if needs_deletes { needs.get_cleaning_floor() } else { needs.get_spare_segment_floor() };
         log.set_free_space_floor(if lacks_inodes && !needs_deletes { u64::MAX / 2 } else { floor });
         self.spare_segment_floor.store(floor, Relaxed);
         // Read first, so that a record that is synced meanwhile counts twice and is never missed.
         let pending_bytes = log.get_pending_bytes();
-        let mirror_space = limit_log_to_mirrors(store, floor, segment_size);
+        // A mirror that has no inode for a snapshot never frees one, so deletes leave it some in any case.
+        let inode_floor = if needs_deletes { BACKGROUND_INODE_COUNT / 2 } else { BACKGROUND_INODE_COUNT };
+        let mirror_space = limit_log_to_mirrors(store, floor, inode_floor, segment_size);
+        let mirror_lacks_inodes = mirror_space.usable_inode_count <= BACKGROUND_INODE_COUNT;
+        let missing_mirror_inode_count =
+            RESERVED_INODE_COUNT.saturating_sub(mirror_space.eventual_inode_count);
         let (mirror_bytes, eventual_mirror_bytes) = (mirror_space.usable_bytes, mirror_space.eventual_bytes);
-        if mirror_space.has_snapshot_failed && mirror_bytes < floor + segment_size {
+        if mirror_space.has_snapshot_failed && (mirror_lacks_inodes || mirror_bytes < floor + segment_size) {
             self.record_failed_work();
         }
         let least_free_bytes = available_bytes.min(eventual_mirror_bytes.saturating_sub(reserve_size));
@@ -418,9 +447,14 @@ impl DiskSpace {
         self.required_bytes.store(required_bytes, Relaxed);
         let usable_bytes = self.measure_usable_bytes()?.saturating_sub(pending_bytes);
         // A mirror does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
-        let mirror_bytes_for_values = eventual_mirror_bytes.saturating_sub(reserve_size + headroom / 4);
+        let mirror_bytes_for_values = match missing_mirror_inode_count {
+            0 => eventual_mirror_bytes.saturating_sub(reserve_size + headroom / 4),
+            _ => 0,
+        };
         self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
-        self.are_mirrors_low.store(mirror_bytes_for_values == 0 || mirror_bytes < reserve_size, Relaxed);
+        let is_mirror_reserve_used =
+            mirror_bytes < reserve_size || mirror_space.usable_inode_count < RESERVED_INODE_COUNT;
+        self.are_mirrors_low.store(mirror_bytes_for_values == 0 || is_mirror_reserve_used, Relaxed);
         let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(pending_bytes));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
         // Padding and the unused ends of segments take up to the other third, and the next update measures them.
@@ -429,7 +463,7 @@ impl DiskSpace {
             .min(mirror_bytes.saturating_sub(floor).saturating_add(segment_size))
             .saturating_sub(pending_bytes);
         self.are_mirrors_limiting.store(mirror_value_bytes < value_bytes, Relaxed);
-        let has_inodes = missing_inode_count <= RESERVED_INODE_COUNT / 4;
+        let has_inodes = missing_inode_count.max(missing_mirror_inode_count) <= RESERVED_INODE_COUNT / 4;
         for (kind, limit) in [
             (WriteKind::StoresValues, value_bytes.min(mirror_value_bytes)),
             (
@@ -447,12 +481,15 @@ impl DiskSpace {
         self.admitted_bytes.store(0, Relaxed);
         if !self.is_limit_reached(WriteKind::FreesNothing) {
             self.reserve_rollback_count.store(0, Relaxed);
+            self.empty_delete_count.store(0, Relaxed);
         }
         if self.check_write(log, WriteKind::FreesNothing).is_ok() {
             self.reserve_owner_rollback_count.store(0, Relaxed);
         }
-        self.is_at_cleaning_floor
-            .store(lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size, Relaxed);
+        self.is_at_cleaning_floor.store(
+            lacks_inodes || mirror_lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size,
+            Relaxed,
+        );
         let is_full = missing_bytes > 0 || missing_inode_count > 0 || available_bytes < required_bytes;
         match (self.is_full.swap(is_full, Relaxed), is_full) {
             (false, true) => tracing::warn!(

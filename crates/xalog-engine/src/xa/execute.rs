@@ -70,10 +70,11 @@ impl Node {
         branch: &Arc<ActiveBranch>,
         token: Option<[u8; 16]>,
         coordinator_context: &[u8],
+        deadline: Option<Instant>,
     ) -> Result<Option<Box<LargePayload>>, RequestError> {
         let staged =
             self.stage_large_record(branch, token, coordinator_context.len().min(MAX_CONTEXT_LENGTH)).await?;
-        self.admit_large_record(branch).await?;
+        self.admit_large_record(branch, deadline).await?;
         Ok(staged.map(|staged| staged.payload))
     }
 
@@ -92,9 +93,21 @@ impl Node {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
         self.prefetch_operations(Some(&id), &request.operations);
-        let read_priority = self.admit_execute(&request, client).await?;
+        let deadline = wait_parameters.get_deadline();
+        let mut read_priority = self.admit_execute(&request, client).await?;
         let branch = if request.branch_token.is_empty() {
+            let mut admission = Ok(());
+            if self.space.refuses_empty_deletes(&self.log)
+                && WriteKind::from_operations(&request.operations) == WriteKind::DeletesRows
+            {
+                admission =
+                    Box::pin(self.require_existing_row(&request.operations, &mut read_priority)).await;
+            }
             self.with_branch(&id, read_priority, |shard, lookup| {
+                // A known XID gets its state. Its rows may be absent because it has committed.
+                if matches!(lookup, BranchLookup::Unknown) {
+                    admission?;
+                }
                 self.start_branch(shard, lookup, &id, &request, client, presence)
             })
             .await?
@@ -117,7 +130,8 @@ impl Node {
         let mut large_payload = None;
         if completion != Completion::Unspecified && results.is_ok() && self.has_large_record(&branch) {
             let admission =
-                Box::pin(self.stage_and_admit_record(&branch, None, &request.coordinator_context)).await;
+                Box::pin(self.stage_and_admit_record(&branch, None, &request.coordinator_context, deadline))
+                    .await;
             results = admission.map(|payload| large_payload = payload).and(results);
         }
         self.environment.yield_at("execute.before_completion").await;
@@ -215,7 +229,8 @@ impl Node {
                     *count = count.saturating_sub(1);
                 }));
                 let token = Some(request.branch_token[..].try_into().unwrap_or_default());
-                Box::pin(self.stage_and_admit_record(&branch, token, &request.coordinator_context)).await
+                Box::pin(self.stage_and_admit_record(&branch, token, &request.coordinator_context, None))
+                    .await
             }
             None => Ok(None),
         };
@@ -284,6 +299,7 @@ impl Node {
             estimate_vote_bytes(&vote),
             prepared_bytes,
         )?;
+        self.space.record_deletes(&workspace);
         self.admission.add_prepared(
             &vote,
             workspace.memory.get_reserved_bytes(),
@@ -325,6 +341,7 @@ impl Node {
             0,
             0,
         )?;
+        self.space.record_deletes(&workspace);
         let keys = workspace.list_locked_keys(std::iter::empty());
         let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),

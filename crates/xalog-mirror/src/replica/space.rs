@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use xalog_engine::{mirroring::MirrorReserve, ownership::is_table_file_name};
+use xalog_engine::{RESERVED_INODE_COUNT, mirroring::MirrorReserve, ownership::is_table_file_name};
 use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
 
 use super::{Content, Replica};
@@ -70,6 +70,10 @@ impl Replica {
     pub(super) fn report_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
+        // A file that waits to be recycled frees no inode. Above this count, the node refuses nothing for inodes.
+        if self.count_available_inodes(&self.files.log_directory)? < 2 * RESERVED_INODE_COUNT {
+            directory.delete_recyclable_files()?;
+        }
         let index_directory = &self.files.index_directory;
         Ok(SpaceReport {
             reserve_length: reserve.length,

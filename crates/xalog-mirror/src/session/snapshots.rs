@@ -9,11 +9,10 @@ use super::Session;
 use crate::{
     error::{MirrorError, Result, fail},
     protocol::Link,
-    set_state::SetState,
     snapshot::Snapshot,
     space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
-    tuning::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, SESSION_RETRY_DELAY},
+    tuning::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
 impl Session<'_> {
@@ -40,7 +39,12 @@ impl Session<'_> {
 
     /// Returns the mirror's available bytes.
     async fn reserve_space(&self, link: &Link) -> Result<u64> {
-        let report = link.reserve_space(self.set.engine.get_mirror_reserve()).await?;
+        let progress = TransferProgress::default();
+        let report = tokio::select! {
+            biased;
+            result = link.reserve_space(self.set.engine.get_mirror_reserve()) => result?,
+            never = self.watch_progress(&progress) => match never {},
+        };
         let available_bytes = report.available_bytes;
         self.update(|mirror| mirror.space_report = Some(Arc::new(report)));
         Ok(available_bytes)
@@ -113,14 +117,17 @@ impl Session<'_> {
         let mut sent_state = None;
         loop {
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
-            if state == sent_state {
+            // Only a snapshot ends the error of a mirror that was left behind.
+            if state == sent_state && self.inspect(|mirror| mirror.checkpoint_error.is_none()) {
                 // Another process may have taken or freed space.
                 self.refresh_space_report(link).await;
             } else {
+                let progress = TransferProgress::default();
                 let result = tokio::select! {
                     biased;
                     never = self.watch_cleaning_budget(&transfer) => match never {},
-                    result = self.send_checkpoint(link, &transfer) => result,
+                    result = self.send_checkpoint(link, &transfer, &progress) => result,
+                    never = self.watch_progress(&progress) => match never {},
                 };
                 match result {
                     Ok(()) => sent_state = state,
@@ -156,23 +163,44 @@ impl Session<'_> {
             let is_exceeded = self
                 .inspect(|mirror| mirror.cleaning_budget.is_some_and(|budget| budget.is_exceeded(&manifest)));
             transfer.set_urgent(is_exceeded);
-            let keeps_up = |state: &SetState| {
-                state.list_members().any(|(_, other)| {
-                    state.is_counting(other)
-                        && other.confirmed_tip.is_some()
-                        && other.has_cleaning_budget(&manifest)
-                })
-            };
-            if is_exceeded && self.set.engine.is_space_urgent() && keeps_up(&self.set.state.lock()) {
-                // The cleaner does not wait for a mirror with an error.
-                let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
-                self.report_checkpoint_error(&MirrorError::Refused(reason.into()));
+            if is_exceeded {
+                self.stop_waiting_if_urgent();
             }
             sleep(SESSION_RETRY_DELAY).await;
         }
     }
 
-    async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
+    /// Runs beside each call that writes to the mirror's disk. The store also waits for a mirror that has no budget yet,
+    /// or that lacks space until its next snapshot. It then sends no batch, so a stall would not end the session.
+    async fn watch_progress(&self, progress: &TransferProgress) -> Infallible {
+        let (mut completed_bytes, mut progress_time) = (0, Instant::now());
+        loop {
+            sleep(SESSION_RETRY_DELAY).await;
+            if progress.get_completed_bytes() != completed_bytes {
+                (completed_bytes, progress_time) = (progress.get_completed_bytes(), Instant::now());
+            } else if progress_time.elapsed() >= HEARTBEAT_TIMEOUT {
+                self.stop_waiting_if_urgent();
+            }
+        }
+    }
+
+    /// Neither the cleaner nor a write waits for a mirror with an error.
+    fn stop_waiting_if_urgent(&self) {
+        let manifest = self.set.engine.get_log().get_manifest();
+        if self.set.engine.is_space_urgent()
+            && self.set.state.lock().does_other_keep_up(self.address, &manifest)
+        {
+            let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
+            self.report_checkpoint_error(&MirrorError::Refused(reason.into()));
+        }
+    }
+
+    async fn send_checkpoint(
+        &self,
+        link: &Link,
+        transfer: &Transfer,
+        progress: &TransferProgress,
+    ) -> Result<()> {
         let (pin, snapshot) = self.set.store.pin_snapshot_for_mirror().await?;
         if pin.has_lost_checkpoint {
             // Without one, the snapshot would make every mirror delete its index.
@@ -180,7 +208,7 @@ impl Session<'_> {
             fail!(Refused, "the node's checkpoint was damaged or missing, and it has written another");
         }
         self.wait_for_confirmation(snapshot.tip).await;
-        transfer.copy_files(&snapshot, &TransferProgress::default()).await?;
+        transfer.copy_files(&snapshot, progress).await?;
         let _guard = self.set.installation_lock.read().await;
         transfer.install_snapshot(snapshot).await?;
         self.renew_cleaning_budget(link, pin.segments.get_manifest()).await

@@ -45,6 +45,8 @@ pub struct NetworkState {
     pub stalled_batch_index: Option<usize>,
     /// The mirror that never finishes `WriteFile`, and so never answers `WaitForWrites`.
     pub stalled_write_index: Option<usize>,
+    /// The mirror that never answers `ReserveSpace`.
+    pub stalled_report_index: Option<usize>,
 }
 
 /// A mirror's address is its index. Delays the files of snapshots, and not the batches.
@@ -76,6 +78,7 @@ impl Peer for Connection {
         let stalled_index = match call.request {
             Request::ReadBatch { .. } => state.stalled_batch_index,
             Request::WriteFile { .. } | Request::WaitForWrites => state.stalled_write_index,
+            Request::ReserveSpace(_) => state.stalled_report_index,
             _ => None,
         };
         if stalled_index == Some(index) {

@@ -8,6 +8,7 @@ use xalog_proto::{Completion, Response, Xid};
 use xalog_simulation::requests::{build_execute, build_put};
 
 use crate::mirror_setup::{CAPACITY, Setup, count_rows};
+use crate::mirror_space::commit_when_admitted;
 
 #[test]
 fn the_cleaner_leaves_a_slow_mirror_behind_when_the_volume_of_the_node_is_full() {
@@ -42,5 +43,55 @@ fn the_cleaner_leaves_a_slow_mirror_behind_when_the_volume_of_the_node_is_full()
         }
         assert!(is_reported);
         setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+/// Two mirrors and a node on equal volumes, of which rows take an eighth.
+async fn start_on_equal_volumes() -> Setup {
+    let mut setup = Setup::start(2, 2 * CAPACITY).await;
+    setup.node_disk.set_capacity(2 * CAPACITY);
+    setup.write_rows(0..count_rows(25), Some(1)).await;
+    sleep(Duration::from_secs(60)).await;
+    setup
+}
+
+/// Writes twice the capacity of a volume. The rows die in their order, so the cleaner writes little.
+async fn overwrite_beyond_capacity(setup: &Setup) {
+    for number in 0..count_rows(400) {
+        let put = build_put(&(number % count_rows(25)).to_be_bytes(), &[1; 7000]);
+        commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+        sleep(Duration::from_millis(5)).await;
+    }
+    setup.audit_rows(setup.get_engine()).await;
+}
+
+#[test]
+fn values_are_accepted_while_the_first_snapshot_to_one_of_two_mirrors_stalls() {
+    build_runtime().block_on(async {
+        let mut setup = start_on_equal_volumes().await;
+        setup.crash_node();
+        setup.network.state.lock().file_delay = Duration::from_secs(100_000);
+        setup.network.state.lock().undelayed_index = Some(1);
+        setup.start_node().await;
+        overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+#[test]
+fn values_are_accepted_while_the_space_report_of_one_of_two_mirrors_stalls() {
+    build_runtime().block_on(async {
+        let setup = start_on_equal_volumes().await;
+        setup.network.state.lock().stalled_report_index = Some(0);
+        sleep(Duration::from_secs(5)).await;
+        overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+#[test]
+fn values_are_accepted_while_a_mirror_stalls_within_its_cleaning_budget() {
+    build_runtime().block_on(async {
+        let setup = start_on_equal_volumes().await;
+        setup.network.state.lock().stalled_write_index = Some(0);
+        overwrite_beyond_capacity(&setup).await;
     });
 }

@@ -281,6 +281,7 @@ fn values_are_accepted_while_one_of_two_mirrors_has_room() {
     }
 }
 
+/// Its deletes have the keys `small0`, `small1` and so on, which need not exist.
 async fn fill_until_deletes_are_refused(engine: &Engine) {
     let mut row_count = 0u64;
     while try_commit(engine, format!("fill{row_count}"), build_put(&row_count.to_be_bytes(), &[1; 7000]))
@@ -289,17 +290,18 @@ async fn fill_until_deletes_are_refused(engine: &Engine) {
         row_count += 1;
         sleep(Duration::from_millis(100)).await;
     }
-    // These deletes free nothing, so only a refusal can end them.
+    // These deletes free nothing or less than their outcomes take, so only a refusal can end them.
     for first_number in (0..).step_by(50) {
         let deletes = (first_number..first_number + 50u64).map(|number| {
-            try_commit(engine, format!("{number:-<64}"), build_delete(format!("absent{number}").as_bytes()))
+            try_commit(engine, format!("{number:-<64}"), build_delete(format!("small{number}").as_bytes()))
         });
         if futures::future::join_all(deletes).await.contains(&true) {
             sleep(Duration::from_millis(100)).await;
             continue;
         }
         sleep(Duration::from_secs(60)).await;
-        if !try_commit(engine, format!("retry{first_number}"), build_delete(b"absent")).await {
+        let delete = build_delete(format!("small{first_number}").as_bytes());
+        if !try_commit(engine, format!("retry{first_number}"), delete).await {
             break;
         }
     }
@@ -314,7 +316,13 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
         let (voted_xid, client) = (build_xid("voted"), "client".into());
         let prepare = build_execute(voted_xid.clone(), vec![build_put(b"voted", b"")], Completion::Prepare);
         engine.handle_durably(prepare, &client).await.unwrap();
+        for first_number in (0..5000).step_by(500) {
+            let puts = (first_number..first_number + 500)
+                .map(|number| build_put(format!("small{number}").as_bytes(), b""));
+            assert!(try_commit_all(engine, format!("put{first_number}"), puts.collect()).await);
+        }
         fill_until_deletes_are_refused(engine).await;
+        assert!(!try_commit(engine, "last".into(), build_delete(b"small4999")).await, "the mirror has room");
         // A resolver needs the fence of the first branch and the rollback of the second.
         for (xid, expected_state) in
             [(voted_xid, BranchState::Prepared), (build_xid("unknown"), BranchState::RolledBack)]
@@ -336,7 +344,7 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
 }
 
 /// Repeats a refused `operation` until the store admits it.
-async fn commit_when_admitted(engine: &Engine, name: &str, operation: Operation) {
+pub async fn commit_when_admitted(engine: &Engine, name: &str, operation: Operation) {
     let start_time = Instant::now();
     for attempt in 0.. {
         if try_commit(engine, format!("{name}/{attempt}"), operation.clone()).await {
@@ -515,9 +523,7 @@ fn a_refusal_for_the_space_of_the_mirrors_names_them() {
     });
 }
 
-/// An open bug: see `journal/bugs/absent-deletes-consume-the-reserve.md`.
 #[test]
-#[should_panic(expected = "no row can be deleted")]
 fn rows_can_be_deleted_while_the_only_mirror_has_a_few_free_segments() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
@@ -525,5 +531,64 @@ fn rows_can_be_deleted_while_the_only_mirror_has_a_few_free_segments() {
         let is_deleted =
             try_commit(setup.get_engine(), "delete".into(), build_delete(&0u64.to_be_bytes())).await;
         assert!(is_deleted, "no row can be deleted");
+    });
+}
+
+/// The deletes of absent rows that are refused must not include the repetition of one that has found its row.
+#[test]
+fn a_repeated_delete_reports_its_commit_while_deletes_of_absent_rows_are_refused() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        let engine = setup.get_engine();
+        assert!(try_commit(engine, "put".into(), build_put(b"row", b"value")).await);
+        assert!(try_commit(engine, "delete".into(), build_delete(b"row")).await);
+        fill_until_deletes_are_refused(engine).await;
+        let xid = Xid { global_transaction_id: "delete".into(), ..Xid::default() };
+        let request = build_execute(xid, vec![build_delete(b"row")], Completion::Commit);
+        let response = engine.handle_durably(request, &"client".into()).await;
+        let Ok(Response::Error(error)) = response else { panic!("{response:?}") };
+        assert_eq!((error.code(), error.state()), (ErrorCode::DuplicateXid, BranchState::Committed));
+    });
+}
+
+#[test]
+fn a_script_that_deletes_mostly_absent_rows_empties_a_full_mirror() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows((0..count_rows(50)).map(|number| 10 * number), Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.mirror_disks[0].take_free_space();
+        for key in 0..10 * count_rows(50) {
+            let delete = build_delete(&key.to_be_bytes());
+            commit_when_admitted(setup.get_engine(), &format!("delete{key}"), delete).await;
+        }
+        commit_when_admitted(setup.get_engine(), "after", build_put(b"after", b"value")).await;
+    });
+}
+
+#[test]
+fn a_large_record_waits_for_the_mirror_no_longer_than_its_remaining_time() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, 8 * CAPACITY).await;
+        let row_count = count_rows(720);
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        // The cleaner removes the dead segments, and the mirror keeps them.
+        setup.network.state.lock().file_delay = Duration::from_secs(100_000);
+        let engine = setup.get_engine();
+        let deletes = (0..row_count).map(|key| build_delete(&key.to_be_bytes())).collect();
+        assert!(try_commit_all(engine, "delete".into(), deletes).await);
+        sleep(Duration::from_secs(60)).await;
+
+        let puts = (0..2).map(|index| build_put(&[index], &[1; 1 << 20])).collect();
+        let xid = Xid { global_transaction_id: "large".into(), ..Xid::default() };
+        let Request::Execute(mut request) = build_execute(xid, puts, Completion::Commit) else {
+            unreachable!()
+        };
+        request.remaining_time_ms = Some(500);
+        let start_time = Instant::now();
+        let response = engine.handle_durably(Request::Execute(request), &"client".into()).await;
+        assert!(matches!(&response, Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull));
+        assert_eq!(start_time.elapsed().as_millis() / 100, 5, "in simulated time: {response:?}");
     });
 }

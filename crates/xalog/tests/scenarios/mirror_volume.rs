@@ -264,15 +264,16 @@ async fn the_only_mirror_follows_a_full_node_that_recovers_through_deletes() {
     setup.promote_and_audit(&remaining_keys, 1).await;
 }
 
-/// An open bug: see `journal/bugs/mirror-without-inodes-stops-store.md`.
 #[tokio::test]
 #[ignore = "needs root"]
-#[should_panic(expected = "the mirror has used its last inode")]
 async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
     let mut setup = Setup::start(1).await;
     setup.node.process.serve_arguments.push("--segment-size=64KiB".into());
     let client = setup.node.crash_and_restart();
-    try_put(&client, "first", "value").await.unwrap();
+    const OLD_ROW_COUNT: usize = 400;
+    for number in 0..OLD_ROW_COUNT {
+        try_put(&client, &format!("old{number}"), "v".repeat(VALUE_LENGTH)).await.unwrap();
+    }
     let volume_directory = setup.volumes[1].get_directory();
     let count_inodes =
         || std::fs::read_dir(volume_directory.join("data/reserve.inodes")).map_or(0, Iterator::count);
@@ -281,12 +282,20 @@ async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
     let write_until_refused = async {
         for number in 0u64.. {
             if let Err(error) = try_put(&client, &format!("row{number}"), "v".repeat(VALUE_LENGTH)).await {
-                return assert_eq!(error.get_code(), Some(ErrorCode::StorageFull), "{error}");
+                assert_eq!(error.get_code(), Some(ErrorCode::StorageFull), "{error}");
+                break;
             }
         }
     };
+    let delete_rows = async {
+        write_until_refused.await;
+        for number in 0..OLD_ROW_COUNT {
+            commit_when_admitted(&client, vec![delete(format!("old{number}"))]).await;
+        }
+        wait_until("values are admitted", async || try_put(&client, "last", "value").await.is_ok()).await;
+    };
     tokio::select! {
-        () = write_until_refused => {}
-        () = wait_until("the inode reserve is empty", async || count_inodes() == 0) => panic!("the mirror has used its last inode"),
+        () = delete_rows => {}
+        () = async { while count_inodes() > 0 { sleep(Duration::from_millis(10)).await } } => panic!("the mirror has used its last inode"),
     }
 }

@@ -199,7 +199,7 @@ fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
 }
 
 /// `answers` must cover every store that the transaction may have used. If one of them shows a release, they must
-/// be simultaneous, or all have been requested after some release was seen.
+/// be simultaneous, or all have been requested after that store's release was seen.
 pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment {
     let list_responses = || answers.iter().filter_map(|(_, response)| *response);
     let oldest_vote =

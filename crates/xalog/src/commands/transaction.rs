@@ -1,3 +1,5 @@
+use std::collections::HashSet;
+
 use anyhow::Result;
 use clap::Args;
 use serde_json::{Value, json};
@@ -95,11 +97,18 @@ pub async fn run(Arguments { xid, json, fleet }: Arguments) -> Result<()> {
     let query = async |endpoint: &str, options| {
         AdminClient::new(endpoint, options)?.get_transaction(xid.clone()).await
     };
-    let mut results = fleet.query_stores(&query).await?;
-    // A branch may have been in doubt when its store answered, and committed before another store's release.
-    if results.list_responses().any(|(_, response)| response.is_released) {
-        results = fleet.query_stores(&query).await?;
-    }
+    // A branch may have been in doubt when its store answered, and committed before another store's release. So a
+    // release counts only if an earlier round has seen it on the same store, which need not be a participant.
+    let mut released_store_ids = HashSet::new();
+    let results = loop {
+        let results = fleet.query_stores(&query).await?;
+        let known_count = released_store_ids.len();
+        let releases = results.list_responses().filter(|(_, response)| response.is_released);
+        released_store_ids.extend(releases.map(|(_, response)| response.store_id.clone()));
+        if released_store_ids.len() == known_count {
+            break results;
+        }
+    };
     let is_absent = |response: &GetTransactionResponse| response.branches.is_empty() && !response.is_released;
     if results.0.iter().all(|(_, result)| result.as_ref().is_ok_and(is_absent)) {
         let message = format!(

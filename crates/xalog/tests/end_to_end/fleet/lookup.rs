@@ -144,7 +144,17 @@ async fn forward_connection(listener: &tokio::net::TcpListener, endpoint: &str) 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commit_that_is_released_between_the_answers_of_two_stores_is_no_rollback() {
-    let fleet = Fleet::start(2, &[]).await;
+    check_lookup_during_release(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_is_released_after_the_release_of_its_id_on_another_store_is_no_rollback() {
+    check_lookup_during_release(3).await;
+}
+
+/// The first two stores are the participants.
+async fn check_lookup_during_release(store_count: usize) {
+    let fleet = Fleet::start(store_count, &[]).await;
     let endpoints = fleet.cluster.get_endpoints();
     let coordinator =
         Coordinator::open(&fleet.get_path("coordinator"), &endpoints, Default::default()).await.unwrap();
@@ -155,18 +165,33 @@ async fn commit_that_is_released_between_the_answers_of_two_stores_is_no_rollbac
     let prepared = prepare.await.result.unwrap().0;
     let xid = prepared.get_xid();
 
+    let wait_for_release = async |node_index| {
+        let client = fleet.create_client(node_index);
+        let is_released =
+            async || client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await.is_err();
+        wait_until("the outcome is released", is_released).await;
+    };
+    if store_count > 2 {
+        wait_for_release(2).await;
+    }
+
     let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let listeners = [bind().await, bind().await];
     let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
-    let arguments = [xid.to_string(), addresses.join(",")];
+    let arguments = [xid.to_string(), [&addresses, &endpoints[2..]].concat().join(",")];
     let lookup = tokio::task::spawn_blocking(move || {
         run_xalog(&["transaction", "--json", &arguments[0], "--endpoints", &arguments[1]]).stdout
     });
+    // The third store's release causes a second round.
+    if store_count > 2 {
+        tokio::join!(
+            forward_connection(&listeners[0], &endpoints[0]),
+            forward_connection(&listeners[1], &endpoints[1])
+        );
+    }
     forward_connection(&listeners[0], &endpoints[0]).await;
     prepared.commit().await.unwrap();
-    let client = fleet.create_client(1);
-    let is_released = async || client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await.is_err();
-    wait_until("the outcome is released", is_released).await;
+    wait_for_release(1).await;
     wait_until_outcome_is_discarded(&fleet, 1, &xid.to_string()).await;
     for (listener, endpoint) in listeners.into_iter().zip(endpoints) {
         tokio::spawn(async move {

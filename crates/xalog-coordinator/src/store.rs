@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::Instant,
 };
@@ -48,6 +48,8 @@ pub(crate) struct Store {
     pub last_error: Mutex<Option<String>>,
     /// The latest refusal of a resolution's request that the store's own state has caused.
     pub last_refusal: Mutex<Option<String>>,
+    /// The store has had no space for a conditional rollback, and has not voted for `execute_and_decide` since.
+    pub refuses_rollbacks: AtomicBool,
     pub work_signal: Notify,
     pub connection_signal: Notify,
     /// Signals every waiter that [`Self::is_available`] may have changed.
@@ -68,6 +70,7 @@ impl Store {
             served_scan_count: AtomicU64::new(0),
             last_error: Mutex::default(),
             last_refusal: Mutex::default(),
+            refuses_rollbacks: AtomicBool::new(false),
             work_signal: Notify::new(),
             connection_signal: Notify::new(),
             availability_signal: Notify::new(),

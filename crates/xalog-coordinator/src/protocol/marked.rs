@@ -3,7 +3,10 @@
 //! Once every vote has been requested, a marked transaction leaves the table only with proof of its
 //! outcome. Until then no participant's outcome is released, and no scan rolls a branch back.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::time::{Instant, timeout};
@@ -13,8 +16,9 @@ use xalog_proto::{ErrorCode, Request, Xid};
 use crate::{
     Decision, StoreKey, TransactionError,
     branch_handle::BranchStatus,
+    id::MAX_VOTER_COUNT,
     one_sync::{MarkedTransaction, ResponseResult, Transport, Voter},
-    protocol::branches::BranchSet,
+    protocol::branches::{Branch, BranchSet},
     recovery::resolution::Resolution,
     resolver::run_resolver,
     shared::Shared,
@@ -41,8 +45,12 @@ impl Transport for Shared {
             .clone();
         let id = request.get_xid().and_then(|xid| self.id.decode_xid(xid));
         let stream = id.map_or(&store.get_streams()[0], |id| store.get_stream(id));
+        let is_rollback = matches!(request, Request::Rollback(_));
         let response = stream.client.send_request(request);
         let record_refusal = move |error: &ClientError| {
+            if is_rollback && error.get_code() == Some(ErrorCode::StorageFull) {
+                store.refuses_rollbacks.store(true, Ordering::Relaxed);
+            }
             if matches!(
                 error.get_code(),
                 Some(ErrorCode::StorageFull | ErrorCode::DataCorrupted | ErrorCode::StaleStore)
@@ -72,6 +80,32 @@ fn shorten_retry_delay(error: &mut TransactionError, elapsed_time: Duration) {
 impl BranchSet {
     pub fn list_voters(&self) -> impl ExactSizeIterator<Item = Voter> {
         self.handles.iter().map(|handle| handle.voter)
+    }
+
+    /// Whether the transaction can be marked once it has `branches` too.
+    ///
+    /// A marked transaction that is refused needs a recorded rollback on one participant. If none has space for the
+    /// owner's, only a resolver ends it, with space that the stores keep for deletes. Presumed abort needs no record.
+    pub fn can_be_marked(&self, branches: &[Branch]) -> bool {
+        let nodes = &self.coordinator.get_shared().nodes;
+        let refuses_rollbacks = |branch: &Branch| {
+            let store = nodes.get(branch.node_index).and_then(|node| node.store.get());
+            store.is_some_and(|store| store.refuses_rollbacks.load(Ordering::Relaxed))
+        };
+        let is_new =
+            |branch: &&Branch| self.handles.iter().all(|handle| handle.node_index != branch.node_index);
+        // A store rolls back a branch that has started, even on a full volume.
+        let can_record_rollback = !self.handles.is_empty() || !branches.iter().all(refuses_rollbacks);
+        can_record_rollback && self.handles.len() + branches.iter().filter(is_new).count() <= MAX_VOTER_COUNT
+    }
+
+    /// Call it when every participant has voted.
+    pub fn clear_rollback_refusals(&self) {
+        let flags = (0..self.handles.len()).map(|index| &self.get_store(index).refuses_rollbacks);
+        // Every thread reads these flags, so they are written only when they change.
+        flags
+            .filter(|flag| flag.load(Ordering::Relaxed))
+            .for_each(|flag| flag.store(false, Ordering::Relaxed));
     }
 
     fn describe_transaction(&self) -> MarkedTransaction {

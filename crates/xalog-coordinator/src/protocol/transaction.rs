@@ -10,7 +10,7 @@ use crate::{
     Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
     PreparedTransaction, TransactionError,
     branch_handle::BranchStatus,
-    id::{MAX_VOTER_COUNT, TransactionId},
+    id::TransactionId,
     messages::{Acknowledgement, build_decision_request},
     protocol::{
         branches::{BranchSet, ExecuteOptions},
@@ -179,14 +179,12 @@ impl Transaction {
         if !branch_set.coordinator.get_shared().can_log_commits() {
             return Err(TransactionError::Closed);
         }
-        let is_new =
-            |branch: &&Branch| branch_set.handles.iter().all(|handle| handle.node_index != branch.node_index);
-        branch_set.is_marked =
-            branch_set.handles.len() + branches.iter().filter(is_new).count() <= MAX_VOTER_COUNT;
+        branch_set.is_marked = branch_set.can_be_marked(&branches);
         let results = match branches.is_empty() {
             true => branch_set.prepare_branches().await.map(|()| Vec::new())?,
             false => self.collect_votes(&mut branch_set, branches).await?,
         };
+        branch_set.clear_rollback_refusals();
         let (resultless_node_index, is_marked) = (branch_set.resultless_node_index, branch_set.is_marked);
         let mut decided = PreparedTransaction::new(branch_set).log_commit().await?;
         if !is_marked {

@@ -17,6 +17,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::fs::FallocateFlags;
 use tempfile::TempDir;
 use xalog_client::{Client, operation::*};
+use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, TransactionError};
 use xalog_harness::{
     power_loss::{FileSystemType, PowerLossVolume},
     process::run_command,
@@ -416,6 +417,37 @@ async fn a_volume_without_a_free_inode_serves_restarts_and_decisions() {
     setup.decide_branches(&setup.node.create_client(), &Cell::new(0)).await;
     fs::remove_dir_all(&directory).unwrap();
     setup.check_recovery().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root"]
+async fn bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver() {
+    let node = VolumeNode::start(128 * MIB, &["--segment-size=256KiB"]);
+    let setup = Setup { node, linked_volume: None, in_doubt_names: Vec::new(), load: Load::new(1, 1, 1) };
+    let directory = create_directory();
+    let options = CoordinatorOptions { release_interval: None, ..Default::default() };
+    let endpoints = [setup.node.process.get_endpoint()];
+    let coordinator = Coordinator::open(directory.path(), &endpoints, options).await.unwrap();
+    assert!(coordinator.recover(LONG_TIMEOUT).await.is_complete());
+    let try_booking = async || {
+        let operations = vec![put(format!("{:x}", rand::random::<u128>()), "value")];
+        coordinator.begin().execute_and_commit(vec![Branch { node_index: 0, operations }]).await.err()
+    };
+    let is_refusal = |error: &TransactionError| error.to_string().contains("STORAGE_FULL");
+    setup.allocate_free_space();
+    wait_until("the node refuses the rollback of a booking", async || {
+        let results = join_all((0..200).map(|_| try_booking())).await;
+        results.iter().flatten().any(|error| is_refusal(error) && error.is_outcome_unknown())
+    })
+    .await;
+    // The resolver of an unknown outcome would record a rollback in the reserve.
+    for error in join_all((0..200).map(|_| try_booking())).await {
+        assert!(error.as_ref().is_some_and(TransactionError::is_rolled_back), "{error:?}");
+    }
+
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    wait_until("a booking commits", async || try_booking().await.is_none()).await;
+    coordinator.close().await;
 }
 
 /// As after an upgrade, there is no block for the directory of the inode reserve.

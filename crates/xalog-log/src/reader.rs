@@ -1,6 +1,7 @@
 //! Sequential reading of one segment.
 
 use std::{
+    mem,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -143,6 +144,8 @@ pub struct SegmentReader {
     buffer_offset: usize,
     buffered_length: usize,
     prefetched_end: usize,
+    /// The end of the last read that failed. Nothing before it is read ahead, because a bad sector fails slowly.
+    failed_read_end: usize,
     /// Reads [`BACKGROUND_READ_SIZE`] at a time, and nothing ahead.
     pub(crate) is_background: bool,
     /// For [`Self::read_next_batch`]; `None` after the last batch.
@@ -163,6 +166,7 @@ impl SegmentReader {
             buffer_offset: 0,
             buffered_length: 0,
             prefetched_end: 0,
+            failed_read_end: 0,
             is_background: false,
             next_offset: Some(0),
         })
@@ -178,7 +182,7 @@ impl SegmentReader {
     }
 
     /// Buffers `length` bytes at `offset` and up to `read_size` in all. Returns their index in the
-    /// buffer, or `None` if the file ends first.
+    /// buffer, or `None` if the file ends first. Fails only if those `length` bytes are unreadable.
     fn load_range(
         &mut self,
         offset: usize,
@@ -197,19 +201,27 @@ impl SegmentReader {
             }
             let is_long = length >= MIN_EXACT_READ_SIZE;
             let new_length = if is_long { length + BLOCK_SIZE } else { length.max(kept_length + read_size) };
-            let new_length = new_length.min(self.file_length - offset);
+            let new_length = if offset < self.failed_read_end { length } else { new_length };
+            let mut new_length = new_length.min(self.file_length - offset);
             self.buffer.resize(new_length.max(self.buffer.len()), 0);
             (self.buffer_offset, self.buffered_length) = (offset, 0);
             if read_size == READ_SIZE && !self.is_background {
                 self.prefetch_range(offset + kept_length, offset + new_length + PREFETCH_DISTANCE);
             }
             let chunk_size = if self.is_background { BACKGROUND_READ_SIZE } else { new_length };
-            let chunk_offsets = ((offset + kept_length) as u64..).step_by(chunk_size);
-            for (chunk, offset) in
-                self.buffer[kept_length..new_length].chunks_mut(chunk_size).zip(chunk_offsets)
-            {
-                retry_failed_read(|| self.file.read_at(chunk, offset, ReadMode::Blocking))
-                    .with_path(IoAction::Read, &self.path)?;
+            let mut start = kept_length;
+            while start < new_length {
+                let mut is_retry = false;
+                let read_chunk = || {
+                    if mem::replace(&mut is_retry, true) {
+                        self.failed_read_end = offset + new_length.min(start + chunk_size);
+                        new_length = length.max(start);
+                    }
+                    let chunk = &mut self.buffer[start..new_length.min(start + chunk_size)];
+                    self.file.read_at(chunk, (offset + start) as u64, ReadMode::Blocking)
+                };
+                retry_failed_read(read_chunk).with_path(IoAction::Read, &self.path)?;
+                start += chunk_size;
             }
             self.buffered_length = new_length;
         }

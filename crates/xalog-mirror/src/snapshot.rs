@@ -14,7 +14,8 @@ use xalog_engine::{
     mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
-    Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
+    IDENTITY_FILE_NAME, Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader,
+    StoreId,
     batch::{BATCH_HEADER_SIZE, BatchHeader},
     metadata_file, retry_failed_read,
 };
@@ -189,15 +190,45 @@ impl StoreFiles {
         }
         let mut bytes = vec![0; length as usize];
         let file = self.open_file(&path)?;
-        match retry_failed_read(|| file.read_at(&mut bytes, offset, ReadMode::Blocking))
-            .with_path(IoAction::Read, &path)
+        let read_bytes = |bytes: &mut [u8]| {
+            retry_failed_read(|| file.read_at(bytes, offset, ReadMode::Blocking))
+                .with_path(IoAction::Read, &path)
+        };
+        let mut result = read_bytes(&mut bytes);
+        // Nothing needs or repairs the blocks after the last batch of a full segment.
+        if result.is_err()
+            && let Some(used_length) =
+                self.find_end_of_batches(name)?.map(|end| end.saturating_sub(offset) as usize)
+            && used_length < bytes.len()
         {
+            bytes.fill(0);
+            result = read_bytes(&mut bytes[..used_length]);
+        }
+        match result {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.is_resource_exhausted() => Err(error.into()),
             // A copy must not wait for derived data. Whoever serves it finds the damage, and repairs it.
             Err(_) if xalog_engine::ownership::is_table_file_name(name) => Ok(bytes.into()),
             Err(_) => Err(MirrorError::DamagedFile(name.into())),
         }
+    }
+
+    /// Returns `None` unless `name` is a full segment whose batches are all readable.
+    fn find_end_of_batches(&self, name: &str) -> Result<Option<u64>, LogError> {
+        let Some(segment) = SegmentId::from_file_name(name) else { return Ok(None) };
+        let find_end = || {
+            let path = self.log_directory.join(IDENTITY_FILE_NAME);
+            let Some(Identity { salt, .. }) = metadata_file::read(&*self.environment.file_system, &path)?
+            else {
+                return Ok(None);
+            };
+            let (mut reader, mut end) = (self.open_segment(self.log_directory.join(name), segment, salt)?, 0);
+            while let Some(batch) = reader.read_next_batch()? {
+                end += batch.bytes.len() as u64;
+            }
+            Ok(Some(end))
+        };
+        catch_file_damage(find_end()).map(Option::flatten)
     }
 
     /// Returns the checkpoint that a start would use: the file, or else its copy. `None` if neither is intact.

@@ -420,6 +420,11 @@ impl SimulatedDisk {
             .sync();
     }
 
+    /// Makes reads of the block at `offset` fail with `EIO` until it is written, as a bad sector does.
+    pub fn make_block_unreadable(&self, path: impl AsRef<Path>, offset: u64) {
+        self.access_file(path.as_ref(), |inode| inode.unreadable_blocks.insert(offset as usize / BLOCK_SIZE));
+    }
+
     /// Inverts bit `bit_index` (0 to 7) of the byte at `offset`, in the cache and on the device.
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: u64, bit_index: u8) {
         self.access_file(path.as_ref(), |inode| inode.flip_bit(offset, bit_index));

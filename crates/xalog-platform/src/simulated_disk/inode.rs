@@ -1,6 +1,10 @@
 //! One file: its page cache, its contents on the device, and the writeback between them.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use rand::{Rng, rngs::SmallRng};
 
@@ -65,6 +69,8 @@ pub(super) struct Inode {
     /// Every unsynced version of each dirty block, oldest first.
     dirty_blocks: BTreeMap<usize, Vec<Block>>,
     has_unsynced_truncation: bool,
+    /// Reads of these blocks fail until a write replaces them.
+    pub unreadable_blocks: BTreeSet<usize>,
     is_block_allocated: Vec<bool>,
     pub allocated_block_count: u64,
     pub is_linked: bool,
@@ -74,6 +80,10 @@ pub(super) struct Inode {
 impl Inode {
     pub fn get_length(&self) -> u64 {
         self.cache.length
+    }
+
+    pub fn is_readable(&self, offset: u64, length: usize) -> bool {
+        split_into_blocks(offset, length).all(|(index, ..)| !self.unreadable_blocks.contains(&index))
     }
 
     pub fn read(&self, buffer: &mut [u8], offset: u64) {
@@ -104,6 +114,7 @@ impl Inode {
     pub fn write(&mut self, bytes: &[u8], offset: u64) {
         for (index, block_range, buffer_range) in split_into_blocks(offset, bytes.len()) {
             self.extend(offset + buffer_range.end as u64);
+            self.unreadable_blocks.remove(&index);
             self.cache.get_bytes_mut(index)[block_range].copy_from_slice(&bytes[buffer_range]);
             self.dirty_blocks.entry(index).or_default().extend(self.cache.get_block(index).cloned());
         }
@@ -116,6 +127,7 @@ impl Inode {
     pub fn truncate(&mut self) {
         self.cache = Contents::default();
         self.dirty_blocks.clear();
+        self.unreadable_blocks.clear();
         self.is_block_allocated.clear();
         self.allocated_block_count = 0;
         self.has_unsynced_truncation = true;

@@ -179,7 +179,11 @@ impl File for OpenFile {
         if is_past_end {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        state.get_inode(self.inode_number).read(buffer, offset);
+        let inode = state.get_inode(self.inode_number);
+        if !inode.is_readable(offset, buffer.len()) {
+            return Err(Errno::IO.into());
+        }
+        inode.read(buffer, offset);
         Ok(())
     }
 

@@ -13,8 +13,8 @@ use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::build_runtime,
 };
-use xalog_proto::Response;
-use xalog_simulation::requests::{build_get, build_read};
+use xalog_proto::{Completion, Response, Xid};
+use xalog_simulation::requests::{build_execute, build_get, build_put, build_read};
 
 use crate::mirror_setup::{CAPACITY, Setup, add_mirror, start_idle_store};
 
@@ -305,4 +305,53 @@ fn a_mirrored_node_with_a_damaged_checkpoint_starts_from_its_copy() {
         damaged_count <= intact_count + 5,
         "the start reads the whole log: {damaged_count} reads, and {intact_count} with an intact checkpoint"
     );
+}
+
+#[test]
+fn a_bad_sector_after_the_first_batch_of_a_segment_is_repaired() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows(0..40, Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(2));
+        let offset =
+            setup.node_disk.read_file(&path).windows(100).rposition(|bytes| bytes == [7; 100]).unwrap();
+        setup.node_disk.make_block_unreadable(path, offset as u64);
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+/// No repair rewrites that block, because it belongs to no batch.
+#[test]
+fn a_bad_sector_after_the_last_batch_of_a_segment_does_not_stop_a_snapshot() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        // The second value does not fit into the rest of its segment.
+        for key in [b"a", b"b", b"c"] {
+            let xid = Xid { global_transaction_id: key.into(), ..Xid::default() };
+            let request = build_execute(xid, vec![build_put(key, &[7; 18_000])], Completion::Commit);
+            setup.get_engine().handle_durably(request, &"client".into()).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        let log = setup.get_engine().get_log();
+        let find_unused_block = |segment| {
+            let (mut reader, mut end_offset) = (log.open_reader(segment).unwrap(), 0);
+            while let Some(batch) = reader.read_next_batch().ok()? {
+                end_offset += batch.bytes.len();
+            }
+            (end_offset < reader.get_file_length()).then_some((segment, end_offset as u64))
+        };
+        let (segment, offset) = log.list_segments().into_iter().find_map(find_unused_block).unwrap();
+        setup.node_disk.make_block_unreadable(log.get_segment_path(segment), offset);
+        setup.restart_mirror_on(0, SimulatedDisk::new(3));
+        setup.write_rows([80], Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.wait_for_mirror().await;
+        let path = setup.get_engine().get_log().get_segment_path(segment);
+        assert!(
+            setup.mirror_disks[0]
+                .read_file(&path)
+                .starts_with(&setup.node_disk.read_file(&path)[..offset as usize])
+        );
+    });
 }

@@ -13,7 +13,6 @@ Scripts: none; the PostgreSQL case of jta/lost-log-with-id-file
   - A record for each transaction cannot be removed until every resource has its rollback, which neither manager reports.
   - A record of a clean stop says nothing about a crash, which is when branches are in doubt.
   - Asking xalog for a committed sibling of a database's branch would stop that database's recovery while any node is down, and misses the case below.
-- **Still open:**
-  1. A copy that was taken while the transaction ran, if a branch is still in doubt at the restore. In execution A, the JVM prepares PostgreSQL and xalog, fails to log the decision, rolls back PostgreSQL and dies. In B, the log is copied after the prepares; the JVM logs the commit, commits PostgreSQL and dies, and the copy is restored. The log, the node and PostgreSQL's list of prepared branches are equal in both, because PostgreSQL keeps no outcome. A needs a rollback and B a commit. Only an operator for every crash would be safe.
-  2. Under Narayana, a directory from before the upgrade, restored with new modification times. It looks like the first import, which claims the database branches of every process that started before the old store's last write. A database's XID does not show which release made it. Claiming none would need an operator after each upgrade of a busy application. The same claim is too wide if the clock was ahead both at that write and at the import.
-- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.knownBugCopyFromTheMiddleOfABookingSplitsIt` and `knownBugDirectoryFromBeforeTheUpgradeWithNewTimesClaimsLaterProcesses` show the open cases.
+- **A directory from before the upgrade,** restored with new modification times, looked to Narayana like a first import, which claims the database branches of every process that started before the old store's last write. An XID did not show which release made it. The client now starts the counter of Narayana's Uids at 2^29, and an import claims no database branch above that, whatever the clocks say. Cost: one more private field, and an operator for the undecided database branches of an old process that had created 2^29 Uids. The counter wraps after that many too, and the transactions that begin before the client has raised it again, usually one, have no mark. Narayana's wrapping plugin could mark the branch qualifier instead, but it is ignored if a pool has loaded `TransactionImple` before the registration.
+- **Still open:** A copy that was taken while the transaction ran, if a branch is still in doubt at the restore. In execution A, the JVM prepares PostgreSQL and xalog, fails to log the decision, rolls back PostgreSQL and dies. In B, the log is copied after the prepares; the JVM logs the commit, commits PostgreSQL and dies, and the copy is restored. The log, the node and PostgreSQL's list of prepared branches are equal in both, because PostgreSQL keeps no outcome. A needs a rollback and B a commit. Only an operator for every crash would be safe.
+- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.directoryFromBeforeTheUpgradeWithNewTimesClaimsNoLaterProcess`. `knownBugCopyFromTheMiddleOfABookingSplitsIt` shows the open case.

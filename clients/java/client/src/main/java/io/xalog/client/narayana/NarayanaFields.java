@@ -1,24 +1,27 @@
 package io.xalog.client.narayana;
 
+import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.RecordList;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeManager;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The private state of Narayana that the client needs. The constructor fails if a release has changed it. */
 final class NarayanaFields {
-    private final VarHandle preparedList = findField(BasicAction.class, "preparedList", RecordList.class);
-    private final VarHandle heuristicList = findField(BasicAction.class, "heuristicList", RecordList.class);
-    private final VarHandle heuristicDecision = findField(BasicAction.class, "heuristicDecision", int.class);
-    private final VarHandle recordTypes = findField(RecordTypeManager.class, "_map", ArrayList.class);
+    private final VarHandle preparedList = findField(BasicAction.class, "preparedList");
+    private final VarHandle heuristicList = findField(BasicAction.class, "heuristicList");
+    private final VarHandle heuristicDecision = findField(BasicAction.class, "heuristicDecision");
+    private final VarHandle recordTypes = findField(RecordTypeManager.class, "_map");
+    private final AtomicInteger uidCounter = (AtomicInteger) findField(Uid.class, "uidsCreated").get();
 
-    private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
+    private static VarHandle findField(Class<?> owner, String name) {
         try {
-            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+                    .unreflectVarHandle(owner.getDeclaredField(name));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException(
                     "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3", exception);
@@ -37,6 +40,11 @@ final class NarayanaFields {
     /** outcome is a TwoPhaseOutcome, and selects the exception of the caller's commit. */
     void setHeuristicDecision(BasicAction action, int outcome) {
         heuristicDecision.set(action, outcome);
+    }
+
+    /** Never lowers the counter, because Narayana orders resources and synchronizations by their Uids. */
+    void raiseUidCounter(int minimum) {
+        uidCounter.accumulateAndGet(minimum, Math::max);
     }
 
     /** RecordTypeManager.add appends, and the first entry of a type wins. */

@@ -23,6 +23,11 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     private static final System.Logger LOGGER = System.getLogger(ProcessHistory.class.getName());
     private static final String IMPORT_KEY = "import-time";
     private static final String LAST_WRITE_KEY = "imported-write-time";
+    /**
+     * Marks the Uids of processes that use this log, so that no import claims them, whatever its times. Narayana's
+     * counter starts at 0 and wraps at 2^30. An earlier release's process reaches the mark only after a long run.
+     */
+    private static final int FIRST_MARKED_COUNTER = 1 << 29;
 
     /** process includes the time, because the process ID is a port, which a later process can have too. */
     private record UidFields(String process, long unixSeconds, long counter) {
@@ -39,11 +44,14 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     }
 
     private final DecisionLog log;
+    private final NarayanaFields narayanaFields;
     private final TransactionRanges ranges;
 
     /** Records the current process, so that no import stands for it. */
-    ProcessHistory(DecisionLog log) throws IOException {
+    ProcessHistory(DecisionLog log, NarayanaFields narayanaFields) throws IOException {
         this.log = log;
+        this.narayanaFields = narayanaFields;
+        narayanaFields.raiseUidCounter(FIRST_MARKED_COUNTER);
         ranges = new TransactionRanges(log);
         syncTransaction(new Uid());
     }
@@ -59,6 +67,10 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     void addTransaction(Uid uid) {
         UidFields fields = UidFields.parseUid(uid);
         ranges.addTransaction(fields.process(), fields.counter());
+        if (fields.counter() < FIRST_MARKED_COUNTER) {
+            // The counter has wrapped.
+            narayanaFields.raiseUidCounter(FIRST_MARKED_COUNTER);
+        }
     }
 
     void syncTransaction(Uid uid) throws IOException {
@@ -68,16 +80,18 @@ final class ProcessHistory implements XAResourceOrphanFilter {
 
     /** For a branch whose context names a run of this log, which shows that its process used the imported store. */
     boolean containsTransaction(Xid xid) {
-        return containsTransaction(xid, IMPORT_KEY);
+        return containsTransaction(xid, IMPORT_KEY, Long.MAX_VALUE);
     }
 
-    private boolean containsTransaction(Xid xid, String timeKey) {
+    /** An import claims the processes that started by the time under timeKey, and the counters below counterLimit. */
+    private boolean containsTransaction(Xid xid, String timeKey, long counterLimit) {
         UidFields fields = UidFields.parseUid(new XidImple(xid).getTransactionUid());
         if (ranges.containsSeries(fields.process())) {
             return ranges.containsTransaction(fields.process(), fields.counter());
         }
         byte[] latestStart = log.findRecord(timeKey);
-        return latestStart != null && fields.unixSeconds() <= ByteBuffer.wrap(latestStart).getLong();
+        return latestStart != null && fields.counter() < counterLimit
+                && fields.unixSeconds() <= ByteBuffer.wrap(latestStart).getLong();
     }
 
     /** Without a context, nothing shows that a process which started after its last write used the imported store. */
@@ -85,7 +99,7 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     public Vote checkXid(Xid xid) {
         if (xid.getFormatId() != XATxConverter.FORMAT_ID
                 || !TxControl.getXANodeName().equals(XAUtils.getXANodeName(xid))
-                || containsTransaction(xid, LAST_WRITE_KEY)) {
+                || containsTransaction(xid, LAST_WRITE_KEY, FIRST_MARKED_COUNTER)) {
             return Vote.ABSTAIN;
         }
         LOGGER.log(Level.WARNING, "XID " + new XidImple(xid) + " stays in doubt for an operator: the decision log "

@@ -226,13 +226,11 @@ class CrashRecoveryTest extends ParticipantsFixture {
     }
 
     @Test
-    void knownBugDirectoryFromBeforeTheUpgradeWithNewTimesClaimsLaterProcesses() throws Exception {
+    void directoryFromBeforeTheUpgradeWithNewTimesClaimsNoLaterProcess() throws Exception {
         crashInBookings(Manager.NARAYANA);
         Files.move(directory.resolve("log"), directory.resolve("lost-log"));
         createOldStore();
-        runStep(startManager(Manager.NARAYANA), "scan");
-        long preparedCount = queryCount("pg_prepared_xacts");
-        expectFailure("old-log-rolls-back-database-branch", () -> assertEquals(5, preparedCount));
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
 
     private Path createOldStore() throws IOException {

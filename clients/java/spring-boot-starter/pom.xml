@@ -23,6 +23,12 @@
       <version>6.2.19</version>
     </dependency>
     <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-jdbc</artifactId>
+      <version>6.2.19</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>io.xalog</groupId>
       <artifactId>xalog-client</artifactId>
     </dependency>

@@ -3,22 +3,66 @@ package io.xalog.spring;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Set;
 import javax.sql.DataSource;
 import javax.transaction.xa.XAResource;
+import org.springframework.beans.factory.BeanFactoryUtils;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.util.Assert;
+import org.springframework.util.ClassUtils;
 
 /** Refuses a DataSource that would commit its part of a booking by itself. Its type does not tell, so it is tried. */
 final class DataSourceCheck {
-    private static final String ADVICE = "use an XA pool that enlists in Narayana's transactions, or list the bean in"
+    private static final String ADVICE = "use an XA pool that enlists in Narayana's transactions, or list it in"
             + " xalog.non-transactional-data-sources if no transaction relies on it";
+    private static final boolean HAS_SPRING_JDBC = ClassUtils.isPresent(
+            "org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource",
+            DataSourceCheck.class.getClassLoader());
 
-    private DataSourceCheck() {
+    private final JtaTransactionManager manager;
+    private final Set<String> skippedNames;
+
+    DataSourceCheck(JtaTransactionManager manager, Set<String> skippedNames) {
+        this.manager = manager;
+        this.skippedNames = skippedNames;
     }
 
-    static void checkEnlistment(String beanName, DataSource source, JtaTransactionManager manager) {
+    /** Includes those of parent contexts, which the application's beans can use too. */
+    void checkBeans(ListableBeanFactory beans) {
+        for (String name : BeanFactoryUtils.beanNamesForTypeIncludingAncestors(beans, DataSource.class)) {
+            if (!skippedNames.contains(name)) {
+                checkSource(name, beans.getBean(name, DataSource.class));
+            }
+        }
+    }
+
+    /** A connection of a router shows only the target of the current key, so each target is checked too. */
+    private void checkSource(String name, DataSource source) {
+        checkEnlistment(name, source);
+        if (HAS_SPRING_JDBC) {
+            listRoutingTargets(source).forEach((key, target) -> {
+                if (!skippedNames.contains(name + "/" + key)) {
+                    checkSource(name + "/" + key, target);
+                }
+            });
+        }
+    }
+
+    private static Map<Object, DataSource> listRoutingTargets(DataSource source) {
+        try {
+            return source.isWrapperFor(AbstractRoutingDataSource.class)
+                    ? source.unwrap(AbstractRoutingDataSource.class).getResolvedDataSources() : Map.of();
+        } catch (SQLException | UnsupportedOperationException exception) {
+            // Spring's routers and proxies implement both methods.
+            return Map.of();
+        }
+    }
+
+    private void checkEnlistment(String beanName, DataSource source) {
         new TransactionTemplate(manager).executeWithoutResult(status -> {
             status.setRollbackOnly();
             // Some pools enlist a connection only for its first statement.

@@ -4,11 +4,11 @@ import com.arjuna.ats.arjuna.common.CoreEnvironmentBeanException;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
 import com.arjuna.ats.jta.TransactionManager;
 import com.arjuna.ats.jta.UserTransaction;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
+import org.springframework.beans.factory.BeanFactoryUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -38,7 +38,9 @@ public class XalogAutoConfiguration {
         @Bean
         NarayanaLifecycle startNarayana(XalogProperties properties, ListableBeanFactory beans)
                 throws CoreEnvironmentBeanException {
-            Assert.state(beans.getBeanNamesForType(DataSource.class, true, false).length == 0,
+            String[] sourceNames =
+                    BeanFactoryUtils.beanNamesForTypeIncludingAncestors(beans, DataSource.class, true, false);
+            Assert.state(sourceNames.length == 0,
                     "a DataSource would commit outside the transactions of xalog's JtaTransactionManager; define a"
                             + " JtaTransactionManager bean for Narayana that enlists and recovers the DataSource");
             return NarayanaLifecycle.startNarayana(properties.narayana());
@@ -66,9 +68,7 @@ public class XalogAutoConfiguration {
     @Lazy(false)
     SmartInitializingSingleton createDataSourceCheck(
             XalogProperties properties, ListableBeanFactory beans, JtaTransactionManager manager) {
-        return () -> Stream.of(beans.getBeanNamesForType(DataSource.class))
-                .filter(name -> !properties.nonTransactionalDataSources().contains(name))
-                .forEach(name -> DataSourceCheck.checkEnlistment(name, beans.getBean(name, DataSource.class), manager));
+        return () -> new DataSourceCheck(manager, properties.nonTransactionalDataSources()).checkBeans(beans);
     }
 
     @Bean("xalogRetryAdvisor")

@@ -40,9 +40,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
 import org.springframework.boot.SpringApplication;
+import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
@@ -95,6 +99,25 @@ class XalogAutoConfigurationTest {
                 pool.setXADataSource(PGXADataSource.class.getName());
             }
             return pool;
+        }
+    }
+
+    /** Behind a proxy, routes to an XA pool by default, and to a plain DataSource for the key "plain". */
+    static class Router extends OwnManager {
+        @Bean("database")
+        DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
+            PGSimpleDataSource plainSource = new PGSimpleDataSource();
+            plainSource.setUrl(environment.getProperty("url"));
+            AbstractRoutingDataSource router = new AbstractRoutingDataSource() {
+                @Override
+                protected Object determineCurrentLookupKey() {
+                    return null;
+                }
+            };
+            router.setDefaultTargetDataSource(new ManagedPool().createDataSource(environment, manager));
+            router.setTargetDataSources(Map.of("plain", plainSource));
+            router.afterPropertiesSet();
+            return new DelegatingDataSource(router);
         }
     }
 
@@ -371,6 +394,38 @@ class XalogAutoConfigurationTest {
                     () -> startContextWith(ManagedPool.class, Map.of("url", url)).close()).getMessage();
             assertTrue(message.contains("the DataSource database cannot prepare"), message);
             startContextWith(ManagedPool.class, Map.of("url", url, "xa", "true")).close();
+        }
+    }
+
+    @Test
+    void everyTargetOfARoutingDataSourceMustEnlist(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            Map<String, String> overrides = new HashMap<>(Map.of("url", postgres.getJdbcUrl(), "xa", "true"));
+            String message = assertThrows(IllegalStateException.class,
+                    () -> startContextWith(Router.class, overrides).close()).getMessage();
+            assertTrue(message.contains("the DataSource database/plain would commit outside"), message);
+            overrides.put("xalog.non-transactional-data-sources", "database/plain");
+            startContextWith(Router.class, overrides).close();
+        }
+    }
+
+    @Test
+    void dataSourceOfAParentContextIsChecked(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
+                GenericApplicationContext parent = new GenericApplicationContext()) {
+            PGSimpleDataSource source = new PGSimpleDataSource();
+            source.setUrl(postgres.getJdbcUrl());
+            parent.registerBean("shared", DataSource.class, () -> source);
+            parent.refresh();
+            for (boolean hasOwnManager : List.of(false, true)) {
+                SpringApplicationBuilder child = new SpringApplicationBuilder(BookingApplication.class).parent(parent);
+                if (hasOwnManager) {
+                    child.sources(OwnManager.class);
+                }
+                String message = assertThrows(RuntimeException.class,
+                        () -> child.run(buildArguments(Map.of())).close()).getMessage();
+                assertTrue(message.contains("would commit outside"), message);
+            }
         }
     }
 

@@ -144,7 +144,9 @@ impl Node {
                      if it is a coordinator",
                     point.synced_position, point.incarnation
                 );
-                return Err(RequestError::new(ErrorCode::StaleStore, message));
+                let mut refusal = RequestError::new(ErrorCode::StaleStore, message);
+                refusal.error.is_loss_accepted = true;
+                return Err(refusal);
             }
             let counter_step = get_epoch_counter(point.incarnation)
                 .saturating_sub(get_epoch_counter(self.log.get_incarnation()));

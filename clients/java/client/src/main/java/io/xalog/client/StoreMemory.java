@@ -3,6 +3,7 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.xalog.client.log.DecisionLog;
+import io.xalog.v1.Error;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.HistoryPoint;
 import java.util.Arrays;
@@ -17,8 +18,6 @@ import java.util.Map;
  */
 final class StoreMemory {
     private static final String ACCEPTED_LOSS_PROPERTY = "xalog.acceptDataLoss";
-    /** Only its message tells this refusal from that of an old disk. Another wording would refuse both. */
-    private static final String ACCEPTED_LOSS_TEXT = "accepted loss of data";
     private static final Comparator<HistoryPoint> POINT_ORDER =
             Comparator.comparing(HistoryPoint::getIncarnation, Long::compareUnsigned)
                     .thenComparing(HistoryPoint::getSyncedPosition, Long::compareUnsigned);
@@ -48,9 +47,9 @@ final class StoreMemory {
      * Forgets the point of a refused check, if both the property and the store have accepted its loss. Any other store
      * would present a branch as undecided although it may have lost its commit.
      */
-    boolean tryForgetPoint(GetStoreInfoRequest check, ByteString reportedId, String refusalMessage) {
+    boolean tryForgetPoint(GetStoreInfoRequest check, ByteString reportedId, Error refusal) {
         boolean isAccepted = check.getExpectedStoreId().equals(reportedId) && isNamedByProperty(check.getKnownPoint())
-                && refusalMessage.contains(ACCEPTED_LOSS_TEXT);
+                && refusal.getIsLossAccepted();
         if (isAccepted) {
             log.removeRecord(buildPointKey(reportedId));
         }

@@ -185,7 +185,7 @@ final class StreamOpener {
             if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
                 throw failure;
             }
-            if (target.tryForgetPoint(check, reportedId, failure.getError().getMessage())) {
+            if (target.tryForgetPoint(check, reportedId, failure.getError())) {
                 return;
             }
             String message = failure.getError().getMessage() + target.describeRemedy(check, reportedId);

@@ -4,16 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.grpc.Server;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.StreamObserver;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
-import io.xalog.v1.ResourceManagerGrpc;
 import io.xalog.v1.RollbackCondition;
-import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -26,31 +20,10 @@ class FullNodeTest {
     private static final XalogXid XID = new XalogXid(1, new byte[1], new byte[1]);
 
     private final AtomicInteger rollbackCount = new AtomicInteger();
-    private Server server;
+    private MockNode node;
     private XalogClient client;
 
-    private final class FullNode extends ResourceManagerGrpc.ResourceManagerImplBase {
-        @Override
-        public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
-            return new StreamObserver<>() {
-                @Override
-                public void onNext(MultiplexRequest request) {
-                    responses.onNext(buildResponse(request));
-                }
-
-                @Override
-                public void onError(Throwable failure) {
-                }
-
-                @Override
-                public void onCompleted() {
-                }
-            };
-        }
-    }
-
-    private MultiplexResponse buildResponse(MultiplexRequest request) {
-        MultiplexResponse.Builder response = MultiplexResponse.newBuilder().setRequestId(request.getRequestId());
+    private void buildResponse(MultiplexRequest request, MultiplexResponse.Builder response) {
         if (request.getRollback().getCondition() != RollbackCondition.ROLLBACK_CONDITION_UNSPECIFIED) {
             response.getRollbackBuilder().setWasUnknown(true);
         } else if (request.hasRollback() || request.hasExecute()) {
@@ -59,22 +32,17 @@ class FullNodeTest {
         } else {
             response.getGetStoreInfoBuilder().setHasRollbackConditions(true);
         }
-        return response.build();
     }
 
     @BeforeEach
     void startNode() throws Exception {
-        InetSocketAddress address = new InetSocketAddress("127.0.0.1", 0);
-        server = NettyServerBuilder.forAddress(address).addService(new FullNode()).build().start();
-        client = XalogClient.newBuilder("127.0.0.1:" + server.getPort())
-                .setRequestTimeout(Duration.ofSeconds(30))
-                .build();
+        node = new MockNode(this::buildResponse);
+        client = node.getClient();
     }
 
     @AfterEach
     void stopNode() {
-        client.close();
-        server.shutdownNow();
+        node.close();
     }
 
     @Test

@@ -74,6 +74,17 @@ class LogImportTest extends ApplicationFixture {
         waitForOutcome(VALUE);
     }
 
+    /** Both import the record of the shared store, and replay it when the second node returns. */
+    @Test
+    void twoJvmsReplayOneImportedRecord() throws Exception {
+        crashWithOwnLog(Manager.NARAYANA);
+        nodes.get(1).kill();
+        startApplication(Manager.NARAYANA, "jvm", "other");
+        startApplication(Manager.NARAYANA, "jvm", "booking");
+        nodes.get(1).start();
+        waitForOutcome(VALUE);
+    }
+
     @ParameterizedTest
     @CsvSource({"hornetq.HornetqObjectStoreAdaptor," + STORE_TYPE_PROPERTY,
         "HashedStore,xalog.previousObjectStoreType"})

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
@@ -99,6 +100,21 @@ class LostDecisionTest extends ApplicationFixture {
         useClient(configureClient(nodes.get(1).getEndpoint()));
         assertLeftToOperator(Manager.NARAYANA, "jvm", recoverXids(resource).get(0)
                 + " may stay in doubt for an operator: its store has accepted a loss of data");
+    }
+
+    @Test
+    void rollbackThatARestoredStoreRefusesDelaysNoOtherOrphan() throws Exception {
+        Xid siblingXid = crashAndFindFirstBranch(startApplication(Manager.NARAYANA, "jvm", "booking"));
+        createClient(node).createSession().getXAResource().rollback(siblingXid);
+        nodes.get(1).restoreWithAcceptedLoss();
+        useClient(configureClient(nodes.get(1).getEndpoint()));
+        Xid refusedXid = recoverXids(resource).get(0);
+        // The resolver works in the order of the listing.
+        for (int index = 0; recoverXids(resource).indexOf(refusedXid) == index; index++) {
+            prepareOrphan(Manager.NARAYANA, "booking", LOG_ID + "/fedcba9876543210", encode("orphan" + index));
+        }
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
+        waitUntil("only the refused branch is in doubt", () -> recoverXids(resource).equals(List.of(refusedXid)));
     }
 
     @Test

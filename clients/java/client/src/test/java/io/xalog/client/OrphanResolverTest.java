@@ -1,0 +1,138 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.google.protobuf.ByteString;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.RunHistory;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.RollbackCondition;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A mock node lists two orphans. The first has a sibling on another mock, which has no record of it. */
+class OrphanResolverTest {
+    private static final int FORMAT_ID = 77;
+    private static final XalogXid FIRST_XID = new XalogXid(FORMAT_ID, new byte[] {1}, new byte[] {1});
+    private static final XalogXid SIBLING_XID = new XalogXid(FORMAT_ID, new byte[] {1}, new byte[] {2});
+    /** Its rollback shows that the resolver has finished with the first. */
+    private static final XalogXid LAST_XID = new XalogXid(FORMAT_ID, new byte[] {2}, new byte[] {1});
+    private static final Duration RETAINED_AGE = Duration.ofHours(1);
+
+    @TempDir
+    private Path directory;
+    private final String siblingStoreId = UUID.randomUUID().toString().replace("-", "");
+    private final List<XalogXid> rolledBackXids = new CopyOnWriteArrayList<>();
+    private volatile String earlierRunId;
+    /** By the node's clock. By the JVM's, the prepare has just happened. */
+    private volatile Duration branchAge = Duration.ZERO;
+    private volatile boolean isSiblingFull;
+
+    /** A manager that has seen every transaction begin, and has no record. */
+    private static final class EmptyManager extends ManagerAdapter {
+        EmptyManager(DecisionLog log) {
+            super(FORMAT_ID, log);
+        }
+
+        @Override
+        protected boolean lacksRecord(Xid xid) {
+            return true;
+        }
+
+        @Override
+        protected boolean hasSeenTransaction(Xid xid) {
+            return true;
+        }
+
+        @Override
+        protected boolean acceptsUnmarkedBranch(Xid xid) {
+            return false;
+        }
+
+        @Override
+        protected Object getCurrentTransaction() {
+            return null;
+        }
+
+        @Override
+        protected ManagedTransaction findManagedTransaction() {
+            return null;
+        }
+    }
+
+    private void answerAsNode(MultiplexRequest request, MultiplexResponse.Builder response) {
+        if (request.hasRecover()) {
+            response.getRecoverBuilder();
+            if (request.getRecover().getFilter().getMinAgeMs() <= branchAge.toMillis()) {
+                listBranch(response, FIRST_XID, List.of(new BranchContext.Sibling(siblingStoreId, SIBLING_XID)));
+                listBranch(response, LAST_XID, List.of());
+            }
+        } else if (request.hasGetBranch()) {
+            response.getGetBranchBuilder().setState(BranchState.BRANCH_STATE_PREPARED)
+                    .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis());
+        } else if (request.hasRollback()) {
+            rolledBackXids.add(new XalogXid(request.getRollback().getXid()));
+            response.getRollbackBuilder();
+        } else {
+            response.getGetStoreInfoBuilder().setHasRollbackConditions(true);
+        }
+    }
+
+    private void listBranch(MultiplexResponse.Builder response, XalogXid xid, List<BranchContext.Sibling> siblings) {
+        response.getRecoverBuilder().addBranchesBuilder()
+                .setXid(xid.message())
+                .setPrepareTimeUnixMs(System.currentTimeMillis())
+                .setCoordinatorContext(new BranchContext(earlierRunId, siblings).encodeContext());
+    }
+
+    private void answerAsSibling(MultiplexRequest request, MultiplexResponse.Builder response) {
+        if (request.hasGetBranch()) {
+            response.getGetBranchBuilder();
+        } else if (!request.hasRollback()) {
+            response.getGetStoreInfoBuilder().setHasRollbackConditions(true)
+                    .getPointBuilder().setStoreId(ByteString.copyFrom(HexFormat.of().parseHex(siblingStoreId)));
+        } else if (isSiblingFull
+                && request.getRollback().getCondition() == RollbackCondition.ROLLBACK_CONDITION_UNSPECIFIED) {
+            response.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_STORAGE_FULL).setRetryable(true);
+        } else {
+            response.getRollbackBuilder().setWasUnknown(true).setRetainedAgeMs(RETAINED_AGE.toMillis());
+        }
+    }
+
+    /** Returns the orphans that one pass has rolled back. */
+    private List<XalogXid> runResolver() throws Exception {
+        try (DecisionLog log = DecisionLog.openLog(directory.resolve("decisions"));
+                MockNode node = new MockNode(this::answerAsNode);
+                MockNode sibling = new MockNode(this::answerAsSibling)) {
+            earlierRunId = new RunHistory(log).getCurrentRunId();
+            sibling.getClient().getStoreId();
+            OpenClients.addClient(sibling.getClient());
+            new OrphanResolver(new EmptyManager(log), node.getClient().getNode()).startResolution();
+            waitUntil("the last orphan is rolled back", () -> rolledBackXids.contains(LAST_XID));
+            return rolledBackXids.stream().distinct().toList();
+        }
+    }
+
+    @Test
+    void fullSiblingDoesNotKeepAnOrphanInDoubt() throws Exception {
+        isSiblingFull = true;
+        assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void slowClockOfTheJvmDoesNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
+        branchAge = RETAINED_AGE.plusSeconds(1);
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+}

@@ -131,6 +131,7 @@ pub async fn run_backup(
     }
     let connection = fleet.connection;
     check_store_id(&connection).await?;
+    claim_linked_directories(&backup_directory)?;
     let (environment, transport) =
         (Environment::from_os(), GrpcTransport(connection.build_client_options()?));
     let endpoint = &connection.endpoint;
@@ -185,6 +186,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         return restore_fleet(fleet, fleet_directory, data_directory, arguments.accept_data_loss, *json)
             .await;
     }
+    claim_linked_directories(data_directory)?;
     let environment = Environment::from_os();
     let copy =
         async |progress: &_| restore_store(&environment, backup_directory, data_directory, progress).await;

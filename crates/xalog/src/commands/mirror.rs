@@ -309,6 +309,7 @@ pub async fn run_drop(arguments: DropArguments) -> Result<()> {
             .store_id
             .iter()
             .try_for_each(|store_id| check_directory_store_id(&directory, StoreId(*store_id)))?;
+        claim_linked_directories(&directory)?;
         let remaining =
             drop_mirrors_offline(&Environment::from_os(), &directory, &addresses, accept_split_brain_risk)?;
         let remaining =

@@ -40,3 +40,37 @@ async fn a_copy_that_shares_the_target_of_a_link_is_refused_but_a_moved_director
         assert_served(&mut node, &moved).await;
     }
 }
+
+#[tokio::test]
+async fn offline_commands_on_a_copy_leave_the_target_of_its_link_unchanged() {
+    let mut node = TestNode::start();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    let backup = node.directory.path().join("backup");
+    let back_up = |node: &TestNode, directory: &Path| {
+        node.run_command(&["backup", "--backup-directory", directory.to_str().unwrap()])
+    };
+    back_up(&node, &backup).assert_success();
+    node.process.kill().unwrap();
+    let originals = [node.process.data_directory.clone(), backup.clone()];
+    for original in &originals {
+        fs::rename(original.join("log"), original.with_extension("target")).unwrap();
+        symlink(original.with_extension("target"), original.join("log")).unwrap();
+    }
+    try_put(&node.crash_and_restart(), "key", "later value").await.unwrap();
+    back_up(&node, &backup).assert_success();
+    let [data_copy, backup_copy] = originals.map(|original| {
+        copy_directory("-al", &original, &original.with_extension("copy"));
+        original.with_extension("copy")
+    });
+
+    back_up(&node, &backup_copy).assert_failure(1, "its target belongs to");
+    node.process.kill().unwrap();
+    let [data_copy, backup] = [&data_copy, &backup].map(|path| path.to_str().unwrap());
+    for command in [
+        &["drop-mirror", "127.0.0.1:1", "--accept-split-brain-risk"][..],
+        &["restore", "--backup-directory", backup],
+    ] {
+        run_xalog(&[command, &["--data-directory", data_copy]].concat())
+            .assert_failure(1, "its target belongs to");
+    }
+}

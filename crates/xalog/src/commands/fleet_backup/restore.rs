@@ -16,6 +16,7 @@ use crate::{
     arguments::parse_store_id,
     commands::{backup::run_with_progress_bar, verify::check_restored_store},
     exit_status::ExitStatus,
+    linked_directories::claim_linked_directories,
     output::{escape_bytes, print_line, print_table},
     transaction_xid::parse_transaction_xid,
 };
@@ -169,6 +170,7 @@ pub async fn restore_fleet(
             vec![(store.ok_or_else(|| refuse(&format!("has no store {store_id}")))?, data_directory.into())]
         }
     };
+    destinations.iter().try_for_each(|(_, path)| claim_linked_directories(path))?;
     let environment = Environment::from_os();
     let progress: Vec<TransferProgress> = destinations.iter().map(|_| TransferProgress::default()).collect();
     let restores = stream::iter(destinations.iter().zip(&progress)).map(async |((store, path), progress)| {

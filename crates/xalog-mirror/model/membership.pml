@@ -18,6 +18,9 @@
 #ifndef HAS_ROLLBACK
 #define HAS_ROLLBACK 0
 #endif
+#ifndef HAS_PENDING_DROP
+#define HAS_PENDING_DROP 0
+#endif
 #ifndef MAX_COMMAND_COUNT
 #define MAX_COMMAND_COUNT 3
 #endif
@@ -40,7 +43,9 @@ typedef Copy {
   bit has_stored_membership[2], is_counting[2];
   /* Of a node, by address: it has listed the member but never admitted it, and what that has confirmed. */
   bit is_new[2];
-  byte confirmed[2]
+  byte confirmed[2];
+  /* Of a node, by address: the operator has dropped the member, which stays listed while the other one lags. */
+  bit is_dropping[2]
 }
 /* Index 4 is the image of mirror 0. */
 Copy copy[5];
@@ -55,7 +60,8 @@ bit is_risk_accepted, is_rolled_back;
 #define HAS_KEPT_DATA(n, m) CONTAINS(copy[m].records, copy[n].confirmed[m])
 #endif
 #define HAS_SESSION(n, m) \
-  (copy[m].id > 0 && copy[m].id == copy[n].members[m] && copy[m].epoch == copy[n].epoch && HAS_KEPT_DATA(n, m))
+  (copy[m].id > 0 && copy[m].id == copy[n].members[m] && copy[m].epoch == copy[n].epoch && HAS_KEPT_DATA(n, m) && \
+   !copy[n].is_dropping[m])
 #define HAS_LOG(n, m) (copy[m].epochs == copy[n].epochs && copy[m].records == copy[n].records)
 /* A search with a rollback begins once mirror 0 has confirmed a record that its image lacks. */
 #define HAS_BEGUN (!HAS_ROLLBACK || last_epoch > 1 || copy[0].acknowledged > 0 || command_count > 0)
@@ -75,7 +81,7 @@ bit is_risk_accepted, is_rolled_back;
 #ifdef WITHOUT_LISTING_BEFORE_ADMISSION
 #define IS_KNOWN_TO_OTHER(n, m) 1
 #else
-#define IS_KNOWN_TO_OTHER(n, m) (copy[n].members[1 - m] == 0 || copy[n].has_stored_membership[1 - m])
+#define IS_KNOWN_TO_OTHER(n, m) (copy[n].members[1 - m] == 0 || copy[n].is_dropping[1 - m] || copy[n].has_stored_membership[1 - m])
 #endif
 #ifdef WITHOUT_DROP_DECISION
 #define DROP_ACCEPTS_RISK 0
@@ -96,7 +102,7 @@ inline copy_membership(source, destination) {
 }
 
 inline set_member(n, m, member_id) {
-  copy[n].members[m] = member_id;
+  copy[n].members[m] = member_id; copy[n].is_dropping[m] = 0;
   copy[n].version = (copy[n].version / 16 == copy[n].epoch -> copy[n].version + 1 : copy[n].epoch * 16);
   copy[n].is_counting[m] = 0; copy[n].approved[m] = 0; copy[n].is_new[m] = member_id > 0; copy[n].confirmed[m] = 0;
   copy[n].has_stored_membership[0] = 0; copy[n].has_stored_membership[1] = 0
@@ -128,9 +134,10 @@ inline acknowledge_records(n) {
        copy_membership(n, m); copy[n].has_stored_membership[m] = 1 } \
   :: d_step { HAS_SESSION(n, m) && HAS_LOG(n, m) && copy[n].has_stored_membership[m] && IS_KNOWN_TO_OTHER(n, m) -> \
        copy[m].is_admitted = 1; copy[n].is_counting[m] = 1; copy[n].is_new[m] = 0 } \
-  /* A new directory answers at a member's address. */ \
-  :: d_step { copy[n].epoch > 0 && copy[n].members[m] > 0 && copy[m].id > copy[n].members[m] && HAS_OTHER_WITNESS(n, m) -> \
-       copy[n].approved[m] = copy[m].id } \
+  /* A new directory answers at a member's address. The old one stops counting before the witness is asked. */ \
+  :: d_step { copy[n].epoch > 0 && copy[n].members[m] > 0 && copy[m].id > copy[n].members[m] && \
+       !copy[n].is_dropping[m] && HAS_OTHER_WITNESS(n, m) -> \
+       copy[n].approved[m] = copy[m].id; copy[n].is_counting[m] = 0 } \
   :: d_step { copy[m].id == copy[n].approved[m] && MAY_FENCE(n, m) -> add_member(n, m) } \
   /* add-mirror */ \
   :: d_step { copy[n].epoch > 0 && copy[n].members[m] == 0 && MAY_FENCE(n, m) && MAY_RUN_COMMAND -> \
@@ -138,6 +145,10 @@ inline acknowledge_records(n) {
   /* drop-mirror. The mirror is not told, and the operator may or may not empty it. */ \
   :: d_step { copy[n].members[m] > 0 && copy[n].is_counting[1 - m] && HAS_SESSION(n, 1 - m) && HAS_LOG(n, 1 - m) && MAY_RUN_COMMAND -> \
        command_count++; set_member(n, m, 0) } \
+  /* The same while the other mirror lags. */ \
+  :: d_step { HAS_PENDING_DROP && copy[n].members[m] > 0 && !copy[n].is_dropping[m] && copy[n].is_counting[1 - m] && MAY_RUN_COMMAND -> \
+       command_count++; copy[n].is_dropping[m] = 1; copy[n].is_counting[m] = 0; copy[n].approved[m] = 0 } \
+  :: d_step { copy[n].is_dropping[m] && copy[n].is_counting[1 - m] && HAS_SESSION(n, 1 - m) && HAS_LOG(n, 1 - m) -> set_member(n, m, 0) } \
   /* drop-mirror --accept-split-brain-risk. A mirror stays listed until any other has caught up. */ \
   :: d_step { copy[n].epoch > 0 && copy[n].members[m] > 0 && (copy[n].members[1 - m] == 0 || HAS_LOG(n, 1 - m)) && MAY_RUN_COMMAND -> \
        command_count++; set_member(n, m, 0); is_risk_accepted = DROP_ACCEPTS_RISK; acknowledged = acknowledged * !is_risk_accepted }
@@ -150,7 +161,7 @@ inline acknowledge_records(n) {
   SERVE_MIRROR(n, 1)
 
 /* Of a start: the copies with the latest membership and the latest log, and the addresses that answer. */
-hidden byte base, latest, answers, base_members[2];
+hidden byte base, latest, answers, keeps_drops, base_members[2];
 #define HAS_ANSWERED(m) ((answers >> m & 1) && copy[m].id > 0)
 #define IS_OWN_ENTRY(n, m) (base_members[m] == 0 || base_members[m] == copy[n].id)
 #define HAS_FOREIGN_PROMISE(n, m) (HAS_ANSWERED(m) && base_members[m] == copy[m].id && copy[m].epoch > copy[n].epoch)
@@ -161,8 +172,15 @@ hidden byte base, latest, answers, base_members[2];
 #define HAS_OLD_MEMBERSHIP(n) (base != n || HAS_FOREIGN_PROMISE(n, 0) || HAS_FOREIGN_PROMISE(n, 1))
 #endif
 #define REPLACES_NODE(n) (copy[n].epoch == 0 || HAS_OLD_MEMBERSHIP(n) || copy[latest].epochs != copy[n].epochs)
+/* A start needs no answer of a dropping member, but that may be its witness. */
+#ifdef WITHOUT_OUTDATED_DROP_CHECK
+#define KEEPS_DROPS(n) 1
+#else
+#define KEEPS_DROPS(n) !REPLACES_NODE(n)
+#endif
 #define PERMITS_START(n, m) \
-  ((IS_OWN_ENTRY(n, m) || (HAS_ANSWERED(m) && (copy[m].is_admitted || !REPLACES_NODE(n)))) && \
+  ((IS_OWN_ENTRY(n, m) || (copy[n].is_dropping[m] && keeps_drops) || \
+    (HAS_ANSWERED(m) && (copy[m].is_admitted || !REPLACES_NODE(n)))) && \
    (!HAS_ANSWERED(m) || MAY_OVERWRITE_MIRROR(latest, m)))
 #define IS_ADMITTED(m) (base_members[m] == copy[m].id && copy[m].is_admitted)
 #define HAS_KEPT_PROMISES(n, m) (HAS_ANSWERED(m) && base_members[m] == copy[m].id && copy[m].epoch >= copy[n].epoch)
@@ -174,7 +192,13 @@ hidden byte base, latest, answers, base_members[2];
 #define HAS_CONFIRMED_BATCHES(n, m) \
   ((copy[n].acknowledged & 7) != copy[n].epoch || CONTAINS(copy[m].records, copy[n].acknowledged))
 #endif
-#define IS_WITNESS(n, m) (HAS_KEPT_PROMISES(n, m) && !IS_NEW(n, m) && HAS_CONFIRMED_BATCHES(n, m))
+/* The node does not use a dropping member, so a later successor must need another one's promise. */
+#ifdef WITHOUT_REMAINING_MEMBER
+#define HAS_REMAINING_MEMBER(n, m) 1
+#else
+#define HAS_REMAINING_MEMBER(n, m) (!copy[n].is_dropping[m] || (HAS_ANSWERED(1 - m) && base_members[1 - m] == copy[1 - m].id))
+#endif
+#define IS_WITNESS(n, m) (HAS_KEPT_PROMISES(n, m) && HAS_REMAINING_MEMBER(n, m) && !IS_NEW(n, m) && HAS_CONFIRMED_BATCHES(n, m))
 #define IS_ABSENT_OR_NEW(n, m) (base_members[m] == 0 || (HAS_KEPT_PROMISES(n, m) && IS_NEW(n, m)))
 #ifdef WITHOUT_STARTUP_WITNESS
 #define CAN_FENCE_SUCCESSOR(n) 1
@@ -213,7 +237,8 @@ inline store_base(destination) {
 inline fence_mirror(n, m) {
   copy[n].approved[m] = 0; copy[n].has_stored_membership[m] = 0; copy[n].confirmed[m] = 0;
   copy[n].is_new[m] = IS_NEW(n, m);
-  copy[n].is_counting[m] = HAS_ANSWERED(m) && IS_ADMITTED(m);
+  copy[n].is_dropping[m] = copy[n].is_dropping[m] && keeps_drops;
+  copy[n].is_counting[m] = HAS_ANSWERED(m) && IS_ADMITTED(m) && !copy[n].is_dropping[m];
   if
   :: HAS_ANSWERED(m) -> copy[m].epoch = last_epoch; copy[m].is_admitted = IS_ADMITTED(m); store_base(m)
   :: else
@@ -222,7 +247,7 @@ inline fence_mirror(n, m) {
 
 inline list_mirror(n, m) {
   if
-  :: copy[n].members[m] != HAS_ANSWERED(m) * copy[m].id -> set_member(n, m, HAS_ANSWERED(m) * copy[m].id)
+  :: !copy[n].is_dropping[m] && copy[n].members[m] != HAS_ANSWERED(m) * copy[m].id -> set_member(n, m, HAS_ANSWERED(m) * copy[m].id)
   :: else
   fi
 }
@@ -232,6 +257,7 @@ inline start_node(n, answering_addresses) {
   ask_mirror(0); ask_mirror(1);
   base_members[0] = copy[base].members[0]; base_members[1] = copy[base].members[1];
   add_promised_member(0); add_promised_member(1);
+  keeps_drops = KEEPS_DROPS(n);
   if
   :: (copy[n].epochs > 0 || (HAS_ANSWERED(0) && IS_ADMITTED(0)) || (HAS_ANSWERED(1) && IS_ADMITTED(1))) &&
      (base == n || base_members[0] + base_members[1] > 0) &&

@@ -381,6 +381,10 @@ impl Startup<'_> {
     /// A dropped member stays listed while the others lag, and may be the only one that has the confirmed batches.
     /// If it is the missing witness, this adds it to `statuses`, so that it promises too, and returns its address.
     async fn add_dropping_witness(&self, base: &Membership, statuses: &mut Statuses) -> Option<String> {
+        // `REMAINING_MEMBER`: this node does not use that witness, so a later successor must need another member's promise.
+        if !statuses.values().any(|status| base.contains_id(status.id)) {
+            return None;
+        }
         let salt = self.replica.get_identity().map(|identity| identity.salt);
         for Member { address, id } in &base.members {
             if statuses.contains_key(address)

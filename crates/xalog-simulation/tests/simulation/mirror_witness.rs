@@ -119,6 +119,25 @@ fn a_node_restarts_without_a_decision_while_a_drop_is_pending() {
     });
 }
 
+/// The other mirror's directory may have been promoted. That node needs only the dropping mirror, which this one
+/// would not ask again.
+#[test]
+fn a_dropping_mirror_is_no_witness_without_a_remaining_member() {
+    build_runtime().block_on(async {
+        let mut setup = crash_during_drop().await;
+        setup.restart_mirror_on(1, SimulatedDisk::new(3));
+        let node = setup.create_node_with_mirrors(1..2);
+        let drop_empty_mirror = async {
+            sleep(START_TIMEOUT / 2).await;
+            drop_mirror(&node, 1, false).await
+        };
+        let (start_result, drop_result) = tokio::join!(try_start(&node), drop_empty_mirror);
+        assert!(start_result.is_none(), "the node serves alone without an accepted risk: {start_result:?}");
+        let error = drop_result.unwrap_err();
+        assert!(error.to_string().contains("risks a split brain"), "{error}");
+    });
+}
+
 #[test]
 fn a_dropping_mirror_that_has_promised_a_successor_is_no_witness() {
     build_runtime().block_on(async {

@@ -1,5 +1,7 @@
 //! Damage that a leader cannot repair from its followers.
 
+use std::cell::Cell;
+
 use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 

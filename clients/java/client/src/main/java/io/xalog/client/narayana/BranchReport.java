@@ -1,6 +1,7 @@
 package io.xalog.client.narayana;
 
 import com.arjuna.ats.internal.jta.resources.arjunacore.XAResourceRecord;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import javax.transaction.xa.XAException;
@@ -19,10 +20,26 @@ enum BranchReport {
     /** The resource has committed some of the branch by itself, or may have. */
     HEURISTIC;
 
-    static BranchReport findReport(XAResourceRecord record) {
+    /** The SQLSTATE with which PostgreSQL refuses to commit a transaction that is not prepared. */
+    private static final String UNDEFINED_OBJECT = "42704";
+
+    private static Throwable findLatestFailure(XAResourceRecord record) {
         List<Throwable> failures = new ArrayList<>();
         record.getDeferredThrowables(failures);
-        if (failures.isEmpty() || !(failures.get(failures.size() - 1) instanceof XAException failure)) {
+        return failures.isEmpty() ? null : failures.get(failures.size() - 1);
+    }
+
+    /**
+     * Requires that the latest call was the branch's first commit. After a failed statement, PostgreSQL rolls back in
+     * place of the prepare, and its driver still votes to commit. To a later commit, it would answer alike either way.
+     */
+    static boolean wasRolledBackBeforeCommit(XAResourceRecord record) {
+        return findReport(record) == ROLLED_BACK || findLatestFailure(record) instanceof XAException failure
+                && failure.getCause() instanceof SQLException cause && UNDEFINED_OBJECT.equals(cause.getSQLState());
+    }
+
+    static BranchReport findReport(XAResourceRecord record) {
+        if (!(findLatestFailure(record) instanceof XAException failure)) {
             return PLAIN;
         }
         return switch (failure.errorCode) {

@@ -34,6 +34,7 @@ final class NarayanaAdapter extends ManagerAdapter {
             // Narayana runs this whenever a thread looks up its transaction, as it must to use, suspend or end it.
             ThreadActionData.addSetup(instance::reportCurrentTransaction);
             NewTransaction.installListener(ManagerAdapter::reportNewTransaction);
+            TimeoutCheck.installCheck();
         }
         return instance;
     }

@@ -1,9 +1,6 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.common.CoordinatorEnvironmentBean;
 import com.arjuna.ats.arjuna.common.Uid;
-import com.arjuna.ats.arjuna.common.arjPropertyManager;
-import com.arjuna.ats.arjuna.coordinator.CheckedActionFactory;
 import io.xalog.client.ManagedTransaction;
 import java.util.function.Consumer;
 import javax.transaction.xa.Xid;
@@ -12,15 +9,10 @@ import javax.transaction.xa.Xid;
 record NewTransaction(Uid uid) implements ManagedTransaction {
     /** listener runs on the thread that begins a transaction. The factory is Narayana's only hook in begin(). */
     static void installListener(Consumer<ManagedTransaction> listener) {
-        CoordinatorEnvironmentBean settings = arjPropertyManager.getCoordinatorEnvironmentBean();
-        CheckedActionFactory factory = settings.getCheckedActionFactory();
-        boolean wasOverrideAllowed = settings.isAllowCheckedActionFactoryOverride();
-        settings.setAllowCheckedActionFactoryOverride(true);
-        settings.setCheckedActionFactory((uid, actionType) -> {
+        CheckedActions.decorateFactory(factory -> (uid, actionType) -> {
             listener.accept(new NewTransaction(uid));
             return factory.getCheckedAction(uid, actionType);
         });
-        settings.setAllowCheckedActionFactoryOverride(wasOverrideAllowed);
     }
 
     @Override

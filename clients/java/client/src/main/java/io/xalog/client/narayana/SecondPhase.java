@@ -77,8 +77,7 @@ final class SecondPhase {
     /** reversibleBranches has all branches if no participant can have committed yet, and is otherwise null. */
     private int commitBranch(XAResourceRecord branch, List<XAResourceRecord> reversibleBranches) {
         int outcome = branch.topLevelCommit();
-        if (reversibleBranches != null && BranchReport.findReport(branch) == BranchReport.ROLLED_BACK
-                && tryRemoveDecision()) {
+        if (reversibleBranches != null && BranchReport.wasRolledBackBeforeCommit(branch) && tryRemoveDecision()) {
             return reverseCommit(reversibleBranches.subList(1, reversibleBranches.size()));
         }
         int correctedOutcome = ReplayedXAResourceRecord.correctOutcome(branch, outcome);

@@ -1,0 +1,69 @@
+package io.xalog.client.managers;
+
+import static io.xalog.client.KnownBugs.expectFailure;
+import static io.xalog.client.managers.ApplicationFixture.assertContains;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.xalog.client.managers.Booking.Participant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Under Narayana, PostgreSQL's branch ends while the application still uses it. */
+class DatabaseBranchTest extends ParticipantsFixture {
+    private static final String ROLLBACK = "jakarta.transaction.RollbackException";
+
+    private String runSteps(String steps, String urlParameters) throws Exception {
+        List<String> arguments = List.of(postgres.getJdbcUrl() + urlParameters, node.getEndpoint(), steps);
+        return startJvm(DatabaseProcess.class, arguments).readUntil("result ");
+    }
+
+    private String runSteps(String steps) throws Exception {
+        return runSteps(steps, "");
+    }
+
+    /** The node's and PostgreSQL's. */
+    private List<Long> readCounters() throws Exception {
+        return List.of(readCounter(Participant.NODE_0, DatabaseProcess.KEY),
+                readCounter(Participant.POSTGRES, DatabaseProcess.KEY));
+    }
+
+    @Test
+    void statementAfterTheTimeoutRollsBack() throws Exception {
+        assertContains(ROLLBACK,
+                runSteps("set-short-timeout begin enlist-database write-node wait-for-timeout insert commit"));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void timeoutRollsBackTheTransactionOfAThreadThatHasEnded() throws Exception {
+        assertEquals("ok", runSteps("abandon-on-other-thread wait-for-rollback"));
+    }
+
+    @Test
+    void knownBugStatementAfterTheTimeoutOfASuspendedTransactionCommits() throws Exception {
+        assertContains(ROLLBACK, runSteps(
+                "set-short-timeout begin enlist-database write-node suspend wait-for-timeout resume insert commit"));
+        List<Long> counters = readCounters();
+        expectFailure("narayana-timeout-commits-database-half", () -> assertEquals(List.of(0L, 0L), counters));
+    }
+
+    @Test
+    void caughtErrorInTheFirstParticipantRollsBackTheNode() throws Exception {
+        assertContains(ROLLBACK, runSteps("begin enlist-database insert catch-sql-error write-node commit"));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void knownBugCaughtErrorInALaterParticipantSplitsTheBooking() throws Exception {
+        runSteps("begin write-node enlist-database insert catch-sql-error commit");
+        List<Long> counters = readCounters();
+        expectFailure("caught-sql-error-splits-booking", () -> assertEquals(counters.get(0), counters.get(1)));
+    }
+
+    @Test
+    void caughtErrorWithAutosaveCommitsBothParticipants() throws Exception {
+        assertEquals("ok",
+                runSteps("begin write-node enlist-database insert catch-sql-error commit", "&autosave=always"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+}

@@ -426,7 +426,9 @@ impl<'a> Round<'a> {
         node: &MirroredNode,
         process: &Process<'_>,
     ) -> impl Future<Output = Infallible> {
-        let mut refusal_end_time = Instant::now();
+        // A start that waits for a full mirror ends in the instant in which another one begins to count.
+        let has_waited = !self.deployment.borrow().filled_addresses.is_empty();
+        let mut refusal_end_time = Instant::now() + MAX_SPACE_UPDATE_DELAY * u32::from(has_waited);
         std::future::poll_fn(move |_| {
             let filled_addresses = &self.deployment.borrow().filled_addresses;
             let has_room = |mirror: &MirrorSummary| {

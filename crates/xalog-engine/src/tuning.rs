@@ -178,6 +178,8 @@ pub const MAX_REBUILD_THREAD_COUNT: usize = 16;
 pub const MAX_REPAIR_THREAD_COUNT: usize = 4;
 /// For mirrors that make no progress. It is short beside a pass over a large log.
 pub const TABLE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Between two checks of the memtable's size. Their keys take at most a few megabytes.
+pub const SALVAGED_ENTRIES_PER_STEP: usize = 1024;
 /// The repairs that one read asks for while the device fails it. Wrong bytes get one, because they do not change.
 pub const MAX_FAILED_READ_REPAIR_COUNT: usize = 3;
 /// The `retry_after_us` of a read that needs a damaged table.

@@ -3,14 +3,14 @@
 //! The first read that finds damage marks its table. The table's other blocks stay readable, but no merge
 //! reads it, and no merge of newer runs drops a tombstone in its key range.
 
-use std::{collections::BTreeSet, mem, ops::Range, sync::Arc, thread};
+use std::{collections::BTreeSet, mem, ops::Range, path::PathBuf, sync::Arc, thread};
 
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
     Direction, Entry, Index, IndexError, Key, Value,
     cursor::MergeCursor,
-    key::{compare_keys, get_key_space},
+    key::{compare_keys, get_key_space, hash_key},
     storage::Storage,
     table::{Table, writer::RunWriter},
     tree::{Role, Run},
@@ -205,6 +205,52 @@ impl Index {
             rewrite.finish()?;
         }
         Ok(())
+    }
+
+    /// For a `source` as in [`Self::repair_tables`] that may lack keys, so that no table can be rewritten. Inserts
+    /// those of its entries for which `is_current` holds, and which only the damage of `plan` hides. It looks at up
+    /// to `limit` entries from `start` on, and returns the key at which the next call starts.
+    pub fn insert_lost_entries(
+        &self,
+        plan: &RepairPlan,
+        source: &Self,
+        start: &Key,
+        limit: usize,
+        is_current: impl Fn(&[u8], &Entry) -> bool,
+    ) -> Result<Option<Key>, IndexError> {
+        let Some(last_range) = plan.lost_ranges.last().filter(|range| *start < range.end) else {
+            return Ok(None);
+        };
+        let (snapshot, range) = (source.snapshot.load_full(), start.clone()..last_range.end.clone());
+        let paths = BTreeSet::from_iter(plan.tables.iter().map(|(number, _)| self.storage.get_path(*number)));
+        let mut cursor = seek_range(&source.storage, snapshot.list_runs(), &range)?;
+        for _ in 0..limit {
+            let Some((key, entry)) = cursor.read_next()? else { break };
+            if is_current(&key, &entry) {
+                self.insert_above_damage(&key, entry, &paths);
+            }
+        }
+        Ok(cursor.peek_key().map(Key::from))
+    }
+
+    /// Inserts `entry` if a lookup of `key` ends at the damage of a table in `paths`. That shows that nothing has
+    /// been inserted for `key` since that table was written. Any other table may be newer than `entry`.
+    fn insert_above_damage(&self, key: &[u8], entry: Entry, paths: &BTreeSet<PathBuf>) {
+        let hash = hash_key(key);
+        loop {
+            let generation = self.get_generation();
+            let result = self.get(key, ReadMode::Blocking);
+            if !matches!(result, Err(IndexError::Damaged { path, .. }) if paths.contains(&path)) {
+                return;
+            }
+            let shard = &mut self.lock_shard(hash);
+            if self.get_generation() == generation {
+                if shard.memtable.get(key, hash).is_none() {
+                    self.insert_into_shard(shard, key, hash, entry);
+                }
+                return;
+            }
+        }
     }
 
     /// Returns `None` if the index no longer has the marked table `number`.

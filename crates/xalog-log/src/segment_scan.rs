@@ -3,13 +3,14 @@
 use parking_lot::Mutex;
 
 use crate::{
+    batch::BLOCK_SIZE,
     directory::LogDirectory,
     error::LogError,
     manifest::Incarnation,
-    reader::ValueDamageCheck,
+    reader::{Batch, ValueDamageCheck},
     record::Record,
     replication::LogTip,
-    segment::{LogPosition, SegmentId},
+    segment::{Location, LogPosition, SegmentId},
     tuning::MAX_SMALL_BATCH_LENGTH,
 };
 
@@ -80,5 +81,46 @@ impl<'a> SegmentScanner<'a> {
                 return Ok(head);
             }
         }
+    }
+
+    /// Continues a [`Self::scan_segment`] that has met damage after the record at `offset`, or after none if that
+    /// is 0. It visits only intact batches. Returns a sequence number that no skipped record exceeds, which is
+    /// `u64::MAX` unless a later batch of a head segment shows it.
+    pub fn scan_past_damage<E: From<LogError>>(
+        &self,
+        Location { segment, offset }: Location,
+        end: LogPosition,
+        mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let _guard = self.large_batch_lock.lock();
+        let mut reader = self.directory.open_reader(segment)?;
+        reader.is_background = self.is_background;
+        let mut offset = (offset as usize).next_multiple_of(BLOCK_SIZE);
+        let (mut last_sequence, mut skipped_sequence) = (0, 0);
+        while offset < reader.get_file_length() {
+            let Some(batch) = reader.read_batch(offset as u32)?.filter(Batch::is_intact) else {
+                offset += BLOCK_SIZE;
+                continue;
+            };
+            if segment.is_head() {
+                let first_sequence = batch.header.first_sequence;
+                if first_sequence != last_sequence + 1 {
+                    skipped_sequence =
+                        skipped_sequence.max(last_sequence).max(first_sequence.saturating_sub(1));
+                }
+                let visit_record = |record: Record<'_>| {
+                    if record.sequence <= end.sequence { visitor(record) } else { Ok(()) }
+                };
+                last_sequence = batch.visit_records_in_sequence(first_sequence, visit_record)?.sequence;
+            } else {
+                skipped_sequence = u64::MAX;
+                batch.parse_records().try_for_each(|record| visitor(record?))?;
+            }
+            if batch.header.ends_segment || batch.location == end.batch {
+                return Ok(skipped_sequence);
+            }
+            offset += batch.bytes.len();
+        }
+        Ok(u64::MAX)
     }
 }

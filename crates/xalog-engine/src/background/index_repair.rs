@@ -19,7 +19,7 @@ use xalog_proto::ErrorCode;
 
 use crate::format::value_damage::has_only_value_damage;
 use crate::{
-    background::trigger::Trigger,
+    background::{index_salvage::LogDamage, trigger::Trigger},
     checkpoint::Checkpointer,
     cleaner::Cleaner,
     error::StoreError,
@@ -255,25 +255,31 @@ async fn run_repair_plan(
         let Some(mut rewrite) = store.state.index.start_rewrite(number) else { return Ok(()) };
         for part in rewrite.list_parts(part_count) {
             let plan = plan.select_keys(&part);
-            let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end).await?;
+            let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end, None).await?;
             rewrite.add_part(&part, &plan, &source, end.sequence)?;
         }
         store.state.segments.lock().forget_liveness();
         return Ok(rewrite.finish()?);
     }
-    let source = read_lost_entries(store, &checkpointer.index_directory, plan, end).await?;
+    // With mirrors the first damage ends the pass, so that its segment is repaired.
+    let damage = LogDamage::default();
+    let tolerated_damage = (!store.may_have_mirrors()).then_some(&damage);
+    let source = read_lost_entries(store, &checkpointer.index_directory, plan, end, tolerated_damage).await?;
     store.environment.yield_at("repair.after_sort").await;
     // The new tables may point at another copy of a value than the lost entries did.
     store.state.segments.lock().forget_liveness();
+    damage.salvage_entries(store, checkpointer, plan, &source).await?;
     Ok(store.state.index.repair_tables(plan, &source, end.sequence)?)
 }
 
-/// Returns a temporary index of the lost keys of `plan`, as of the record at `end`.
+/// Returns a temporary index of the lost keys of `plan`, as of the record at `end`. With `damage`, it lacks
+/// the records that are noted there.
 async fn read_lost_entries(
     store: StoreView<'_>,
     index_directory: &Path,
     plan: &RepairPlan,
     end: LogPosition,
+    damage: Option<&LogDamage>,
 ) -> Result<Index, StoreError> {
     let file_system = &store.environment.file_system;
     let output_directory = index_directory.join(SORT_DIRECTORY_NAME);
@@ -306,6 +312,9 @@ async fn read_lost_entries(
         store.log.list_segments().into_iter().filter(is_needed),
         |collector, segment| {
             check_cancelled()?;
+            if let Some(damage) = damage {
+                return damage.scan_segment(store, &scanner, segment, end, collector);
+            }
             scanner.scan_segment(segment, Some(end), |record| collector.add_record(&record)).map(drop)
         },
     )?;

@@ -1,6 +1,7 @@
 //! Periodic work, and what all background workers share.
 
 pub mod index_repair;
+mod index_salvage;
 pub mod monitor;
 pub mod scrub;
 pub mod trigger;

@@ -154,9 +154,14 @@ impl RetentionClock {
         self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2)).max(self.upgrade_horizon)
     }
 
+    /// [`Self::get_outcome_horizon`], which also covers earlier retention periods and releases.
+    pub fn get_highest_horizon(&self, manifest: &Manifest) -> u32 {
+        self.get_outcome_horizon().max(read_lookup_horizon(manifest))
+    }
+
     /// The age below which no outcome has expired. `None` if no outcome of any age has.
     pub fn get_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
-        let horizon = self.get_outcome_horizon().max(read_lookup_horizon(manifest));
+        let horizon = self.get_highest_horizon(manifest);
         (horizon > 0).then(|| u64::from(self.get_timestamp().saturating_sub(horizon)) * 1000)
     }
 

@@ -80,9 +80,7 @@ async fn any_number_of_repeated_decisions_get_the_original_outcome() {
     assert!(repeat_commits_during_repair().await.is_empty(), "a repeated commit is refused");
 }
 
-/// An open bug; see `journal/bugs/k39-repeated-decision-is-refused-during-repair.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a repeated commit is refused: Error { code: Overloaded")]
 async fn a_repeated_decision_gets_the_original_outcome_after_a_failed_repair() {
     let node = create_node_without_tables().await;
     let mut hold = node.scheduler.hold_point("repair.before_scan");

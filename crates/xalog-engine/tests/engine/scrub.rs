@@ -1,5 +1,7 @@
 //! A node without mirrors finds damage that no request meets.
 
+mod index_salvage;
+
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -44,8 +46,8 @@ async fn scrubbing_replaces_a_damaged_checkpoint_and_reports_a_damaged_segment()
     assert!(!node.lose_power().await.engine.get_status().recovery.was_rebuilt);
 }
 
-/// Damages a table, and the only record of a deleted key. Returns the result of reading another key.
-async fn read_after_table_and_record_damage() -> Result<xalog_proto::OperationResult, xalog_proto::Error> {
+/// Damages a table, and the only record of a deleted key. Another key, `key`, is written after that.
+async fn create_node_with_table_and_record_damage() -> TestNode {
     let node = TestNode::create(get_small_options());
     for (name, operation) in
         [("first", put("dead key", "")), ("second", delete("dead key")), ("third", put("key", "value"))]
@@ -60,23 +62,33 @@ async fn read_after_table_and_record_damage() -> Result<xalog_proto::OperationRe
     let paths = node.disk.list_files("/data/index");
     paths.iter().filter(|path| !path.ends_with("checkpoint")).for_each(|path| node.disk.flip_bit(path, 0, 0));
     sleep(FIRST_PASS_DURATION).await;
-    node.read(get("key")).await
+    node
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_read_that_waits_for_a_failing_repair_names_the_damaged_record() {
-    let message = read_after_table_and_record_damage().await.unwrap_err().message;
+    let message =
+        create_node_with_table_and_record_damage().await.read(get("dead key")).await.unwrap_err().message;
     assert!(
         message.contains(".table") && message.contains("head-000000000000.segment at offset"),
         "{message}"
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_later_row_is_readable_although_a_table_and_a_dead_record_are_damaged() {
+    assert_eq!(create_node_with_table_and_record_damage().await.read_value("key").await.unwrap(), b"value");
+}
+
 /// An open bug; see `journal/bugs/k26-repair-fails-at-dead-record.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an intact row is unreadable")]
 async fn a_table_is_repaired_although_a_dead_record_is_damaged() {
-    read_after_table_and_record_damage().await.expect("an intact row is unreadable");
+    create_node_with_table_and_record_damage()
+        .await
+        .read(scan("", "", 10))
+        .await
+        .expect("an intact row is unreadable");
 }
 
 #[tokio::test(start_paused = true)]

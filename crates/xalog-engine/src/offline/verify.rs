@@ -138,7 +138,13 @@ impl Verifier<'_> {
     /// Reports `error` if it is damage, and returns it otherwise.
     fn report_error(&self, error: StoreError) -> Result<(), StoreError> {
         let fault = match &error {
-            StoreError::Log(cause) => Fault::from_corruption(cause).ok_or_else(|| error.clone())?,
+            StoreError::Log(cause) => {
+                let fault = Fault::from_corruption(cause).ok_or_else(|| error.clone())?;
+                // A checkpoint that is `Corrupted` here is newer than the log, which has then lost records.
+                let is_unreadable_index = matches!(cause, LogError::Io { .. })
+                    && fault.path.starts_with(&self.store.index_directory);
+                if is_unreadable_index { Fault { impact: Impact::Index, ..fault } } else { fault }
+            }
             StoreError::IndexDamaged(reason) | StoreError::TableDamaged(reason) => {
                 let path = self.store.index_directory.join(CHECKPOINT_FILE_NAME);
                 Fault { impact: Impact::Index, path, offset: 0, key: None, reason: reason.clone() }

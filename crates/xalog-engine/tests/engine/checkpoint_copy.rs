@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use xalog_engine::{Engine, RecoveryProgress, StoreError};
+use xalog_engine::{
+    Engine, RecoveryProgress, StoreError,
+    offline::{Impact, OfflineStore},
+};
 use xalog_log::LogError;
 use xalog_platform::simulated_disk::{Fault, IoKind};
 use xalog_proto::Completion;
@@ -91,4 +94,18 @@ async fn a_damaged_copy_does_not_replace_an_unreadable_checkpoint() {
     let error = Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
     assert!(matches!(error, Some(StoreError::Log(LogError::Io { .. }))), "{error:?}");
     assert!(!restart_and_check_state(node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_reports_an_unreadable_checkpoint_as_a_fault_of_the_index() {
+    let node = create_checkpointed_node().await;
+    node.engine.close().await;
+    node.disk.make_block_unreadable(PATH, 0);
+    let store = OfflineStore::open(&node.scheduler.create_environment(&node.disk), Path::new(DATA_DIRECTORY));
+    let faults = std::sync::Mutex::new(Vec::new());
+    store
+        .unwrap()
+        .verify(1, &|_| {}, &|fault| faults.lock().unwrap().push((fault.impact, fault.path)))
+        .unwrap();
+    assert_eq!(faults.into_inner().unwrap(), [(Impact::Index, PATH.into())]);
 }

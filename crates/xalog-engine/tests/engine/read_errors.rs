@@ -129,3 +129,28 @@ async fn a_node_starts_although_the_details_of_a_heuristic_decision_are_unreadab
     assert_eq!(node.recover(0, Vec::new()).await.heuristic_branches.len(), 1);
     node.forget("heuristic").await.unwrap();
 }
+
+/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "action: Read")]
+async fn a_node_starts_with_a_bad_sector_after_the_end_of_its_log() {
+    let node = TestNode::create(get_small_options());
+    node.start("row", vec![put("key", "value")], Commit).await.unwrap();
+    node.engine.close().await;
+    let end = node.engine.get_log().get_tip().next_batch;
+    node.disk.make_block_unreadable(node.engine.get_log().get_segment_path(end.segment), end.offset.into());
+    assert_eq!(node.lose_power().await.read_value("key").await.unwrap(), b"value");
+}
+
+/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the segment remains")]
+async fn a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned() {
+    let node = create_used_node().await;
+    let (log, segment) = (node.engine.get_log(), SegmentId::from_head_number(1));
+    let path = log.get_segment_path(segment);
+    let is_in_value = |block: &[u8]| block[0] > 0 && block.iter().all(|byte| *byte == block[0]);
+    let block_index = node.disk.read_file(&path).chunks(2048).step_by(2).position(is_in_value).unwrap();
+    node.disk.make_block_unreadable(path, block_index as u64 * 4096);
+    assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), [], "the segment remains");
+}

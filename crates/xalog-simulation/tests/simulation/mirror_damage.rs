@@ -355,3 +355,74 @@ fn a_bad_sector_after_the_last_batch_of_a_segment_does_not_stop_a_snapshot() {
         );
     });
 }
+
+/// A node and one mirror, with sealed segments, tables, a tail after the checkpoint, and unused space.
+async fn start_store_with_every_kind_of_file() -> Setup {
+    let mut setup = start_idle_store(1).await;
+    setup.write_rows(0..10, Some(1)).await;
+    setup.get_engine().clean_segments(vec![SegmentId::from_head_number(1)]).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    setup.write_rows(10..14, Some(1)).await;
+    sleep(Duration::from_secs(5)).await;
+    setup
+}
+
+/// Makes one block of the mirror or the node unreadable, restarts that process, and uses the store.
+fn restart_with_bad_sector(is_mirror: bool, path: &Path, offset: u64) {
+    build_runtime().block_on(async {
+        let mut setup = start_store_with_every_kind_of_file().await;
+        if is_mirror {
+            setup.mirror_disks[0].make_block_unreadable(path, offset);
+            setup.stop_mirror(0);
+            setup.start_mirror(0);
+        } else {
+            setup.node_disk.make_block_unreadable(path, offset);
+            setup.crash_node();
+            setup.start_node().await;
+        }
+        sleep(Duration::from_secs(100)).await;
+        assert!(!setup.needs_decision(), "{path:?} at offset {offset} needs an operator");
+        setup.audit_rows(setup.get_engine()).await;
+        setup.write_rows(14..20, Some(2)).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        setup.wait_for_mirror().await;
+    });
+}
+
+/// The exceptions are open bugs: the only mirror's last batch, and the case of the next test.
+#[test]
+fn a_store_recovers_from_a_bad_sector_in_any_block() {
+    for is_mirror in [false, true] {
+        let blocks = build_runtime().block_on(async {
+            let setup = start_store_with_every_kind_of_file().await;
+            let disk = if is_mirror { &setup.mirror_disks[0] } else { &setup.node_disk };
+            let last_batch = setup.get_mirror_status(0).tip.unwrap().last_batch;
+            let last_path = setup.get_engine().get_log().get_segment_path(last_batch.segment);
+            let mut blocks = Vec::new();
+            for path in ["/data/log", "/data/index"].map(|directory| disk.list_files(directory)).concat() {
+                let is_exception = |offset: u64| match is_mirror {
+                    true => path == last_path && offset == last_batch.offset.into(),
+                    false => offset == 0 && path.to_string_lossy().contains("sealed"),
+                };
+                let offsets = (0..disk.read_file(&path).len() as u64).step_by(4096);
+                blocks.extend(
+                    offsets.filter(|offset| !is_exception(*offset)).map(|offset| (path.clone(), offset)),
+                );
+            }
+            blocks
+        });
+        assert!(blocks.len() > 40, "{blocks:?}");
+        for (path, offset) in blocks {
+            println!("is_mirror: {is_mirror}, {path:?} at offset {offset}");
+            restart_with_bad_sector(is_mirror, &path, offset);
+        }
+    }
+}
+
+/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
+#[test]
+#[should_panic(expected = "DataCorrupted")]
+fn a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired() {
+    restart_with_bad_sector(false, Path::new("/data/log/sealed-000000000000.segment"), 0);
+}

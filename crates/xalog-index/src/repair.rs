@@ -226,8 +226,8 @@ impl Index {
         let mut cursor = seek_range(&source.storage, snapshot.list_runs(), &range)?;
         for _ in 0..limit {
             let Some((key, entry)) = cursor.read_next()? else { break };
-            if is_current(&key, &entry) {
-                self.insert_above_damage(&key, entry, &paths);
+            if is_current(key, &entry) {
+                self.insert_above_damage(key, entry, &paths);
             }
         }
         Ok(cursor.peek_key().map(Key::from))

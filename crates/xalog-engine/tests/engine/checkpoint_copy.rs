@@ -109,3 +109,18 @@ async fn verification_reports_an_unreadable_checkpoint_as_a_fault_of_the_index()
         .unwrap();
     assert_eq!(faults.into_inner().unwrap(), [(Impact::Index, PATH.into())]);
 }
+
+/// An open bug; see `journal/bugs/memory-has-no-hard-bound.md`. The sizing rule allows for one checkpoint's bytes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "transfers hold 3 checkpoints")]
+async fn transfers_that_start_at_different_checkpoints_hold_one_in_memory() {
+    let (node, mut pins) = (create_checkpointed_node().await, Vec::new());
+    for round in 2..5 {
+        node.overwrite_other_keys(round, 8000).await;
+        node.engine.write_checkpoint().await.unwrap();
+        pins.push(node.engine.pin_store().unwrap().unwrap());
+    }
+    let mut buffers = Vec::from_iter(pins.iter().filter_map(|pin| Some(pin.checkpoint.as_ref()?.as_ptr())));
+    buffers.dedup();
+    assert!(buffers.len() <= 1, "transfers hold {} checkpoints", buffers.len());
+}

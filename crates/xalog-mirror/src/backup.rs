@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
     mirroring::REPLICA_FILE_NAME,
-    offline::create_overlay,
+    offline::OfflineStore,
     ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
 };
 use xalog_log::{IDENTITY_FILE_NAME, StoreId};
@@ -254,7 +254,7 @@ pub async fn restore_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let source = open_source_replica(&create_overlay(environment), backup_directory)?;
+    let source = open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
     let (snapshot, truncation) = match damaged_tail::describe_intact_prefix(&source)? {
         Some((snapshot, description)) => (snapshot, Some(description)),
         None => (source.describe_store()?, None),
@@ -270,7 +270,7 @@ fn open_source_replica(overlay: &Environment, backup_directory: &Path) -> Result
     Replica::open(overlay, backup_directory)
 }
 
-/// Opens a backup as the source of a restore. `overlay` is from [`create_overlay`].
+/// Opens a backup as the source of a restore. `overlay` keeps the directory unchanged.
 pub(crate) fn open_backup(
     overlay: &Environment,
     backup_directory: &Path,

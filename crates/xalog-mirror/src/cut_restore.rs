@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_engine::{
     Engine, EngineOptions, Failure, RecoveryProgress, mirroring::FIRST_VOTE_TIME_PROPERTY,
-    offline::create_overlay,
+    offline::OfflineStore,
 };
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
@@ -236,8 +236,11 @@ pub async fn restore_cut(
         }
         None => {
             let expected_tip = Some((store_id, incarnation, last_sequence));
-            let (source, mut snapshot) =
-                open_backup(&create_overlay(environment), backup_directory, expected_tip)?;
+            let (source, mut snapshot) = open_backup(
+                &OfflineStore::create_salvage_overlay(environment),
+                backup_directory,
+                expected_tip,
+            )?;
             // Installed together with the copy, which is thus never taken for the backup of a single store.
             snapshot.manifest.properties.insert(COPIED_CUT_PROPERTY.into(), cut_name);
             snapshot.manifest.properties.remove(RESOLVED_CUT_PROPERTY);

@@ -10,14 +10,30 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use xalog_log::SegmentId;
 use xalog_platform::{
     Environment,
     file_system::{File, FileSystem, ReadMode},
 };
 
+use super::{OfflineStore, salvage::SalvagedFile};
+
 /// Returns `environment` with a file system that changes no file. Its locks last as long as it does.
 pub fn create_overlay(environment: &Environment) -> Environment {
+    build_overlay(environment, false)
+}
+
+impl OfflineStore {
+    /// [`create_overlay`] whose segments have zeros for their unreadable blocks. Only for a log that has no other
+    /// copy, and whose manifest covers every batch: elsewhere, zeros can look like a write that never finished.
+    pub fn create_salvage_overlay(environment: &Environment) -> Environment {
+        build_overlay(environment, true)
+    }
+}
+
+fn build_overlay(environment: &Environment, salvages_segments: bool) -> Environment {
     let overlay = Overlay {
+        salvages_segments,
         base: environment.file_system.clone(),
         entries: Mutex::default(),
         created_directories: Mutex::default(),
@@ -100,6 +116,7 @@ impl File for OverlayFile {
 
 struct Overlay {
     base: Arc<dyn FileSystem>,
+    salvages_segments: bool,
     /// The paths that have been opened or changed. `None` is a removed file.
     entries: Mutex<BTreeMap<PathBuf, Option<Inode>>>,
     created_directories: Mutex<BTreeSet<PathBuf>>,
@@ -107,12 +124,18 @@ struct Overlay {
 }
 
 impl Overlay {
+    fn open_base_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let file = self.base.open_for_reading(path)?;
+        let segment = path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?));
+        Ok(if self.salvages_segments && segment.is_some() { Arc::new(SalvagedFile::new(file)) } else { file })
+    }
+
     fn open_inode(&self, path: &Path) -> io::Result<(Inode, Arc<dyn File>)> {
         let entry = self.entries.lock().get(path).cloned();
         let inode = entry
             .unwrap_or_else(|| Some(Inode { base_path: Some(path.into()), ..Inode::default() }))
             .ok_or(io::ErrorKind::NotFound)?;
-        let base = inode.base_path.as_ref().map(|path| self.base.open_for_reading(path)).transpose()?;
+        let base = inode.base_path.as_ref().map(|path| self.open_base_file(path)).transpose()?;
         let mut entries = self.entries.lock();
         let inode =
             entries.entry(path.into()).or_insert(Some(inode)).clone().ok_or(io::ErrorKind::NotFound)?;

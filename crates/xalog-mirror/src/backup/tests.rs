@@ -1,5 +1,9 @@
 use futures::future::BoxFuture;
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store, offline::OfflineStore};
+use xalog_engine::{
+    Engine, EngineOptions, RecoveryProgress, create_store,
+    offline::{OfflineStore, create_overlay},
+};
+use xalog_log::batch::BLOCK_SIZE;
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
@@ -203,7 +207,7 @@ async fn a_torn_group_of_batches_is_no_damage() {
     // A power loss during their sync may keep the later batches only.
     let segment_path = format!("/backup/log/{}", tip.next_batch.segment);
     let mut bytes = disk.read_file(&segment_path);
-    bytes[tip.next_batch.offset as usize..][..xalog_log::batch::BLOCK_SIZE].fill(0);
+    bytes[tip.next_batch.offset as usize..][..BLOCK_SIZE].fill(0);
     disk.write_file(segment_path, &bytes);
 
     let (files, overlay) = (read_backup_files(&disk), create_overlay(&create_environment(&disk)));
@@ -301,4 +305,41 @@ async fn an_unreadable_segment_that_an_interrupted_run_has_staged_is_copied_agai
     (0..2).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, ".segment")));
     back_up_to_disk(&source, &disk).await.unwrap();
     assert_eq!(verify_backup(&disk), Some(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_treats_an_unreadable_block_like_a_block_of_zeros() {
+    const SEGMENT_NAME: &str = "log/head-000000000000.segment";
+    let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
+    let path = Path::new(BACKUP_DIRECTORY).join(SEGMENT_NAME);
+    let restore_and_read_segment = async |disk: SimulatedDisk, is_fleet: bool| {
+        let (environment, progress) = (create_environment(&disk), TransferProgress::default());
+        let (source, destination) = (Path::new(BACKUP_DIRECTORY), Path::new(DATA_DIRECTORY));
+        let result = match is_fleet {
+            true => restore_fleet_store(&disk).await,
+            false => {
+                restore_store(&environment, source, destination, &progress).await.map(|report| report.damage)
+            }
+        };
+        result.ok().map(|damage| (damage, disk.read_file(destination.join(SEGMENT_NAME))))
+    };
+    let (bytes, mut damaged_count) = (initial_disk.read_file(&path), 0);
+    for offset in (0..bytes.len()).step_by(BLOCK_SIZE).take(16) {
+        for is_fleet in [false, true] {
+            let (unreadable_disk, zeroed_disk) = (initial_disk.fork(1), initial_disk.fork(1));
+            unreadable_disk.make_block_unreadable(&path, offset as u64);
+            let mut zeroed_bytes = bytes.clone();
+            zeroed_bytes[offset..][..BLOCK_SIZE].fill(0);
+            zeroed_disk.write_file(&path, &zeroed_bytes);
+            let expected = restore_and_read_segment(zeroed_disk, is_fleet).await;
+            let result = restore_and_read_segment(unreadable_disk, is_fleet).await;
+            assert!(
+                result == expected,
+                "offset {offset}, is_fleet {is_fleet}, is restored: {}",
+                result.is_some()
+            );
+            damaged_count += usize::from(result.is_some_and(|(damage, _)| !damage.is_empty()));
+        }
+    }
+    assert!(damaged_count >= 2);
 }

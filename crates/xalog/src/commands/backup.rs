@@ -72,9 +72,8 @@ pub fn print_backup_warnings(directory: &Path, report: &CopyReport) {
 
 fn warn_of_missing_index(directory: &Path, report: &CopyReport) {
     if !report.summary.has_checkpoint {
-        eprintln!(
-            "warning: {directory:?} has every record but no index, so a node must read its whole log before it serves"
-        );
+        let content = if report.truncation.is_some() { "no index" } else { "every record but no index" };
+        eprintln!("warning: {directory:?} has {content}, so a node must read its whole log before it serves");
     }
 }
 

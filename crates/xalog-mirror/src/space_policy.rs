@@ -1,7 +1,7 @@
 //! The node's rules for its mirrors' space: how far the cleaner may be ahead of them, and which of them
 //! may discard its copy. `journal/mirror-space.md` has the reasons.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use xalog_engine::RESERVED_INODE_COUNT;
 use xalog_log::{LogTip, Manifest, ReplicaSpace, SegmentId};
@@ -11,6 +11,10 @@ use crate::{
     space_report::SpaceReport,
     tuning::FREE_BYTES_PER_OUTPUT_BYTE,
 };
+
+/// Even a full node waits this long for a snapshot. A mirror that it leaves behind usually has to discard its copy, and
+/// the store tolerates no failure until that is whole again.
+pub const SLOW_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How much the cleaner may write after the last snapshot that a mirror installed. The mirror must
 /// stage all of it before the next snapshot frees anything.

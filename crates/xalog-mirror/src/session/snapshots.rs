@@ -10,7 +10,7 @@ use crate::{
     error::{MirrorError, Result, fail},
     protocol::Link,
     snapshot::Snapshot,
-    space_policy::CleaningBudget,
+    space_policy::{CleaningBudget, SLOW_SNAPSHOT_TIMEOUT},
     transfer::{Pace, Transfer, TransferProgress},
     tuning::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
@@ -156,14 +156,15 @@ impl Session<'_> {
         }
     }
 
-    /// Runs beside a snapshot. One slow disk must not keep the cleaner waiting until the node's volume is full.
+    /// Runs beside a snapshot. One slow disk may delay the cleaner, but must not keep it from freeing a full volume.
     async fn watch_cleaning_budget(&self, transfer: &Transfer) -> Infallible {
+        let start_time = Instant::now();
         loop {
             let manifest = self.set.engine.get_log().get_manifest();
             let is_exceeded = self
                 .inspect(|mirror| mirror.cleaning_budget.is_some_and(|budget| budget.is_exceeded(&manifest)));
             transfer.set_urgent(is_exceeded);
-            if is_exceeded {
+            if is_exceeded && start_time.elapsed() >= SLOW_SNAPSHOT_TIMEOUT {
                 self.stop_waiting_if_urgent();
             }
             sleep(SESSION_RETRY_DELAY).await;

@@ -447,17 +447,28 @@ fn late_snapshots_interrupt_neither_of_two_mirrors() {
     });
 }
 
+#[test]
+fn a_mirror_with_slower_snapshots_than_the_other_keeps_its_copy() {
+    for file_delay_ms in [100, 300, 1000] {
+        check_slower_mirror_keeps_its_copy(Duration::from_millis(file_delay_ms));
+    }
+}
+
 /// An open bug: see `journal/bugs/healthy-follower-discards-its-copy.md`.
 #[test]
 #[should_panic(expected = "a mirror has discarded its copy")]
-fn a_mirror_with_slower_snapshots_than_the_other_keeps_its_copy() {
+fn a_mirror_whose_snapshots_take_over_ten_seconds_keeps_its_copy() {
+    check_slower_mirror_keeps_its_copy(Duration::from_secs(2));
+}
+
+fn check_slower_mirror_keeps_its_copy(file_delay: Duration) {
     build_runtime().block_on(async {
         let mut setup = Setup::start(2, CAPACITY).await;
         setup.node_disk.set_capacity(CAPACITY);
         let row_count = count_rows(50);
         setup.write_rows(0..row_count, Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        setup.network.state.lock().file_delay = file_delay;
         setup.network.state.lock().undelayed_index = Some(1);
         for number in 0..3 * row_count {
             let put = build_put(&(number % row_count).to_be_bytes(), &[2; 7000]);

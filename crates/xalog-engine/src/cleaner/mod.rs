@@ -14,6 +14,7 @@ mod policy;
 mod swap;
 mod sweep;
 mod tuning;
+mod unreadable_victims;
 mod usage;
 
 use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering, time::Duration};
@@ -32,6 +33,7 @@ use self::{
     swap::Swapper,
     sweep::SweepPlan,
     tuning::REPLANNING_FREE_SHARE,
+    unreadable_victims::UnreadableVictims,
 };
 pub use self::{tuning::THREAD_COUNT, usage::measure_space};
 use crate::{
@@ -62,6 +64,7 @@ pub struct Cleaner {
     last_sweep_times: Mutex<Option<Range<Instant>>>,
     /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
     stall_start_time: Mutex<Option<Instant>>,
+    unreadable_victims: UnreadableVictims,
     /// Held during a sweep too, which has claimed the best victims.
     planning_lock: tokio::sync::Mutex<()>,
     /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
@@ -107,6 +110,7 @@ impl Cleaner {
     ) {
         store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         while store.check_running().is_ok() {
+            self.unreadable_victims.release_due_victims(store);
             let requests = self.trigger.take_requests();
             let result = if !requests.is_empty() {
                 let result = self.clean_fully(store, checkpointer).await;
@@ -219,6 +223,9 @@ impl Cleaner {
             Err(CopyError::DamagedVictim(victim, error)) => {
                 tracing::error!(%error, "the cleaner leaves a damaged segment as it is");
                 table.set_availability(victim, Availability::Damaged);
+                if error.is_failed_read() {
+                    self.unreadable_victims.record_failure(victim);
+                }
                 Ok(())
             }
             Err(CopyError::Store(error)) => Err(error),

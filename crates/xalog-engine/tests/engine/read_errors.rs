@@ -154,3 +154,22 @@ async fn a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned() {
     node.disk.make_block_unreadable(path, block_index as u64 * 4096);
     assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), [], "the segment remains");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_cleaner_returns_to_victims_whose_reads_have_failed() {
+    let node = TestNode::create(get_small_options());
+    node.start("row", vec![put("key", "value")], Commit).await.unwrap();
+    // The first scrub, which would also let the cleaner return, has ended by then.
+    sleep(Duration::from_secs(600)).await;
+    let (segment, log) = (SegmentId::from_head_number(0), node.engine.get_log());
+    (0..1000).for_each(|_| node.disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000")));
+    node.overwrite_other_keys(0, 1_000_000).await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(!node.disk.take_injected_faults().is_empty() && log.list_segments().contains(&segment));
+    node.disk.cancel_faults();
+    node.overwrite_other_keys(1, 1_000_000).await;
+    sleep(Duration::from_secs(600)).await;
+    node.engine.clean_log().await.unwrap();
+    assert!(!log.list_segments().contains(&segment), "the segment is still treated as damaged");
+    assert_eq!(node.read_value("key").await.unwrap(), b"value");
+}

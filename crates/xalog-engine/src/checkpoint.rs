@@ -25,7 +25,10 @@ use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 use crate::{
     background::trigger::{Trigger, answer_requests},
     error::StoreError,
-    recovery::counter_recovery::HeldCounters,
+    recovery::{
+        counter_recovery::HeldCounters,
+        lineage::{SealedIdentity, identify_newest_output},
+    },
     space::SpaceNeeds,
     state::{branches::PreparedBranch, released::ReleasedRanges, segments::SegmentTable},
     store_view::StoreView,
@@ -43,7 +46,7 @@ pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint<P = (Vec<PreparedBranch>, HeldCounters)> {
+pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters)> {
     pub store_id: StoreId,
     /// With `position`, a point that the log's history must contain.
     pub incarnation: u64,
@@ -60,6 +63,9 @@ pub struct EncodedBranches {
     /// The file's path, its checked bytes, and the range of the field in them.
     #[serde(skip)]
     file: Option<(PathBuf, Vec<u8>, Range<usize>)>,
+    /// Precedes the branches since format version 3.
+    #[serde(skip)]
+    newest_output: Option<SealedIdentity>,
 }
 
 impl Checkpoint<EncodedBranches> {
@@ -70,7 +76,15 @@ impl Checkpoint<EncodedBranches> {
 
     pub fn decode_file(bytes: Vec<u8>, path: &Path) -> Result<Self, LogError> {
         let (checkpoint, range): (Self, _) = metadata_file::decode_prefix(&bytes, path)?;
-        Ok(Self { prepared: EncodedBranches { file: Some((path.into(), bytes, range)) }, ..checkpoint })
+        let (newest_output, rest) = match metadata_file::peek_version(&bytes) {
+            Some(..=2) => (None, &bytes[range.clone()]),
+            _ => metadata_file::decode_fields(&bytes[range.clone()], path)?,
+        };
+        let range = range.end - rest.len()..range.end;
+        Ok(Self {
+            prepared: EncodedBranches { file: Some((path.into(), bytes, range)), newest_output },
+            ..checkpoint
+        })
     }
 
     pub fn get_file_bytes(&self) -> &[u8] {
@@ -79,6 +93,10 @@ impl Checkpoint<EncodedBranches> {
 }
 
 impl EncodedBranches {
+    pub fn get_newest_output(&self) -> Option<SealedIdentity> {
+        self.newest_output
+    }
+
     pub fn decode_branches(self) -> Result<(Vec<PreparedBranch>, HeldCounters), StoreError> {
         let Some((path, bytes, range)) = self.file else { return Ok(Default::default()) };
         let decode = || match metadata_file::decode_fields(&bytes[range], &path)? {
@@ -322,6 +340,7 @@ impl Checkpointer {
         store.environment.yield_at("checkpoint.after_flush").await;
 
         store.log.persist_incarnations()?;
+        let newest_output = identify_newest_output(store.log, &segments)?;
         let index_pin = state.index.pin_state();
         let checkpoint = Checkpoint {
             store_id: store.log.get_store_id(),
@@ -330,7 +349,7 @@ impl Checkpointer {
             index: index_pin.get_state(),
             segments,
             released: released.clone(),
-            prepared: (prepared, counters),
+            prepared: (newest_output, prepared, counters),
         };
         self.record_base_length(&checkpoint.index, &checkpoint.segments, &released);
         let file_length = metadata_file::measure_length(&checkpoint);

@@ -29,7 +29,10 @@ use crate::{
     format::records::{LogRecord, decode_record},
     format::value_damage::has_only_value_damage,
     options::EngineOptions,
-    recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
+    recovery::{
+        INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, lineage::check_lineage, read_checkpoint,
+        replay::replay_tail,
+    },
     state::{State, branches::BranchTable},
 };
 
@@ -94,6 +97,7 @@ impl OfflineStore {
         let state = read_checkpoint(&environment, &index_directory, &directory.get_manifest())
             .and_then(|checkpoint| {
                 let Some(mut checkpoint) = checkpoint else { return Ok(None) };
+                check_lineage(&directory, &checkpoint)?;
                 position = Some(checkpoint.position);
                 let (branches, counters) = std::mem::take(&mut checkpoint.prepared).decode_branches()?;
                 let recovered =

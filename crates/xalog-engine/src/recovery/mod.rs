@@ -1,6 +1,7 @@
 //! Opening a store: the checkpoint, then the log's tail, then the locks.
 
 pub mod counter_recovery;
+pub mod lineage;
 mod lock_recovery;
 pub mod log_sort;
 pub mod ownership;
@@ -39,6 +40,7 @@ use crate::{
     options::EngineOptions,
     recovery::{
         counter_recovery::HeldCounters,
+        lineage::check_lineage,
         lock_recovery::{RestoredLocks, recover_with_locks, restore_locks},
         ownership::{check_standalone, check_store_names_unused, find_entry},
         rebuild::rebuild_state,
@@ -212,6 +214,7 @@ fn assemble_node(
         StateSource::Checkpoint(replays) => {
             let checkpoint =
                 read_checkpoint_or_copy(environment, &index_directory, &log.get_directory().get_manifest())?;
+            checkpoint.iter().try_for_each(|checkpoint| check_lineage(log.get_directory(), checkpoint))?;
             let replay =
                 checkpoint.as_ref().and_then(|checkpoint| replays.select_replay(checkpoint.get_file_bytes()));
             (checkpoint, replay)

@@ -12,6 +12,7 @@ mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;
 mod first_vote;
+mod foreign_checkpoint;
 mod format;
 mod full_volume;
 mod large_branch_scans;

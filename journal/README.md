@@ -108,15 +108,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Open
 
-- [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
-- [Another Atomikos application in the log directory keeps a JVM from restarting](bugs/atomikos-other-jvm-blocks-restart.md)
-- [Under Atomikos, another manager's log claims the transactions of a lost log](bugs/atomikos-other-managers-tmlog-claims-branches.md)
-- [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md) (open, in part)
+- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md)
+- [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
-- [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md) (open, in part)
-- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
-- [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
@@ -126,10 +121,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md) (open, in part)
 - [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (open, in part)
 - [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md) (open, in part)
-- [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md)
+- [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
-- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md) (open, in part)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
 - [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
 - [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
@@ -140,27 +134,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
-- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
-- [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
-- [Narayana never repeats a commit that PostgreSQL has answered with `XAER_RMERR`](bugs/narayana-auto-commit-off-blocks-recovery.md)
-- [Narayana reverses a logged commit when PostgreSQL answers that its branch is busy](bugs/narayana-busy-database-branch-rolls-back-nodes.md) (open, in part)
-- [After a failed rollback in PostgreSQL, Narayana leaves a node's branch in doubt](bugs/narayana-failed-rollback-stays-in-doubt.md)
-- [Narayana throws `RollbackException` for a transaction that then commits](bugs/narayana-reports-rollback-of-commit.md) (open, in part)
-- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md)
+- [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
-- [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
-- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
-- [A mirrored or restored node reads its whole log before it uses the copy of its checkpoint](bugs/replica-ignores-checkpoint-copy.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
-- [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
-- [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md) (open, in part)
-- [One stalled follower makes a group refuse values](bugs/stalled-follower-refuses-values.md)
-- [A leader whose `index/` volume stalls stays if its log's volume fills first](bugs/stalled-index-fills-log-and-keeps-leader.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
@@ -169,6 +150,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Closed
 
+- [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
@@ -183,14 +165,19 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An interrupt blocks Atomikos's commit for ever, or makes a known outcome unknown](bugs/atomikos-interrupt-hangs-commit.md)
 - [Atomikos deletes a commit while a database's pool is not registered](bugs/atomikos-late-pool-splits-booking.md)
 - [Atomikos's nested transactions split bookings and backups, and leave branches in doubt](bugs/atomikos-nested-transactions.md)
+- [Another Atomikos application in the log directory keeps a JVM from restarting](bugs/atomikos-other-jvm-blocks-restart.md)
+- [Under Atomikos, another manager's log claims the transactions of a lost log](bugs/atomikos-other-managers-tmlog-claims-branches.md)
 - [Atomikos's recovery rolls back branches of a running transaction, which then commits elsewhere](bugs/atomikos-recovery-rolls-back-live-transaction.md)
 - [A second upgrade ignores the resources that Atomikos used during a downgrade](bugs/atomikos-reupgrade-forgets-resource-name.md)
+- [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md)
 - [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
 - [An Atomikos JVM cannot restart after another in its directory has registered a further node](bugs/atomikos-shared-directory-blocks-restart.md)
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
 - [A fleet backup replaces the only consistent cut with a fleet that is restored in part](bugs/backup-replaces-cut-with-mixed-fleet.md)
+- [A bad sector in a mirror's unused space hid its intact batches](bugs/bad-sector-hides-mirror-batches.md)
+- [A bad sector on a node with mirrors was never repaired](bugs/bad-sector-is-never-repaired.md)
 - [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
 - [On a full volume, branches that start with a delete and are rolled back use up the reserve](bugs/cancelled-deletes-consume-the-reserve.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
@@ -218,6 +205,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
 - [A segment with a damaged live value keeps every later tombstone](bugs/damaged-value-pins-tombstones.md)
+- [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
 - [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
 - [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
@@ -225,6 +213,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
+- [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
+- [A node started alone on the word of a mirror that it was dropping](bugs/dropping-witness-hides-promotion.md)
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
@@ -233,6 +223,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
+- [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
+- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
@@ -241,6 +233,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
+- [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
 - [A healthy group on equal volumes stops after deletes that large branches follow](bugs/full-follower-stops-group.md)
 - [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
@@ -269,6 +262,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Single decisions can take the checkpoint's space when the cleaner is slow](bugs/k29-decisions-take-checkpoint-space.md)
 - [The Python client goes on with an old disk](bugs/k3-python-client-uses-old-disk.md)
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
+- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
@@ -281,6 +275,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
+- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
 - [Key locks took twice the memory that they were charged](bugs/lock-memory-undercharged.md)
@@ -293,27 +288,35 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A catch-up from an old mirror erases an accepted loss, and recovery then splits commits](bugs/mirror-erases-accepted-loss.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
 - [A copy whose `index/` is missing receives no batch](bugs/mirror-without-index-directory-never-joins.md)
+- [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
+- [Narayana never repeats a commit that PostgreSQL has answered with `XAER_RMERR`](bugs/narayana-auto-commit-off-blocks-recovery.md)
+- [Narayana reverses a logged commit when PostgreSQL answers that its branch is busy](bugs/narayana-busy-database-branch-rolls-back-nodes.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [Narayana's recovery lacks the client's orphan filters until registerClients runs](bugs/narayana-early-recovery-ignores-ranges.md)
+- [After a failed rollback in PostgreSQL, Narayana leaves a node's branch in doubt](bugs/narayana-failed-rollback-stays-in-doubt.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)
 - [Narayana's old store is not imported, although the user follows the errors' advice](bugs/narayana-import-is-skipped.md)
 - [With a wrapping plugin, Narayana deletes a commit whose branch a standby does not list](bugs/narayana-named-pool-standby-drops-commit.md)
 - [One failed read of a commit record makes recovery roll back an acknowledged booking](bugs/narayana-read-error-expires-commit-record.md)
 - [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
+- [Narayana throws `RollbackException` for a transaction that then commits](bugs/narayana-reports-rollback-of-commit.md)
 - [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
+- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
+- [A member's old index points into another leader's segment, and the group loses rows](bugs/old-index-names-other-leaders-segment.md)
 - [After an upgrade, each concurrent read of a large old batch verified all of it again](bugs/old-large-batch-overloads-reads.md)
 - [The backup of a lost decision log splits a commit of the log that replaced it](bugs/old-log-releases-run-of-replacement-log.md)
 - [An old decision log releases the outcomes of a run that left no marks, and so splits its commit](bugs/old-log-releases-unmarked-epoch.md)
+- [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
@@ -324,6 +327,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
+- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
@@ -332,25 +336,30 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`Branch.rollback()` leaves a prepared branch in doubt, without an error](bugs/python-prepared-branch-ignores-rollback.md)
 - [Python reports a refused decision as work to be retried](bugs/python-refused-decision-looks-retryable.md)
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
+- [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
 - [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
 - [A node accepted any image of a mirror that it was repairing](bugs/repaired-mirror-loses-its-tip.md)
+- [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
 - [A segment that the cleaner once found damaged was never cleaned again](bugs/repaired-segment-is-never-cleaned.md)
 - [A follower listed an incarnation twice, and the store then contradicted its own history](bugs/repeated-incarnation-marks-store-stale.md)
 - [A replaced leader answers from its stale state](bugs/replaced-leader-answers-writes.md)
 - [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
+- [A mirrored or restored node read its whole log before it used the copy of its checkpoint](bugs/replica-ignores-checkpoint-copy.md)
 - [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
 - [After a correct fleet restore, `resolve` calls atomic transactions not atomic](bugs/resolve-calls-restored-fleet-not-atomic.md)
 - [`xalog resolve` blames a node that is down when a running one refuses its requests](bugs/resolve-hides-refusal.md)
 - [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
 - [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
+- [One unreadable block in a backup's segment makes `restore` copy nothing](bugs/restore-copies-nothing-at-bad-sector.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
+- [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
@@ -363,17 +372,21 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
 - [An upgraded JVM fails to start while a JVM of 0.2.0 books in the same directory](bugs/shared-directory-import-fails-under-load.md)
 - [A short catch-up from a mirror drops an accepted loss](bugs/short-catch-up-drops-accepted-loss.md)
+- [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
 - [An old decision log that has run with a slow clock splits a commit of a lost run](bugs/slow-clock-hides-lost-run.md)
 - [After `accept-data-loss` with an unset clock, one old client marks the store stale again](bugs/slow-clock-lets-client-undo-accepted-loss.md)
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
+- [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
 - [The leader hint of an earlier search gives a pinned client a final `STALE_STORE` from a healthy group](bugs/stale-leader-hint-ends-search.md)
 - [The procedures for a stale disk and an accepted loss leave out the other copies](bugs/stale-replicated-store-procedure.md)
 - [A follower whose disk stalled during its catch-up filled the leader's volume](bugs/stalled-catch-up-fills-leader.md)
+- [One stalled follower makes a group refuse values](bugs/stalled-follower-refuses-values.md)
+- [A leader whose `index/` volume stalls stays if its log's volume fills first](bugs/stalled-index-fills-log-and-keeps-leader.md)
 - [A leader whose `index/` volume stalled was never replaced](bugs/stalled-index-volume-keeps-leader.md)
 - [A log collector that stopped reading hung every request](bugs/stalled-log-reader-hangs-requests.md)
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
@@ -389,6 +402,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A TLS renewal with unchanged names is refused](bugs/tls-renewal-with-same-names-refused.md)
 - [A torn write of the Java decision log's synced length keeps the JVM from starting](bugs/torn-length-block-refuses-start.md)
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
+- [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
 - [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
@@ -405,7 +419,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)
+- [After an upgrade through 0.2.0, `Rollback` proved the rollback of a commit that had expired under 0.1.0](bugs/upgrade-through-0.2.0-proves-rollback-of-commit.md)
 - [A new Narayana log claims the processes of a lost one](bugs/upgraded-narayana-lost-log-rolls-back-database.md)
+- [`verify` reported an unreadable checkpoint as damage to the log](bugs/verify-calls-unreadable-checkpoint-log-damage.md)
 - [`verify` passed backups that `restore` refuses](bugs/verify-passes-unrestorable-backup.md)
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)

@@ -240,6 +240,13 @@ impl DiskSpace {
         count > 0 && count > get_rollback_limit(log)
     }
 
+    /// A failed one-phase commit leaves an outcome and deletes no row, and [`Self::check_start`] does not limit it.
+    pub fn record_failed_commit(&self) {
+        if self.is_limit_reached(WriteKind::FreesNothing) {
+            self.empty_delete_count.fetch_add(1, Relaxed);
+        }
+    }
+
     /// Follows the admission of the record of `workspace`.
     pub fn record_deletes(&self, workspace: &Workspace) {
         if !self.is_limit_reached(WriteKind::FreesNothing) {

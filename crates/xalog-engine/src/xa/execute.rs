@@ -161,6 +161,9 @@ impl Node {
             let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
             Ok(Reply::new(response, durable_at))
         });
+        if reply.is_err() && completion == Completion::Commit {
+            self.space.record_failed_commit();
+        }
         reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
     }
 

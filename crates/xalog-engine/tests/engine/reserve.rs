@@ -7,8 +7,10 @@ use xalog_engine::EngineOptions;
 use xalog_log::metadata_file;
 use xalog_platform::simulated_disk::{IoKind, SimulatedDisk};
 use xalog_proto::{
+    BranchState, Check,
     Completion::{self, Commit, Prepare, Unspecified},
     ErrorCode, ExecuteRequest, Operation, RollbackCondition, RollbackRequest,
+    operation::Kind,
 };
 
 use crate::support::*;
@@ -212,6 +214,28 @@ async fn deletes_that_are_rolled_back_leave_the_reserve_for_other_deletes() {
         })
         .await;
     }
+}
+
+/// Sends one-request deletes of `key` whose `Check` fails.
+async fn check_deletes_after_failed_checks(key: &str) {
+    check_deletes_after_outcomes(async |node, name| {
+        let check = Kind::Check(Check { key: key.into(), expected_value: Some(b"other".into()) });
+        let operations = vec![Operation { kind: Some(check) }, delete(key)];
+        node.start(name, operations, Commit).await.unwrap_err().state() == BranchState::RolledBack
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_deletes_of_absent_rows_leave_the_reserve_for_other_deletes() {
+    check_deletes_after_failed_checks("absent").await;
+}
+
+/// An open bug: see `journal/bugs/failed-deletes-of-existing-rows-consume-the-reserve.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn failed_deletes_of_existing_rows_leave_the_reserve_for_other_deletes() {
+    check_deletes_after_failed_checks("row0").await;
 }
 
 #[tokio::test(start_paused = true)]

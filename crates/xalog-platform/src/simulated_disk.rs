@@ -131,6 +131,7 @@ struct DiskState {
     generation: u64,
     writeback: Writeback,
     capacity: u64,
+    max_file_count: Option<u64>,
     /// Of each directory whose files are on a volume of their own.
     volume_capacities: BTreeMap<PathBuf, u64>,
     cache_miss_probability: f64,
@@ -191,6 +192,11 @@ impl DiskState {
     fn get_used_block_count(&self) -> u64 {
         let live_inodes = self.inodes.values().filter(|inode| inode.is_linked || inode.handle_count > 0);
         live_inodes.map(|inode| inode.allocated_block_count).sum()
+    }
+
+    fn count_free_inodes(&self) -> Option<u64> {
+        let live_inodes = self.inodes.values().filter(|inode| inode.is_linked || inode.handle_count > 0);
+        self.max_file_count.map(|max_count| max_count.saturating_sub(live_inodes.count() as u64))
     }
 
     /// The index in `volume_capacities` of the volume that holds `path`.
@@ -266,6 +272,7 @@ impl SimulatedDisk {
             generation: 0,
             writeback: Writeback::Random,
             capacity: 1 << 40,
+            max_file_count: None,
             volume_capacities: BTreeMap::new(),
             cache_miss_probability: 0.25,
             scheduled_faults: Vec::new(),
@@ -347,6 +354,11 @@ impl SimulatedDisk {
     /// Beyond `capacity` bytes, new blocks and new files fail with `ENOSPC`. Overwrites still work.
     pub fn set_capacity(&self, capacity: u64) {
         self.state.lock().capacity = capacity;
+    }
+
+    /// Beyond `max_file_count` files on all volumes, new files fail with `ENOSPC`. Directories take no inode.
+    pub fn set_max_file_count(&self, max_file_count: u64) {
+        self.state.lock().max_file_count = Some(max_file_count);
     }
 
     /// Puts the files of the existing `directory` on a volume of their own.

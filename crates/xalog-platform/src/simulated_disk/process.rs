@@ -47,7 +47,9 @@ impl Process {
 impl FileSystem for Process {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let mut state = self.start_operation(IoKind::Create, path)?;
-        if state.find_inode(path).is_err() && state.get_free_block_count(path) == 0 {
+        if state.find_inode(path).is_err()
+            && (state.get_free_block_count(path) == 0 || state.count_free_inodes() == Some(0))
+        {
             return Err(Errno::NOSPC.into());
         }
         state.create_file(path)?;
@@ -131,6 +133,10 @@ impl FileSystem for Process {
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         Ok(self.lock_state()?.get_free_block_count(path) * BLOCK_SIZE as u64)
+    }
+
+    fn count_free_inodes(&self, _path: &Path) -> io::Result<Option<u64>> {
+        Ok(self.disk.state.lock().count_free_inodes())
     }
 
     fn get_volume_id(&self, path: &Path) -> io::Result<u64> {

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
-use xalog_engine::Engine;
+use xalog_engine::{Engine, RESERVED_INODE_COUNT};
 use xalog_mirror::drop_mirrors_offline;
 use xalog_platform::{
     simulated_disk::{Fault, SimulatedDisk},
@@ -602,4 +602,37 @@ fn a_large_record_waits_for_the_mirror_no_longer_than_its_remaining_time() {
         assert!(matches!(&response, Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull));
         assert_eq!(start_time.elapsed().as_millis() / 100, 5, "in simulated time: {response:?}");
     });
+}
+
+/// Other files take every free inode of the only mirror, and overwrites start after `write_delay`.
+fn check_overwrites_after_inode_exhaustion(write_delay: Duration) {
+    build_runtime().block_on(async {
+        let setup = Setup::start(1, 100 * CAPACITY).await;
+        let disk = &setup.mirror_disks[0];
+        setup.stop_mirror(0);
+        disk.set_max_file_count(10_000);
+        setup.start_mirror(0);
+        sleep(Duration::from_secs(60)).await;
+        let reserved_files = disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"));
+        assert_eq!(reserved_files.len() as u64, RESERVED_INODE_COUNT);
+        disk.set_max_file_count(disk.list_files("/").len() as u64);
+        sleep(write_delay).await;
+        for number in 0..600u64 {
+            let put = build_put(&(number % 10).to_be_bytes(), &[1; 20_000]);
+            try_commit(setup.get_engine(), format!("put{number}"), put).await;
+        }
+        commit_when_admitted(setup.get_engine(), "delete", build_delete(&0u64.to_be_bytes())).await;
+    });
+}
+
+#[test]
+fn the_store_answers_after_the_only_mirror_has_reported_its_lack_of_inodes() {
+    check_overwrites_after_inode_exhaustion(Duration::from_secs(60));
+}
+
+/// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
+#[test]
+#[should_panic(expected = "a commit hangs")]
+fn the_store_answers_after_fast_writes_before_the_only_mirror_reports_its_lack_of_inodes() {
+    check_overwrites_after_inode_exhaustion(Duration::ZERO);
 }

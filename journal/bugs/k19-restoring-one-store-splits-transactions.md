@@ -10,4 +10,4 @@ Scripts: none (K19)
 - **Still open, later transactions:** Their rows were only in the lost records. Run 1 commits on A and B after B's backup, and run 2 commits the same rows on A alone. Once the manager has forgotten the transaction and B is restored, the two leave the same files. Undoing A's part needs a fleet restore, which splits nothing, and the store serves only after `accept-data-loss`. No fix is left to try.
 - **Test:** `end_to_end/backup.rs`, `a_restored_store_serves_only_after_its_loss_is_accepted`; `end_to_end/fleet/cut.rs`, `only_an_operator_or_a_fleet_restore_rolls_back_a_foreign_vote_from_before_an_accepted_loss`, and `restoring_one_store_keeps_later_transactions_atomic`, which is expected to fail.
 - **Regression:** The refusal ended each pass of the Java client's `OrphanResolver`, so no later orphan on that node was decided (coordinator8/refused-rollback-blocks-jta-orphans). It now warns and goes on. `LostDecisionTest.rollbackThatARestoredStoreRefusesDelaysNoOtherOrphan` tests it.
-- **Regression:** The refusal also met [the proven rollback of a vote of 0.1.0](node-refuses-coordinator-rollback-of-0.1.0-vote.md), which is fixed.
+- **Regression:** The refusal also met [the proven rollback of a vote of 0.1.0](node-refuses-coordinator-rollback-of-0.1.0-vote.md), which is fixed in part.

@@ -95,6 +95,11 @@ impl TransactionId {
         if self < FORMAT_BOUNDARY { LEGACY_FORMAT_ID } else { FORMAT_ID }
     }
 
+    /// Whether a node's `outcome_retention` applies, so that a participant without a record may have committed.
+    pub fn can_outcome_expire(self) -> bool {
+        self.get_format_id() == LEGACY_FORMAT_ID
+    }
+
     pub fn get_successor(self) -> Self {
         // Saturates because a node may list any XID, including one that no coordinator created.
         Self { sequence: self.sequence.saturating_add(1), ..self }

@@ -69,8 +69,9 @@ impl Shared {
                 None => Err(Undecided::Unanswered(missing_stores)),
             };
         }
-        // A retired store may have committed its branch.
-        if has_accepted_loss && !has_open_branch && !stores.iter().any(is_retired) {
+        // A retired store may have committed its branch, and so may one whose outcome can expire.
+        if has_accepted_loss && !has_open_branch && !stores.iter().any(is_retired) && !id.can_outcome_expire()
+        {
             let xid = self.id.encode_xid(id);
             tracing::warn!(%xid, "an accepted loss of data has discarded a commit on every participant");
             self.recovery_results.discarded_xids.lock().push(xid);

@@ -9,7 +9,7 @@ use xalog_proto::{GetBranchRequest, Request};
 use crate::{
     Decision, StoreKey,
     id::TransactionId,
-    inquiry::{Answer, CommitRule, MissingAnswer, Undecided, collect_decision},
+    inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
     one_sync::{MarkedTransaction, ResponseResult, call_store},
     shared::Shared,
     table::{Entry, Participant, Phase, Progress},
@@ -64,8 +64,12 @@ impl Shared {
         stores: &[StoreKey],
     ) -> Result<Decision, Undecided> {
         let ask_store = |&store: &StoreKey| {
-            self.get_branch(id, store)
-                .map(|result| Answer::from_branch_result(result).ok_or(MissingAnswer::Unanswered))
+            self.get_branch(id, store).map(move |result| {
+                let mut answer = Answer::from_branch_result(result).ok_or(MissingAnswer::Unanswered)?;
+                answer.may_have_lost_records |=
+                    answer.evidence == Evidence::NotVoted && id.can_outcome_expire();
+                Ok(answer)
+            })
         };
         let commit_rule = if self.epochs.contains_epoch(id.epoch) {
             CommitRule::LogWithoutCommit

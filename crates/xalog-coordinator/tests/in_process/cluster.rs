@@ -141,6 +141,8 @@ struct Server {
 pub struct Node {
     pub directory: PathBuf,
     pub proxy: Proxy,
+    /// Applies from the next start.
+    pub outcome_retention: Option<Duration>,
     server: Option<Server>,
 }
 
@@ -153,7 +155,12 @@ impl Node {
         let options = ServerOptions {
             thread_count: std::num::NonZeroUsize::MIN,
             data_directory: self.directory.clone(),
-            engine: EngineOptions { segment_size: 1 << 20, cache_size: 4 << 20, ..EngineOptions::default() },
+            engine: EngineOptions {
+                segment_size: 1 << 20,
+                cache_size: 4 << 20,
+                outcome_retention: self.outcome_retention,
+                ..EngineOptions::default()
+            },
             listen_address: "127.0.0.1:0".parse().unwrap(),
             metrics_address: None,
             tls: None,
@@ -296,7 +303,8 @@ impl Cluster {
         let directory = TempDir::new().unwrap();
         let start_node = async |index| {
             let directory = directory.path().join(format!("node-{index}"));
-            let mut node = Node { directory, proxy: Proxy::start().await, server: None };
+            let mut node =
+                Node { directory, proxy: Proxy::start().await, outcome_retention: None, server: None };
             node.create_store();
             node.start().await;
             node
@@ -314,13 +322,19 @@ impl Cluster {
 
     /// Its only record is the epoch record of format versions 1 and 2, which is variant 0.
     pub async fn create_log_of_earlier_release(&self, coordinator_id: [u8; 8], epoch: u64) {
+        self.create_decision_log(&[RecordBuffer::encode(&(0u8, coordinator_id, epoch), 64)]).await;
+    }
+
+    pub async fn create_decision_log(&self, records: &[RecordBuffer]) {
         let (environment, directory) =
             (Environment::from_os(), self.get_coordinator_directory().join("decisions"));
         create_log(&environment, &directory).unwrap();
         let mut log = RecoveringLog::open(&environment, &directory, LogOptions::default()).unwrap();
         log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
         let log = log.start().unwrap();
-        log.append(&RecordBuffer::encode(&(0u8, coordinator_id, epoch), 64));
+        for record in records {
+            log.append(record);
+        }
         log.wait_until_durable(log.get_end_position().sequence).await.unwrap();
         log.close().await;
     }

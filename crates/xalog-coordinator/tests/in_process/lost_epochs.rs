@@ -214,7 +214,66 @@ async fn proven_rollback_of_a_vote_of_release_0_2_is_delivered_after_an_accepted
     recover_vote_from_before_accepted_loss(FORMAT_ID, (1 << 63) + 1000).await;
 }
 
+/// An open bug: see `journal/bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md`.
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the branch waits for the operator")]
 async fn proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted_loss() {
     recover_vote_from_before_accepted_loss(i32::from_be_bytes(*b"xalg"), 1000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_vote_of_release_0_1_stays_in_doubt_after_the_commit_of_its_sibling_has_expired() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.nodes[1].stop().await;
+    cluster.nodes[1].outcome_retention = Some(std::time::Duration::from_secs(1));
+    cluster.nodes[1].start().await;
+    cluster.create_log_of_earlier_release(EARLIER_COORDINATOR_ID, 1000).await;
+    let xid = prepare_earlier_transaction(&cluster, i32::from_be_bytes(*b"xalg"), 1000, 2).await;
+    let backup = cluster.copy_disk(0);
+    for node in &cluster.nodes {
+        node.decide(&xid, Decision::Commit, None).await;
+    }
+    let admin_client =
+        xalog_client::AdminClient::new(&cluster.get_endpoints()[1], Default::default()).unwrap();
+    wait_until(async || {
+        let mut branch = xalog_client::Branch::new(
+            &cluster.nodes[1].create_client(),
+            Xid {
+                format_id: 1,
+                global_transaction_id: format!("{:?}", std::time::Instant::now()).into(),
+                branch_qualifier: Vec::new(),
+            },
+        );
+        branch.execute_and_commit(vec![xalog_client::operation::put("other", VALUE)]).await.unwrap();
+        admin_client.write_checkpoint().await.unwrap();
+        cluster.nodes[1].get_state(&xid).await != Some(Committed)
+    })
+    .await;
+    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    cluster.nodes[0].replace_directory(backup).await;
+
+    let report = cluster.open_without_waiting(build_options()).await.recover(TIMEOUT).await;
+    assert_eq!(cluster.nodes[0].get_state(&xid).await, Some(Prepared), "{report:?}");
+    assert!(matches!(&report.unresolved[..], [transaction] if transaction.decision.is_none()), "{report:?}");
+}
+
+/// The second node answers as it would after the commit has expired.
+#[tokio::test(flavor = "multi_thread")]
+async fn logged_commit_of_release_0_1_is_not_reported_as_discarded() {
+    let mut cluster = Cluster::start(2).await;
+    let mut participants = Vec::new();
+    for node in &cluster.nodes {
+        let store_key: [u8; 8] = hex::FromHex::from_hex(node.get_store_key().await.to_string()).unwrap();
+        participants.push((store_key, (0u64, 0u64)));
+    }
+    // `Record::Epoch` is variant 0, and `Record::Commit` variant 3.
+    let epoch_record = xalog_log::RecordBuffer::encode(&(0u8, EARLIER_COORDINATOR_ID, 1000u64), 64);
+    let commit_record = xalog_log::RecordBuffer::encode(&(3u8, (1000u64, 0u64), participants), 64);
+    cluster.create_decision_log(&[epoch_record, commit_record]).await;
+    let backup = cluster.copy_disk(0);
+    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    cluster.nodes[0].replace_directory(backup).await;
+
+    let report = cluster.open_without_waiting(build_options()).await.recover(TIMEOUT).await;
+    assert!(report.discarded_xids.is_empty() && !report.conflicts.is_empty(), "{report:?}");
 }

@@ -247,16 +247,29 @@ async fn old_client_does_not_undo_a_loss_that_was_accepted_with_an_unset_clock()
     assert_old_client_does_not_undo_loss(&mut cluster, backup, UNSET_CLOCK_OFFSET_MS).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_an_earlier_loss() {
+/// Restores one backup with a slow clock, and again `second_restore_delay_ms` after the loss that it has accepted.
+async fn restore_twice_after_accepted_loss(second_restore_delay_ms: i64) {
     let mut cluster = Cluster::start(1).await;
     let backup = cluster.copy_disk(0);
     accept_loss_with_clock_offset(&backup, 0);
     cluster.nodes[0].replace_directory(backup).await;
-    // The second restore of the same backup has a correct clock, two hours after the first loss.
-    for (backup, clock_offset_ms) in [(cluster.copy_disk(0), -3_600_000), (cluster.copy_disk(0), 7_200_000)] {
+    for (backup, clock_offset_ms) in
+        [(cluster.copy_disk(0), -3_600_000), (cluster.copy_disk(0), second_restore_delay_ms)]
+    {
         assert_old_client_does_not_undo_loss(&mut cluster, backup, clock_offset_ms).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_an_earlier_loss() {
+    restore_twice_after_accepted_loss(7_200_000).await;
+}
+
+/// An open bug: see `journal/bugs/slow-clock-step-blocks-second-restore.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the store is stale")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_soon_after_one_with_a_slow_clock() {
+    restore_twice_after_accepted_loss(600_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

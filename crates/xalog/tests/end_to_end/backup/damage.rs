@@ -195,6 +195,23 @@ async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
     assert!(second_segment.exists(), "no segment is restored");
 }
 
+/// An open bug: see `journal/bugs/intact-checkpoint-prevents-prefix-restore.md`.
+#[tokio::test]
+#[should_panic(expected = "no log is restored")]
+async fn a_backup_that_lacks_a_segment_before_its_checkpoint_restores_its_earlier_records() {
+    let mut fixture = Fixture::start_with_backup().await;
+    // New keys, because overwrites would start the cleaner.
+    let client = fixture.node.create_client();
+    for index in 0..100 {
+        try_put(&client, &format!("later-row-{index}"), vec![0; 10_000]).await.unwrap();
+    }
+    fixture.node.run_command(&["checkpoint"]).assert_success();
+    fixture.back_up().assert_success();
+    fs::remove_file(fixture.backup_directory.join("log/head-000000000001.segment")).unwrap();
+    assert_eq!(fixture.restore("restored", &[]).exit_code, Some(8));
+    assert!(fixture.node.process.data_directory.join("log/manifest").exists(), "no log is restored");
+}
+
 /// Returns the fixture after a restore that has failed. The damaged batch overwrites `a-slot`.
 async fn restore_with_damaged_checkpoint_batch(is_cleaned: bool) -> Fixture {
     let mut fixture = Fixture::start_with_backup().await;

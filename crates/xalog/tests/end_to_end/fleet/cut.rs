@@ -95,6 +95,28 @@ async fn every_member_of_a_restored_group_reports_the_first_vote() {
     assert!(first_vote_time.is_some());
 }
 
+/// An open bug: see `journal/bugs/failover-keeps-outdated-restore-record.md`.
+#[tokio::test]
+#[should_panic(expected = "only the leader has the restore")]
+async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
+    let (group, store_id) = start_restored_group().await;
+    let leader = &group.members[group.wait_for_leader().await];
+    let client = AdminClient::new(&leader.get_endpoint(), build_client_options()).unwrap();
+    // The periodic transfer of the manifest can coincide with one request, but not with all.
+    for restore_time_unix_ms in 1..=20 {
+        let restore =
+            xalog_proto::StoreRestore { store_id: hex::decode(&store_id).unwrap(), restore_time_unix_ms };
+        client.record_restores(vec![restore.clone()]).await.unwrap();
+        let members = group.members.iter().filter(|member| {
+            let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
+            let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+            xalog_mirror::read_restored_cut(&manifest.properties)
+                .is_some_and(|cut| cut.earlier_restores.contains(&restore))
+        });
+        assert!(members.count() >= 2, "only the leader has the restore");
+    }
+}
+
 #[tokio::test]
 async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_emptied() {
     let (group, store_id) = start_restored_group().await;

@@ -1,6 +1,6 @@
 # Changed tests
 
-A failing fault test calls for a fix of the system. A test that is itself wrong may be replaced only by one as strict. A model that wrote none of these changes read each change to an existing test, checker, model or planted bug in `0efec45..6540486`. It ran only the restored tests; the other verdicts come from reading.
+A failing fault test calls for a fix of the system. A test that is itself wrong may be replaced only by one as strict. A model that wrote none of these changes read each change to an existing test, checker, model or planted bug in `0efec45..6540486`, and another those in `535c3ea..c845125`. They ran only the restored tests; the other verdicts come from reading.
 
 ## Weaker than necessary, and restored
 
@@ -10,6 +10,9 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | Mirrored campaign: a successor with two mirrors and no promotion always waits for redundancy (3bf95e9) | Every schedule in which that successor stops before its mirrors have caught up | Undone. The 560 seeds reach each required event without it |
 | Simulated corruption: no file causes a rebuild, since the checkpoint has a copy (92bc9f2) | Random damage to a checkpoint never reached the rebuild | Each such damage also runs without the copy, and must rebuild |
 | Planted bug `threads-counter-unlocked-before-insert` (stale before these commits) | It applied by fuzz, inside the loop, and so planted another bug | Refreshed, and caught by `counter_threads`. `check-planted-bugs` permits no fuzz |
+| `tolerate_full_mirrors` allowed 300 ms of `STORAGE_FULL` after every start in a round with a filled volume (d28f892) | It hid [a wrong refusal](bugs/new-mirror-with-room-is-noticed-late.md) in seed 1098, and also covered starts that had not waited | Restored in part: only a start of 100 ms or more has the allowance, because the unpatched run of `check-planted-bugs` would stop at that seed. The refusal has an expected failure. 12,000 schedules have no violation |
+| `a_fleet_is_backed_up_after_a_restore_with_one_fast_clock` runs `status` before the first vote (151013a) | That is the manual's order, but the old one [still fails](bugs/fast-clock-at-restore-blocks-backups.md), and the bug was marked as fixed | The old order is an expected failure again, and the bug is open in part |
+| The test of an omitted endpoint in `lost_epochs.rs` waits for a commit instead of `recover` (efd02fc) | The assertion that the owner's recovery is complete | Restored, and it passes. It does not hold in the new case with a replaced store, which the owner has not retired |
 
 ## Accepts more, for a reason
 
@@ -21,6 +24,9 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `reserve.rs`: two repairs with zeroed tables replace the one with deleted tables on a volume without a free byte (6719340) | No index could fit there. The new tests also read every key. A repair [still needs the space of the lost tables](bugs/k27-index-repair-needs-free-space.md) |
 | `participants_are_found_by_store_id_after_the_endpoint_list_changes` uses a short `delivery_timeout` (3147db7) | Same assertions. Recovery now waits that long for a silent participant. The split that can follow has an expected failure |
 | `recordcheck` has no `-strict`, unlike the checker that it came from | Three of the four tolerated deviations are now always anomalies. A [first `Execute` that repeats after a restart](bugs/k65-duplicate-first-execute.md) is only counted, as by that checker's default. Its faults, limits and workload are kept |
+| `removed_member_that_has_restarted_is_no_witness` cuts off the retained follower (f21de63) | Weaker: two restarted followers now witness together, which is [the fix](bugs/k33-restart-during-replacement.md). The old test guarded against two rolled-back disks, and the promise covers one. A new test rolls back each follower, and requires that nothing joins |
+| For Atomikos, `ApplicationFixture.runRecoveryScan` logs a finished transaction instead of an empty `tmlog` (a9798da) | An empty log no longer claims orphans, which is the [cost of the fix](bugs/atomikos-other-managers-tmlog-claims-branches.md). The scan must still roll back its orphan, and `LogImportTest` requires that an empty log claims nothing |
+| `failover.pml` replaces a member only beside a counting follower that has the membership, and `membership.pml` stops counting a replaced directory earlier | Fewer schedules, to match the protocol. No invariant changes, five more variants must fail, and one more bound is checked by default. Spin was not run for this review |
 
 ## As strict or stricter
 
@@ -46,3 +52,10 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `ApplicationFixture` creates a used log, and `ReplacedDiskTest` also requires `accept-data-loss` | As strict, and stricter |
 | Expected failures that became normal tests | Each keeps its assertion or a stronger one. A remaining case has a new expected failure: a missing segment of a backup, a clock that was set back, 20 holders of a counter, a damaged batch and copy, an existing pool thread, ext4 on loopback |
 | Three refreshed planted bugs | Each plants the same fault. They apply, and were not run |
+| `JointOutageTest`: the failed rollback expects `RollbackException` (6b65c02) | Stricter: a participant has refused its vote, so the old `HeuristicMixedException` was part of the bug. No node may keep a branch or the row |
+| `deletes_are_refused_before_their_outcomes_fill_the_only_mirror` deletes 5,000 existing rows (3084448) | As strict: absent rows are now refused before the last limit. A new assertion requires that limit before the resolver's requests, and three other tests delete absent rows |
+| `every_mirror_has_the_stale_mark_before_its_client_learns_of_it` became `mirror_stale_mark.rs` (45f79e7) | Stricter: it starts the successors instead of reading manifests, also with either mirror stopped |
+| The group simulation uses `admit-member` after a replacement only if a disk was lost (f21de63) | Stricter |
+| `scrub.rs` reads the dead key for the refusal's message, and its expected failure scans (f432642) | As strict: the old point read is a normal test now |
+| A follower's memory, the only mirror's inodes, the slower mirror, the slow clock, the lookup during a release, and the restarts during a replacement | Stricter: each keeps its assertions, and has more steps or cases. Snapshots of over 10 s have a new expected failure |
+| `FullNodeTest` uses `MockNode`, and the planted bug `repair-reads-old-state` is refreshed | The same assertions and the same fault. Neither was run for this review |

@@ -99,6 +99,10 @@ async fn check_omitted_endpoint(
     commit_puts(&owner, [0], "first").await;
     let backup = cluster.back_up(&cluster.get_coordinator_directory());
     cluster.nodes[1].start().await;
+    // The owner's options do not list `retired_stores`.
+    if retired_stores.is_empty() {
+        assert!(owner.recover(TIMEOUT).await.is_complete());
+    }
     wait_until(async || owner.begin().execute_and_commit(build_puts([1], "second")).await.is_ok()).await;
     let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
     owner.close().await;

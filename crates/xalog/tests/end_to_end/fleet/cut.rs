@@ -305,6 +305,22 @@ async fn a_fleet_is_backed_up_after_a_restore_with_one_fast_clock() {
     fleet.back_up().assert_success();
 }
 
+/// An open bug: see `journal/bugs/fast-clock-at-restore-blocks-backups.md`.
+#[tokio::test]
+#[should_panic(expected = "a correctly restored fleet has no backup")]
+async fn a_fleet_that_votes_before_its_check_is_backed_up_after_a_restore_with_one_fast_clock() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    serve_restored_store(&mut fleet, 0, "restored-0").await;
+    serve_restored_store(&mut fleet, 1, "restored-1").await;
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+    shift_restore_time(&mut fleet, 0, DAY_MS).await;
+    let result = fleet.back_up();
+    assert!(!result.stderr.contains("had voted"), "a correctly restored fleet has no backup: {result:?}");
+    result.assert_success();
+}
+
 #[tokio::test]
 async fn status_fails_if_a_second_restore_with_a_slow_clock_leaves_out_a_store_that_has_voted() {
     let mut fleet = Fleet::start(2, &[]).await;

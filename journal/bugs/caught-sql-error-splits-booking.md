@@ -10,4 +10,4 @@ Scripts: clients11/caught-sql-error-splits-booking
 - **Still open:** The other orders, Atomikos, and a crash between the decision and its reversal. The vote is false, and XA has no other call that shows it. `autosave=always` in the JDBC URL avoids the bug, and the manual requires it or a rollback.
 - **Options that lost, by reading:** Checking each vote with `recover` before the decision needs a resource that lists a branch of a live session, which XA does not promise; the pools' wrappers hide which resource is PostgreSQL, and pgjdbc 42.7.11 [then fails the commit](narayana-auto-commit-off-blocks-recovery.md) without auto-commit. Committing the databases first covers only one of them, and no crash.
 - **Left to try:** Before the first prepare, in `HistorySynchronization` and `CoordinatorObserver`, roll back if pgjdbc's connection has the transaction state `FAILED`. That needs no query, but reflection through each wrapper's `XAResource` field to `PGXAConnection.conn`. It was not built, for lack of time.
-- **Test:** `DatabaseBranchTest.caughtErrorInTheFirstParticipantRollsBackTheNode` and `caughtErrorWithAutosaveCommitsBothParticipants`. `knownBugCaughtErrorInALaterParticipantSplitsTheBooking` shows the rest under Narayana.
+- **Test:** `DatabaseBranchTest.caughtErrorInTheFirstParticipantRollsBackTheNode` and `caughtErrorWithAutosaveCommitsBothParticipants`. `knownBugCaughtErrorSplitsTheBooking` shows the other order under Narayana, and both under Atomikos.

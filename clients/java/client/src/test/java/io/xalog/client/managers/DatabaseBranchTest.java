@@ -7,18 +7,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.xalog.client.managers.Booking.Participant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Under Narayana, PostgreSQL's branch ends while the application still uses it. */
+/** PostgreSQL's branch ends while the application still uses it. The default manager is Narayana. */
 class DatabaseBranchTest extends ParticipantsFixture {
     private static final String ROLLBACK = "jakarta.transaction.RollbackException";
 
-    private String runSteps(String steps, String urlParameters) throws Exception {
-        List<String> arguments = List.of(postgres.getJdbcUrl() + urlParameters, node.getEndpoint(), steps);
+    private String runSteps(Manager manager, String steps, String urlParameters) throws Exception {
+        List<String> arguments =
+                List.of(manager.name(), postgres.getJdbcUrl() + urlParameters, node.getEndpoint(), steps);
         return startJvm(DatabaseProcess.class, arguments).readUntil("result ");
     }
 
     private String runSteps(String steps) throws Exception {
-        return runSteps(steps, "");
+        return runSteps(Manager.NARAYANA, steps, "");
     }
 
     /** The node's and PostgreSQL's. */
@@ -53,17 +57,22 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals(List.of(0L, 0L), readCounters());
     }
 
-    @Test
-    void knownBugCaughtErrorInALaterParticipantSplitsTheBooking() throws Exception {
-        runSteps("begin write-node enlist-database insert catch-sql-error commit");
+    @ParameterizedTest
+    @CsvSource({
+        "NARAYANA,begin write-node enlist-database insert catch-sql-error commit",
+        "ATOMIKOS,begin write-node enlist-database insert catch-sql-error commit",
+        "ATOMIKOS,begin enlist-database insert catch-sql-error write-node commit"})
+    void knownBugCaughtErrorSplitsTheBooking(Manager manager, String steps) throws Exception {
+        runSteps(manager, steps, "");
         List<Long> counters = readCounters();
         expectFailure("caught-sql-error-splits-booking", () -> assertEquals(counters.get(0), counters.get(1)));
     }
 
-    @Test
-    void caughtErrorWithAutosaveCommitsBothParticipants() throws Exception {
-        assertEquals("ok",
-                runSteps("begin write-node enlist-database insert catch-sql-error commit", "&autosave=always"));
+    @ParameterizedTest
+    @EnumSource
+    void caughtErrorWithAutosaveCommitsBothParticipants(Manager manager) throws Exception {
+        assertEquals("ok", runSteps(
+                manager, "begin write-node enlist-database insert catch-sql-error commit", "&autosave=always"));
         assertEquals(List.of(1L, 1L), readCounters());
     }
 }

@@ -16,9 +16,10 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
 import org.postgresql.xa.PGXADataSource;
 
-/** Runs the steps of a Narayana transaction across a node and PostgreSQL, and prints "result" and its outcome. */
+/** Runs the steps of a transaction across a node and PostgreSQL, and prints "result" and its outcome. */
 final class DatabaseProcess {
     static final String KEY = "booking";
     private static final int SHORT_TIMEOUT_SECONDS = 10;
@@ -30,21 +31,24 @@ final class DatabaseProcess {
     private final TransactionManager manager;
     private Transaction transaction;
 
-    private DatabaseProcess(String jdbcUrl, String endpoint) throws Exception {
+    private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
         PGXADataSource source = new PGXADataSource();
         source.setUrl(jdbcUrl);
         connection = source.getXAConnection();
         statement = connection.getConnection().createStatement();
         client = XalogClient.newBuilder(endpoint).build();
-        manager = Manager.NARAYANA.start(Path.of("log"), List.of(client), List.of());
+        // Atomikos enlists only a resource that is registered for recovery.
+        List<XAResource> others =
+                managerType == Manager.ATOMIKOS ? List.of(source.getXAConnection().getXAResource()) : List.of();
+        manager = managerType.start(Path.of("log"), List.of(client), others);
         NodeFixture.waitUntilConnected(client);
     }
 
-    /** Arguments: the JDBC URL, the endpoint and the steps. */
+    /** Arguments: the manager, the JDBC URL, the endpoint and the steps. */
     public static void main(String[] arguments) {
         try {
-            DatabaseProcess process = new DatabaseProcess(arguments[0], arguments[1]);
-            for (String step : arguments[2].split(" ")) {
+            DatabaseProcess process = new DatabaseProcess(Manager.valueOf(arguments[0]), arguments[1], arguments[2]);
+            for (String step : arguments[3].split(" ")) {
                 process.runStep(step);
             }
             System.out.println("result ok");

@@ -246,15 +246,19 @@ final class NodeApi {
         }
     }
 
-    /** Repeats the task on a daemon thread until it throws no XalogException, or the client is closed. */
+    /** Repeats the task on a daemon thread until it returns, or the client is closed. No caller starts it again. */
     void retryInBackground(String threadName, Runnable task) {
         Thread thread = new Thread(() -> {
+            Level failureLevel = Level.WARNING;
             do {
                 try {
                     task.run();
                     return;
                 } catch (XalogException exception) {
                     LOGGER.log(Level.DEBUG, threadName + " will retry", exception);
+                } catch (RuntimeException exception) {
+                    LOGGER.log(failureLevel, threadName + " failed unexpectedly and will retry", exception);
+                    failureLevel = Level.DEBUG;
                 }
             } while (!connection.isClosed() && trySleep(BACKGROUND_RETRY_INTERVAL_MILLIS));
         }, threadName);

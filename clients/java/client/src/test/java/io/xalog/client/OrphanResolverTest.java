@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,15 +39,19 @@ class OrphanResolverTest {
     /** By the node's clock. By the JVM's, the prepare has just happened. */
     private volatile Duration branchAge = Duration.ZERO;
     private volatile boolean isSiblingFull;
+    private final AtomicBoolean failsNextLookup = new AtomicBoolean();
 
     /** A manager that has seen every transaction begin, and has no record. */
-    private static final class EmptyManager extends ManagerAdapter {
+    private final class EmptyManager extends ManagerAdapter {
         EmptyManager(DecisionLog log) {
             super(FORMAT_ID, log);
         }
 
         @Override
         protected boolean lacksRecord(Xid xid) {
+            if (failsNextLookup.getAndSet(false)) {
+                throw new IllegalStateException("injected failure of lacksRecord");
+            }
             return true;
         }
 
@@ -127,6 +132,12 @@ class OrphanResolverTest {
     @Test
     void fullSiblingDoesNotKeepAnOrphanInDoubt() throws Exception {
         isSiblingFull = true;
+        assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void exceptionFromTheManagerDoesNotStopTheResolver() throws Exception {
+        failsNextLookup.set(true);
         assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
     }
 

@@ -3,11 +3,15 @@ package io.xalog.spring;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import javax.transaction.xa.XAResource;
-import org.springframework.beans.factory.BeanFactoryUtils;
+import org.springframework.beans.BeansException;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.beans.factory.HierarchicalBeanFactory;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.jta.JtaTransactionManager;
@@ -31,34 +35,44 @@ final class DataSourceCheck {
         this.skippedNames = skippedNames;
     }
 
-    /** Includes those of parent contexts, which the application's beans can use too. */
+    /** Includes those of parent contexts, which the application's beans can use too, even if a child shadows them. */
     void checkBeans(ListableBeanFactory beans) {
-        for (String name : BeanFactoryUtils.beanNamesForTypeIncludingAncestors(beans, DataSource.class)) {
-            if (!skippedNames.contains(name)) {
-                checkSource(name, beans.getBean(name, DataSource.class));
+        Set<String> seenNames = new HashSet<>();
+        for (BeanFactory current = beans; current instanceof ListableBeanFactory factory;
+                current = factory instanceof HierarchicalBeanFactory child ? child.getParentBeanFactory() : null) {
+            for (String beanName : factory.getBeanNamesForType(DataSource.class)) {
+                String name = seenNames.add(beanName) ? beanName : "parent:" + beanName;
+                checkSource(name, () -> factory.getBean(beanName, DataSource.class));
             }
         }
     }
 
-    /** A connection of a router shows only the target of the current key, so each target is checked too. */
-    private void checkSource(String name, DataSource source) {
-        checkEnlistment(name, source);
+    /**
+     * A connection of a router shows only the target of the current key, so each target is checked too. That includes
+     * a skipped router, because one that needs a key has no connection at startup.
+     */
+    private void checkSource(String name, Supplier<DataSource> source) {
+        if (!skippedNames.contains(name)) {
+            checkEnlistment(name, source.get());
+        }
         if (HAS_SPRING_JDBC) {
-            listRoutingTargets(source).forEach((key, target) -> {
-                if (!skippedNames.contains(name + "/" + key)) {
-                    checkSource(name + "/" + key, target);
+            findRouter(source).ifPresent(router -> {
+                router.getResolvedDataSources().forEach((key, target) -> checkSource(name + "/" + key, () -> target));
+                if (router.getResolvedDefaultDataSource() != null) {
+                    checkSource(name + ":default", router::getResolvedDefaultDataSource);
                 }
             });
         }
     }
 
-    private static Map<Object, DataSource> listRoutingTargets(DataSource source) {
+    private static Optional<AbstractRoutingDataSource> findRouter(Supplier<DataSource> supplier) {
         try {
+            DataSource source = supplier.get();
             return source.isWrapperFor(AbstractRoutingDataSource.class)
-                    ? source.unwrap(AbstractRoutingDataSource.class).getResolvedDataSources() : Map.of();
-        } catch (SQLException | UnsupportedOperationException exception) {
-            // Spring's routers and proxies implement both methods.
-            return Map.of();
+                    ? Optional.of(source.unwrap(AbstractRoutingDataSource.class)) : Optional.empty();
+        } catch (SQLException | UnsupportedOperationException | BeansException | IllegalStateException exception) {
+            // Spring's routers and proxies implement both methods. A skipped bean may be unavailable at startup.
+            return Optional.empty();
         }
     }
 

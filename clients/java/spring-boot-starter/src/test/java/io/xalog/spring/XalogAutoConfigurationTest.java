@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,8 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Scope;
+import org.springframework.context.annotation.ScopedProxyMode;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -102,7 +105,10 @@ class XalogAutoConfigurationTest {
         }
     }
 
-    /** Behind a proxy, routes to an XA pool by default, and to a plain DataSource for the key "plain". */
+    /**
+     * Behind a proxy, routes to an XA pool at startup, and to a plain DataSource for the key "plain". With the
+     * property "plain-default", the plain DataSource is the default target instead.
+     */
     static class Router extends OwnManager {
         @Bean("database")
         DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
@@ -111,13 +117,28 @@ class XalogAutoConfigurationTest {
             AbstractRoutingDataSource router = new AbstractRoutingDataSource() {
                 @Override
                 protected Object determineCurrentLookupKey() {
-                    return null;
+                    return "xa";
                 }
             };
-            router.setDefaultTargetDataSource(new ManagedPool().createDataSource(environment, manager));
-            router.setTargetDataSources(Map.of("plain", plainSource));
+            DataSource pool = new ManagedPool().createDataSource(environment, manager);
+            if (environment.containsProperty("plain-default")) {
+                router.setDefaultTargetDataSource(plainSource);
+                router.setTargetDataSources(Map.of("xa", pool));
+            } else {
+                router.setDefaultTargetDataSource(pool);
+                router.setTargetDataSources(Map.of("plain", plainSource));
+            }
             router.afterPropertiesSet();
             return new DelegatingDataSource(router);
+        }
+    }
+
+    /** The scope is not registered, so every call of the proxy throws. */
+    static class ScopedDataSource extends OwnManager {
+        @Bean("database")
+        @Scope(scopeName = "request", proxyMode = ScopedProxyMode.INTERFACES)
+        DataSource createDataSource() {
+            return new PGSimpleDataSource();
         }
     }
 
@@ -409,14 +430,54 @@ class XalogAutoConfigurationTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"plain-default,true,database:default", "xalog.non-transactional-data-sources,database,database/plain"})
+    void defaultTargetAndTargetOfASkippedRouterMustEnlist(
+            String property, String value, String targetName, @TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            Map<String, String> overrides =
+                    new HashMap<>(Map.of("url", postgres.getJdbcUrl(), "xa", "true", property, value));
+            String message = assertThrows(IllegalStateException.class,
+                    () -> startContextWith(Router.class, overrides).close()).getMessage();
+            assertTrue(message.contains("the DataSource " + targetName + " would commit outside"), message);
+            overrides.put("xalog.non-transactional-data-sources", "database," + targetName);
+            startContextWith(Router.class, overrides).close();
+        }
+    }
+
+    @Test
+    void skippedDataSourceNeedNotBeAvailableAtStartup() {
+        startContextWith(ScopedDataSource.class, Map.of("spring.sql.init.mode", "never",
+                "xalog.non-transactional-data-sources", "database,scopedTarget.database")).close();
+    }
+
+    @Test
+    void shadowedDataSourceOfAParentContextIsChecked(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
+                GenericApplicationContext parent = createParentContext("database", postgres)) {
+            Map<String, String> overrides = new HashMap<>(Map.of("url", postgres.getJdbcUrl(), "xa", "true"));
+            Executable startChild = () -> new SpringApplicationBuilder(BookingApplication.class, ManagedPool.class)
+                    .parent(parent).run(buildArguments(overrides)).close();
+            String message = assertThrows(IllegalStateException.class, startChild).getMessage();
+            assertTrue(message.contains("the DataSource parent:database would commit outside"), message);
+            overrides.put("xalog.non-transactional-data-sources", "parent:database");
+            assertDoesNotThrow(startChild);
+        }
+    }
+
+    private static GenericApplicationContext createParentContext(String beanName, PostgresServer postgres) {
+        PGSimpleDataSource source = new PGSimpleDataSource();
+        source.setUrl(postgres.getJdbcUrl());
+        GenericApplicationContext parent = new GenericApplicationContext();
+        parent.registerBean(beanName, DataSource.class, () -> source);
+        parent.refresh();
+        return parent;
+    }
+
     @Test
     void dataSourceOfAParentContextIsChecked(@TempDir Path directory) throws Exception {
         try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
-                GenericApplicationContext parent = new GenericApplicationContext()) {
-            PGSimpleDataSource source = new PGSimpleDataSource();
-            source.setUrl(postgres.getJdbcUrl());
-            parent.registerBean("shared", DataSource.class, () -> source);
-            parent.refresh();
+                GenericApplicationContext parent = createParentContext("shared", postgres)) {
             for (boolean hasOwnManager : List.of(false, true)) {
                 SpringApplicationBuilder child = new SpringApplicationBuilder(BookingApplication.class).parent(parent);
                 if (hasOwnManager) {

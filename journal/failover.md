@@ -12,7 +12,7 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 4. **Serve.** A batch needs the local sync and one admitted follower. A read needs one admitted follower's confirmation of the epoch, requested after the read arrived.
 5. **Readmit.** A restarted follower asks the third member, the *witness*, and then the leader. Both must have its epoch and membership version. It is admitted when it has the tip of the leader's reply. A new promise or membership restarts this.
 6. **Transfer.** The target catches up, and the leader steps down, so the election needs no timeout.
-7. **Replace.** The leader swaps one follower in one membership change, once the retained follower has its whole log and membership. The empty directory *joins* (stores the membership) after that follower or the removed one, while admitted, has stored the change, or after both have. Step 5 follows. If the leader fails first, a candidate lets it join [in the same way](bugs/leader-crash-during-replacement-blocks-election.md). An emptied disk joins in the same way.
+7. **Replace.** The leader swaps one follower in one membership change, once the retained follower has its whole log. The empty directory *joins* (stores the membership) after that follower or the removed one, while admitted, has stored the change. Step 5 follows. An emptied disk joins in the same way.
 
 ## The model
 
@@ -20,20 +20,20 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 
 | Epochs | Of these, with a second batch | Restarts | Replacements | States | Run by |
 |---|---|---|---|---|---|
-| 2 | 1 | Unlimited | 0 | 202,333 | `check` |
-| 4 | 1 | 0 | 0 | 134,269 | `check` |
-| 2 | 1 | 1 | 1 | 1,649,782 | `check` |
-| 2 | 0 | 2 | 1 | 1,041,095 | `check` |
-| 2 | 0 | 1 | 2 | 1,094,889 | `check` |
-| 3 | 0 | 1 | 1 | 7,820,057 | `check` |
-| 4 | 0 | 0 | 2 | 4,902,545 | `check` |
-| 3 | 1 | Unlimited | 0 | 4,862,203 | `check 4 large` |
-| 3 | 3 | 1 | 0 | 7,402,151 | `check 4 large` |
-| 2 | 1 | 1 | 2 | 12,040,032 | `check 4 large` |
-| 2 | 1 | 2 | 1 | 9,798,362 | `check 4 large` |
-| 4 | 1 | 1 | 0 | 9,326,919 | `check 4 large` |
+| 2 | 1 | Unlimited | 0 | 108,328 | `check` |
+| 4 | 1 | 0 | 0 | 54,716 | `check` |
+| 2 | 1 | 1 | 1 | 506,605 | `check` |
+| 2 | 0 | 2 | 1 | 327,114 | `check` |
+| 4 | 0 | 0 | 2 | 650,616 | `check` |
+| 3 | 1 | Unlimited | 0 | 2,230,726 | `check 4 large` |
+| 3 | 3 | 1 | 0 | 2,781,112 | `check 4 large` |
+| 2 | 1 | 1 | 2 | 2,681,398 | `check 4 large` |
+| 3 | 0 | 1 | 1 | 2,151,335 | `check 4 large` |
+| 2 | 1 | 2 | 1 | 3,282,648 | `check 4 large` |
+| 4 | 1 | 1 | 0 | 3,504,790 | `check 4 large` |
+| 3 | 1 | 1 | 1 | 16,262,334 | One separate run |
 
-A further search starts from a node that has just made a group of its two mirrors (301,865 states, unlimited restarts).
+The rows with a replacement have grown up to about sixfold since the removed follower [became a witness](bugs/k33-restart-during-replacement.md), and `check 4 large` still passes. The counts, and the separate run, also predate two other additions. One asserts that a discarded tail was never acknowledged by its writer, and multiplies the states by 1.9 to 2.6. The other starts from a node that has just made a group of its two mirrors (301,865 states, unlimited restarts). The six searches and 25 mutations take 51 s in two processes.
 
 The model omits:
 
@@ -70,10 +70,6 @@ Each is a `-DWITHOUT_` mutation, refuted within bounds in which the protocol pas
 | `JOIN_WITNESS` | B and C have moved on. C is rolled back and stores the deposed A's change, so D joins and is admitted. |
 | `DISCARD_AFTER_ADOPTION` | A voter takes the candidate's log before the candidate has adopted the voter's. |
 | `CONVERSION_READMISSION`, `MIRROR_PROCESS_CHECK` | A disk from before the conversion has a mirror's stored admission, and votes or confirms with it. |
-| `VOTING_WITNESS` | A alone stores its change, and steps down while admitted. B and C have moved on, B is rolled back, and A wins with B and D. |
-| `UNBROKEN_PROMISE` | B has voted for C, which has since committed with A. A is rolled back, and the admitted B lets D join A's change. |
-| `PREVIOUS_MEMBERS` | B and C have moved on. B is rolled back, and D joins A's change without C's promise. |
-| `RETAINED_VERSION` | A alone replaces C with D, and D with E. D's vote passes for that of C, which knows a successor. |
 | `RETAINED_LOG` | A batch is on A and B. D replaces B, and A is rolled back. All three members vote, and none has the batch. |
 
 The model treats epochs with equal counters as equal, so many mutations first show as two leaders of one epoch. Real IDs have a random half. In a temporary variant with unique epochs, 10 of the 11 such mutations that I tried still broke the history or gave a stale read. `WITNESS_PROMISE` did not, within three epochs and two restarts. It costs nothing, so it stays.
@@ -132,7 +128,7 @@ These decisions were made by argument; the alternatives were not built.
 
 ## The simulation
 
-`--group` runs the member code against the reference model, with crashes, I/O errors, pauses, stalled syncs, one-way and flapping links, old, empty and damaged disks, transfers and replacements. After the faults it requires three admitted members. Where a disk was emptied, or lost during a replacement, it may first use `admit-member` on intact disks, and it accepts a stop if a disk was also lost during a replacement. 100,060 schedules passed after these fixes:
+`--group` runs the member code against the reference model, with crashes, I/O errors, pauses, stalled syncs, one-way and flapping links, old, empty and damaged disks, transfers and replacements. After the faults it requires three admitted members. Where a new directory was joining, it may first use `admit-member` on intact disks, and it accepts a stop if a disk was also lost during a replacement. 100,060 schedules passed after these fixes:
 
 | Found | Cause |
 |---|---|
@@ -161,4 +157,5 @@ A planned transfer missed its 100 ms here. It writes the state file four times i
 ## Open
 
 - A vote needs a free block for the state file, so a member with a full volume cannot vote.
+- If the leader restarts in the milliseconds between a replacement's first write and the new member's join, the group may need `admit-member`.
 - A removed member keeps running as `joining` until the operator stops it.

@@ -38,7 +38,7 @@ K77 to K88 are tests and limits that changed after a failure. Their verdicts say
 | K30 | A full btrfs volume stops decisions | Open and listed | | [1](bugs/k30-copy-on-write-volume-stops-decisions.md) |
 | K31 | One member is down and another restarts | Open and listed | | [1](bugs/empty-member-blocks-election.md) |
 | K32 | A full member cannot vote | Fixed | | [1](bugs/follower-cannot-use-its-reserve.md) |
-| K33 | A restart during a replacement | Fixed | A second failure can still need `admit-member`, as in K31. | [1](bugs/k33-restart-during-replacement.md) |
+| K33 | A restart during a replacement | Open and listed | Fixed for a restart of the retained follower. | [1](bugs/k33-restart-during-replacement.md) |
 | K34 | A full only mirror stops the store | Open and listed | Fixed, unless the mirror's volume lacks inodes. | [1](bugs/k34-full-mirror-stops-store.md), [2](bugs/mirror-without-inodes-stops-store.md) |
 | K35 | Damaged cleaner output is not repaired | Open and listed | Fixed for groups. | [1](bugs/k35-damaged-cleaner-output.md) |
 | K36 | Requests wait while the only mirror is down | Breaks no promise | An acknowledgement needs a second copy. The node now reports `blocked`. | [1](bugs/stalled-sync-raises-no-alert.md) |
@@ -86,7 +86,7 @@ K77 to K88 are tests and limits that changed after a failure. Their verdicts say
 | K78 | The simulation ends a full disk for a repair | Fixed | **87e5fe3 hid a fault,** K27. | [1](bugs/k27-index-repair-needs-free-space.md) |
 | K79 | The simulation excuses a start with a reserve of one block | Breaks no promise | No fault hidden: a start needs two blocks, and the system was fixed for the seed that had two. | |
 | K80 | The simulation accepts `OVERLOADED` after a stall | Breaks no promise | No fault seen: it needs injected faults and a record unconfirmed for 1 s, and ends 250 ms later. The node documents refusals after 2 s. 9c47081 keeps the total of 10 s. | |
-| K81 | The group simulation may use `admit-member` | Open and listed | **It excused two outages.** K33 is fixed and no longer excused, and K31 has an expected failure. A discard while the store is not redundant was not examined. | [1](bugs/empty-member-blocks-election.md), [2](bugs/k33-restart-during-replacement.md) |
+| K81 | The group simulation may use `admit-member` | Open and listed | **It excuses two outages,** K31 and K33, which now have expected failures. A discard while the store is not redundant was not examined. | [1](bugs/empty-member-blocks-election.md), [2](bugs/k33-restart-during-replacement.md) |
 | K82 | The bound on retries rose from 200 to 800 | Breaks no promise | The policy that promised one retry was removed. The test still requires every commit, but would miss 2.5 times the measured retries. | |
 | K83 | Pipelined writes may be refused | Breaks no promise | No fault hidden: the refusal is documented. The tests require that it has no effect and that every write commits; 861c201 added a bounded pipeline that is never refused. | |
 | K84 | Up to half of the index test's reads may be refused | Breaks no promise | The first bound had no basis, and the test allows no refusal after the repair. It would miss nearly three times the measured 10,120. | |

@@ -66,8 +66,6 @@ typedef Member {
   /* Of a follower that awaits readmission: the third member has confirmed the epoch. */
   bit has_witness;
   bit is_admitted;
-  /* It received its membership from a replacement while it was admitted, and had voted for no successor of the author. */
-  bit is_join_witness;
   /* Of a mirror: it is not the process that member 0 knows as admitted. */
   bit has_restarted;
   /* Of a leader: a follower has confirmed the batch that the local disk has not synced. */
@@ -80,8 +78,6 @@ Member member[PROCESS_COUNT];
 /* By epoch: its leader, and what that has sent, which stays deliverable for ever. */
 short sent_log[MAX_EPOCH + 1];
 byte leader[MAX_EPOCH + 1], sent_version[MAX_EPOCH + 1], sent_members[MAX_EPOCH + 1];
-/* By the count of replacements in a version: the member that it has removed. */
-byte removed_index[3];
 byte highest_epoch, replacement_count, restart_count;
 short acknowledged, acknowledged_by_writer;
 /* The failure model: at most one member has lost data and has not been readmitted. A bit set. */
@@ -92,8 +88,6 @@ bit is_stable = 1;
 #define SELF member[self]
 #define SENT_LOG sent_log[SELF.promise]
 #define LISTS(m) (SELF.members >> (m) & 1)
-#define BIT_INDEX(bits) (((bits) > 1) + ((bits) > 2) + ((bits) > 4) + ((bits) > 8))
-#define THIRD_INDEX(m) BIT_INDEX(SELF.members & ~(1 << self | 1 << m))
 #define IS_PEER(m) (LISTS(self) && LISTS(m))
 #define HAS_SESSION(m) (SELF.role == LEADER && LISTS(m) && member[m].promise == SELF.promise && !member[m].has_restarted)
 #define IS_RECIPIENT(epoch) (sent_members[epoch] >> self & 1)
@@ -173,31 +167,6 @@ bit is_stable = 1;
 #else
 #define HAS_RETAINED_LOG(m) (member[m].log == SENT_LOG)
 #endif
-#ifdef WITHOUT_RETAINED_VERSION
-#define HAS_RETAINED_VERSION(m) 1
-#else
-#define HAS_RETAINED_VERSION(m) (member[m].version == SELF.version)
-#endif
-/* The version is an election's, and no replacement's. */
-#define IS_ELECTED_VERSION ((SELF.version & 3) == 0)
-#define REMOVED_INDEX removed_index[SELF.version & 3]
-#ifdef WITHOUT_UNBROKEN_PROMISE
-#define HAS_AUTHORS_PROMISE(m, new_version) 1
-#else
-#define HAS_AUTHORS_PROMISE(m, new_version) (member[m].promise <= new_version / 4)
-#endif
-#ifdef WITHOUT_VOTING_WITNESS
-#define IS_VOTING_WITNESS(m) (SELF.admitted_voters >> m & 1)
-#else
-#define IS_VOTING_WITNESS(m) (member[m].is_join_witness && member[m].version == SELF.version)
-#endif
-#define HAS_STORED_CHANGE(m) (member[m].promise == SELF.promise && member[m].version == SELF.version)
-/* The previous members have this promise and membership at one time. m is the retained one. */
-#ifdef WITHOUT_PREVIOUS_MEMBERS
-#define HAS_PREVIOUS_MEMBERS(m) HAS_STORED_CHANGE(m)
-#else
-#define HAS_PREVIOUS_MEMBERS(m) (HAS_STORED_CHANGE(m) && HAS_STORED_CHANGE(REMOVED_INDEX))
-#endif
 #ifdef WITHOUT_VOTE_CONFIRMATION
 #define CONFIRMS_VOTE(m) 1
 #else
@@ -227,18 +196,12 @@ inline convert_mirror(m) {
   member[m].has_restarted = 0
 }
 
-inline store_membership(index, new_version, new_members) {
-  member[index].is_join_witness = (member[index].version == new_version -> member[index].is_join_witness :
-    member[index].is_admitted && (new_version & 3) != 0 && (new_members >> index & 1) && HAS_AUTHORS_PROMISE(index, new_version));
-  member[index].version = new_version; member[index].members = new_members
-}
-
 inline fence_voter(m) {
   convert_mirror(m);
 #ifdef WITHOUT_DISCARD_AFTER_ADOPTION
   member[m].log = SELF.log;
 #endif
-  store_membership(m, SELF.version, SELF.members); store_promise(m, SELF.promise)
+  store_promise(m, SELF.promise); member[m].version = SELF.version; member[m].members = SELF.members
 }
 
 inline count_vote(m) {
@@ -254,20 +217,12 @@ inline start_election(m, stores_promise) {
   d_step {
     assert(!is_stable);
     /* The candidate adopts a later membership, which it knows from the pre-vote. */
-    if :: !ACCEPTS_VERSION(m) -> store_membership(self, member[m].version, member[m].members) :: else fi;
+    if :: !ACCEPTS_VERSION(m) -> SELF.version = member[m].version; SELF.members = member[m].members :: else fi;
     store_promise(self, epoch); SELF.role = CANDIDATE; count_vote(self);
     if :: stores_promise -> fence_voter(m) :: else fi;
     count_vote(m);
     epoch = 0
   }
-}
-
-/* The third member joins with its vote, which counts once the voter m has confirmed its own. */
-inline join_by_vote(m) {
-  third_index = THIRD_INDEX(m);
-  fence_voter(third_index);
-  if :: CONFIRMS_VOTE(m) -> count_vote(third_index) :: else fi;
-  third_index = 0
 }
 
 inline publish_membership() {
@@ -276,7 +231,7 @@ inline publish_membership() {
 
 inline receive_membership(m) {
   convert_mirror(m);
-  store_membership(m, sent_version[SELF.promise], sent_members[SELF.promise]); member[m].has_witness = 0
+  member[m].version = sent_version[SELF.promise]; member[m].members = sent_members[SELF.promise]; member[m].has_witness = 0
 }
 
 inline admit_member() {
@@ -290,7 +245,7 @@ inline admit_member() {
 inline become_leader() {
   assert(SENT_LOG == 0);
   reset_role(self);
-  SELF.role = LEADER; SELF.is_join_witness = 0; leader[SELF.promise] = self;
+  SELF.role = LEADER; leader[SELF.promise] = self;
   highest_epoch = (SELF.promise > highest_epoch -> SELF.promise : highest_epoch);
   admit_member();
   SELF.log = SELF.log | FIRST_BATCH(SELF.promise);
@@ -307,7 +262,7 @@ inline acknowledge_log(durable_log) {
 
 inline restart_member() {
   restart_count = restart_count + (MAX_RESTART_COUNT > 0);
-  reset_role(self); SELF.is_join_witness = 0;
+  reset_role(self);
 #ifndef WITHOUT_READMISSION_NONCE
   SELF.has_witness = 0;
 #endif
@@ -358,8 +313,8 @@ inline restore_disk() {
 #define MAY_REPLACE_THIRD(m) \
   (replacement_count < MAX_REPLACEMENT_COUNT && SELF.promise <= MAX_REPLACING_EPOCH && (m == 1 || !AWAITS_REPLACEMENT))
 #define MAY_RESTART (!is_stable && SELF.promise > 0 && restart_count != MAX_RESTART_COUNT)
-#define AWAITS_JOIN(m) \
-  (SELF.role == CANDIDATE && LISTS(m) && SELF.voters == (1 << self | 1 << m) && member[THIRD_INDEX(m)].version == 0)
+#define BIT_INDEX(bits) (((bits) > 1) + ((bits) > 2) + ((bits) > 4) + ((bits) > 8))
+#define THIRD_INDEX(m) BIT_INDEX(SELF.members & ~(1 << self | 1 << m))
 
 /* The options of a member that concern the member m. */
 #define CALL_PEER(m) \
@@ -371,12 +326,6 @@ inline restore_disk() {
   /* The third vote, after which the second voter confirms its own. */ \
   :: d_step { SELF.role == CANDIDATE && GRANTS_VOTE(m, SELF.promise) && ACCEPTS_VERSION(m) && CONFIRMS_VOTE(THIRD_INDEX(m)) -> \
        fence_voter(m); count_vote(m) } \
-  /* A candidate lets the third member join, because the previous members can elect nobody. */ \
-  :: d_step { AWAITS_JOIN(m) && \
-       (IS_ELECTED_VERSION || IS_VOTING_WITNESS(self) || IS_VOTING_WITNESS(m) || HAS_PREVIOUS_MEMBERS(m)) -> join_by_vote(m) } \
-  /* For that it may need the vote of the removed member. */ \
-  :: d_step { AWAITS_JOIN(m) && !IS_ELECTED_VERSION && MAY_PROMISE(REMOVED_INDEX, SELF.promise) && ACCEPTS_VERSION(REMOVED_INDEX) -> \
-       fence_voter(REMOVED_INDEX); member[REMOVED_INDEX].is_admitted = 0 } \
   /* A follower confirms its log. */ \
   :: d_step { CONFIRMS_APPEND(m) && CONTAINS(SENT_LOG, member[m].log) && HAS_FIRST_BATCH(m) -> \
        SELF.is_tail_confirmed = SELF.is_tail_confirmed || member[m].log > SELF.log; \
@@ -389,16 +338,15 @@ inline restore_disk() {
   :: d_step { AWAITS_READMISSION && HAS_WITNESS && member[m].role == LEADER && member[m].promise == SELF.promise && \
        member[m].version == SELF.version && HAS_CAUGHT_UP -> admit_member() } \
   /* The operator replaces the third member, which may keep running. */ \
-  :: d_step { MAY_REPLACE_THIRD(m) && IS_COUNTING(m) && HAS_RETAINED_LOG(m) && HAS_RETAINED_VERSION(m) -> \
-       is_stable = 0; SELF.removed_members = 1 << THIRD_INDEX(m); removed_index[replacement_count + 1] = THIRD_INDEX(m); \
+  :: d_step { MAY_REPLACE_THIRD(m) && HAS_SESSION(m) && HAS_RETAINED_LOG(m) -> \
+       is_stable = 0; SELF.removed_members = 1 << THIRD_INDEX(m); \
        SELF.members = 1 << self | 1 << m | 8 << replacement_count; replacement_count++; \
        SELF.version = FIRST_VERSION(SELF.promise) + replacement_count; publish_membership() } \
   /* The leader lets the third member's empty directory join. */ \
-  :: d_step { SELF.role == LEADER && LISTS(m) && member[THIRD_INDEX(m)].version == 0 && \
-       (IS_JOIN_WITNESS(m) && member[m].version == SELF.version || IS_ELECTED_VERSION || HAS_PREVIOUS_MEMBERS(m)) -> \
+  :: d_step { IS_JOIN_WITNESS(m) && member[m].version == SELF.version && member[THIRD_INDEX(m)].version == 0 -> \
        third_index = THIRD_INDEX(m); store_promise(third_index, SELF.promise); receive_membership(third_index); third_index = 0 } \
   /* The removed follower stores the change. If it was admitted, the new directory joins too. */ \
-  :: d_step { SELF.removed_members == 1 << m && member[m].promise <= SELF.promise && \
+  :: d_step { SELF.removed_members == 1 << m && member[m].promise <= SELF.promise && member[m].version > 0 && \
        member[m].version < SELF.version -> \
        third_index = 2 + (SELF.version & 3); \
        if \
@@ -450,7 +398,6 @@ proctype run_member(byte self) {
        SELF.is_tail_confirmed = 0 }
   /* A candidate learns that another member has won its epoch. */
   :: d_step { SELF.role == CANDIDATE && SENT_LOG > 0 -> reset_role(self) }
-  /* A follower whose leader revokes its admission is in this state too. */
   :: d_step { MAY_RESTART -> restart_member() }
   /* An old disk has any earlier promise, and any log that existed by then, even a diverged one. */
   :: atomic { MAY_RESTART && (lost_members & ~(1 << self)) == 0 ->

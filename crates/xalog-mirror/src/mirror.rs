@@ -231,11 +231,9 @@ impl Mirror {
                     state.is_admitted &= self.replica.get_tip() >= required_tip;
                     self.record_promise(state, store_id, epoch, membership, max_version)
                 })?,
-            Request::Vote { store_id, membership, may_join } => self.update_state(|state| {
+            Request::Vote { store_id, membership } => self.update_state(|state| {
                 // `EMPTY_ABSTENTION`
-                let is_member =
-                    membership.contains_id(state.id) && (may_join || state.membership.contains_id(state.id));
-                if !is_member && membership.find_removed_member().is_none_or(|member| member.id != state.id) {
+                if !state.membership.contains_id(state.id) || !membership.contains_id(state.id) {
                     fail!(Refused, "this directory is not a member");
                 }
                 // `SINGLE_VOTE`
@@ -334,9 +332,6 @@ impl Mirror {
             _ => {}
         }
         state.is_admitted &= membership.contains_id(state.id);
-        if state.role == Role::Member && state.membership.version != membership.version {
-            state.is_join_witness = self.describe_replica(state).is_witness_of(&membership);
-        }
         (state.store_id, state.promised_epoch, state.membership) = (Some(store_id), epoch, membership);
         Ok(())
     }
@@ -385,7 +380,6 @@ impl Mirror {
             id: state.id,
             process_id: self.process_id,
             start_id: self.start_id,
-            is_join_witness: state.is_join_witness,
             store_id: state.store_id,
             promised_epoch: state.promised_epoch,
             membership: state.membership.clone(),

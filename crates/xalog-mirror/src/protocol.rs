@@ -102,13 +102,10 @@ pub enum Request {
     /// Extends the lease's snapshot to the current tip, and ends the hold. Fails if that has ended already.
     TakeCut,
     Heartbeat(Box<Heartbeat>),
-    /// A candidate's `Promise`, which only a member grants, and only once for each epoch counter. The member
-    /// that `membership` has removed grants it too.
+    /// A candidate's `Promise`, which only a member grants, and only once for each epoch counter.
     Vote {
         store_id: StoreId,
         membership: Membership,
-        /// The previous members can elect nobody, so a new member that has not joined yet does so now.
-        may_join: bool,
     },
     TransferLeadership {
         address: Option<String>,
@@ -172,24 +169,11 @@ pub struct ReplicaStatus {
     pub process_id: Option<u64>,
     /// Random for each start of a member or a mirror. Its disk cannot be rolled back while this stays the same.
     pub start_id: u64,
-    /// [`Self::is_witness_of`] held when this process received its membership from another.
-    pub is_join_witness: bool,
 }
 
 impl ReplicaStatus {
     pub fn has_joined(&self) -> bool {
         self.membership.contains_id(self.id)
-    }
-
-    /// `VOTING_WITNESS`: whether the previous members can elect nobody once this member has stored `membership`. That
-    /// holds if it has lost no promise, and has voted for no successor of the leader that made the change
-    /// (`UNBROKEN_PROMISE`). That leader itself is no witness, because the other two may have replaced it.
-    pub fn is_witness_of(&self, membership: &Membership) -> bool {
-        self.is_admitted
-            && match self.membership.version == membership.version {
-                true => self.is_join_witness,
-                false => self.promised_epoch == membership.version.0,
-            }
     }
 }
 

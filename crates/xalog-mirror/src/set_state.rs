@@ -73,8 +73,7 @@ pub struct SetState {
     pub confirmed_sequence: u64,
     /// In a group: the follower that is being replaced, and no longer counts.
     pub leaving_id: Option<u64>,
-    /// In a group: a membership that the follower which it removes has stored, without having lost a promise or
-    /// together with the retained one.
+    /// In a group: a membership that the follower which it removes has stored, without having lost a promise.
     pub witnessed_version: Option<MembershipVersion>,
 }
 

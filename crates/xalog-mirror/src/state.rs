@@ -93,18 +93,6 @@ impl Membership {
         self.former_members = former_members;
     }
 
-    /// Whether an election has renewed the version, and no replacement has followed. The quorum of that election has
-    /// ended every earlier membership.
-    pub fn is_elected(&self) -> bool {
-        self.version.1 == 0
-    }
-
-    /// The member that this version has removed, unless the new one has taken its address.
-    pub fn find_removed_member(&self) -> Option<&Member> {
-        let former = self.former_members.last().filter(|former| former.removal_version == self.version)?;
-        Some(&former.member)
-    }
-
     pub fn find_id(&self, address: &str) -> Option<u64> {
         self.members.iter().find(|member| member.address == address).map(|member| member.id)
     }
@@ -140,9 +128,6 @@ pub struct ReplicaState {
     /// and must from then on show the batches that were confirmed. In the file they follow `own_epochs`.
     #[serde(skip)]
     pub new_member_ids: Vec<u64>,
-    /// Of a group's member, in memory only. See [`crate::protocol::ReplicaStatus::is_witness_of`].
-    #[serde(skip)]
-    pub is_join_witness: bool,
 }
 
 impl ReplicaState {
@@ -157,7 +142,6 @@ impl ReplicaState {
             dropped_addresses: Vec::new(),
             own_epochs: Vec::new(),
             new_member_ids: Vec::new(),
-            is_join_witness: false,
         }
     }
 

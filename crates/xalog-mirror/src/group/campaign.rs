@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use xalog_log::Incarnation;
 
 use super::{
-    election::{Election, has_join_witness, has_quorum},
+    election::{Election, has_quorum},
     member::GroupMember,
 };
 use crate::{
@@ -18,11 +18,6 @@ use crate::{
     startup::Statuses,
     state::Member,
 };
-
-fn create_vote_request(candidate: &ReplicaStatus, may_join: bool) -> Request {
-    let store_id = candidate.store_id.expect("a member has made a promise");
-    Request::Vote { store_id, membership: candidate.membership.clone(), may_join }
-}
 
 impl GroupMember {
     /// Returns this member's own vote, once its directory has every acknowledged record. `status` is that
@@ -66,54 +61,14 @@ impl GroupMember {
         }
     }
 
-    /// Fails unless the process that gave `vote` still has that promise and membership.
-    async fn confirm_vote(&self, voter: &Member, vote: &ReplicaStatus) -> Result<()> {
-        let status = self.call_voter(voter, vote.promised_epoch, Request::GetStatus).await?;
-        if (status.start_id, status.membership.version) != (vote.start_id, vote.membership.version) {
-            fail!(
-                Unreachable,
-                "member {} has restarted or changed its membership since its vote",
-                voter.address
-            );
-        }
-        Ok(())
-    }
-
-    /// Completes a replacement whose leader has failed before `new_member` joined. `voter` is the third member.
-    async fn obtain_joining_vote(
-        &self,
-        (own_link, own_vote): (&Link, &ReplicaStatus),
-        (voter, vote): (&Member, &ReplicaStatus),
-        new_member: &Member,
-    ) -> Result<ReplicaStatus> {
-        let (epoch, membership) = (own_link.epoch, &own_vote.membership);
-        let link = Link::new(self.node.transport.connect_for_election(&new_member.address)?, epoch);
-        let status = link.call_for_status(Request::GetStatus).await?;
-        if status.id != new_member.id || status.has_joined() {
-            fail!(Refused, "member {} is not waiting to join", new_member.address);
-        }
-        if !has_join_witness(own_vote, vote) {
-            let Some(removed_member) = membership.find_removed_member() else {
-                fail!(Refused, "no member witnesses that {} may join", new_member.address)
-            };
-            // `PREVIOUS_MEMBERS`: their three promises at one time are a quorum of the previous membership.
-            self.call_voter(removed_member, epoch, create_vote_request(own_vote, false)).await?;
-            self.confirm_vote(voter, vote).await?;
-        }
-        let own_epoch = own_link.call_for_status(Request::GetStatus).await?.promised_epoch;
-        if own_epoch != epoch {
-            fail!(Superseded, "this member has promised epoch {own_epoch}, which replaces epoch {epoch}");
-        }
-        self.call_voter(new_member, epoch, create_vote_request(own_vote, true)).await
-    }
-
     async fn collect_votes(
         &self,
         own_link: &Link,
         status: &ReplicaStatus,
     ) -> Result<(ReplicaStatus, Statuses)> {
         let (epoch, membership) = (own_link.epoch, &status.membership);
-        let request = create_vote_request(status, false);
+        let store_id = status.store_id.expect("a member has made a promise");
+        let request = Request::Vote { store_id, membership: membership.clone() };
         // `OWN_PROMISE_FIRST`: from here on this member is no witness for an earlier leader.
         let own_vote = own_link.call_for_status(request.clone()).await?;
         let peers: Vec<&Member> = membership.members.iter().filter(|member| member.id != status.id).collect();
@@ -132,15 +87,6 @@ impl GroupMember {
                 Err(error) => errors.push(error.to_string()),
             }
         }
-        let (voters, absent_peers): (Vec<&Member>, Vec<&Member>) =
-            peers.iter().partition(|peer| votes.contains_key(&peer.address));
-        if let ([voter], [new_member]) = (&voters[..], &absent_peers[..]) {
-            let vote = &votes[&voter.address];
-            match self.obtain_joining_vote((own_link, &own_vote), (voter, vote), new_member).await {
-                Ok(vote) => drop(votes.insert(new_member.address.clone(), vote)),
-                Err(error) => errors.push(error.to_string()),
-            }
-        }
         if !has_quorum(votes.values().chain([&own_vote])) {
             fail!(
                 Unreachable,
@@ -150,7 +96,7 @@ impl GroupMember {
         }
         // `VOTE_CONFIRMATION`: the three promises must have been in force at one time.
         let confirmations: Vec<_> =
-            peers.iter().map(|voter| self.confirm_vote(voter, &votes[&voter.address])).collect();
+            peers.iter().map(|voter| self.call_voter(voter, epoch, Request::GetStatus)).collect();
         try_join_all(confirmations).await?;
         Ok((own_vote, votes))
     }

@@ -122,19 +122,11 @@ pub fn has_quorum<'a>(voters: impl Iterator<Item = &'a ReplicaStatus> + Clone) -
             && count_voters(|voter| voter.tip.is_some()) > MEMBER_COUNT / 2)
 }
 
-/// Whether the votes of these two for the candidate's membership let its third member join.
-pub fn has_join_witness(candidate: &ReplicaStatus, voter: &ReplicaStatus) -> bool {
-    let membership = &candidate.membership;
-    membership.is_elected() || candidate.is_witness_of(membership) || voter.is_witness_of(membership)
-}
-
 pub struct Election {
     role: MemberRole,
     status: ReplicaStatus,
     /// By ID.
     peers: BTreeMap<u64, PeerRecord>,
-    /// Since the last reply of the member that the membership has removed, if that knew of no later one.
-    removed_member_tick_count: u32,
     /// The sender of the last heartbeat of a leader.
     leader_id: Option<u64>,
     successor_id: Option<u64>,
@@ -169,7 +161,6 @@ impl Election {
             role: MemberRole::Opening,
             status: ReplicaStatus::default(),
             peers: BTreeMap::new(),
-            removed_member_tick_count: u32::MAX,
             leader_id: None,
             successor_id: None,
             unresponsive_tick_count: 0,
@@ -216,16 +207,8 @@ impl Election {
         self.step_down_reason
     }
 
-    /// The recipients of heartbeats. The removed member is one while an election may need its vote.
-    pub fn list_recipients(&self) -> impl Iterator<Item = &Member> {
-        let awaits_join = !self.is_leader()
-            && self.status.has_joined()
-            && self.peers.values().any(|peer| !peer.heartbeat.status.has_joined());
-        self.list_peers().chain(self.status.membership.find_removed_member().filter(|_| awaits_join))
-    }
-
-    /// A directory that is not a member asks all three for their leader.
-    fn list_peers(&self) -> impl Iterator<Item = &Member> {
+    /// The recipients of heartbeats. A directory that is not a member asks all three for their leader.
+    pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
         let Membership { members, has_elections, .. } = &self.status.membership;
         members.iter().filter(|member| *has_elections && member.id != self.status.id)
     }
@@ -269,12 +252,6 @@ impl Election {
     fn record_peer(&mut self, heartbeat: &Heartbeat) -> bool {
         let id = heartbeat.status.id;
         if !self.list_peers().any(|member| member.id == id) {
-            // If the retained follower was rolled back, only the removed one knows of a successor.
-            if self.status.membership.find_removed_member().is_some_and(|member| member.id == id)
-                && heartbeat.status.membership.version.0 > self.status.promised_epoch
-            {
-                self.step_down("the member that it has removed follows a later leader");
-            }
             return false;
         }
         let create_record = || PeerRecord { heartbeat: heartbeat.clone(), unresponsive_tick_count: u32::MAX };
@@ -326,14 +303,6 @@ impl Election {
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.unresponsive_tick_count = if has_answered { 0 } else { u32::MAX };
         }
-        let membership = &self.status.membership;
-        if membership.find_removed_member().is_some_and(|member| member.id == id) {
-            let may_vote = reply.is_some_and(|Heartbeat { status, role, .. }| {
-                (status.id, *role) == (id, MemberRole::Follower)
-                    && status.membership.version <= membership.version
-            });
-            self.removed_member_tick_count = if may_vote { 0 } else { u32::MAX };
-        }
         if has_answered && self.is_leader() {
             self.unresponsive_tick_count = 0;
         }
@@ -346,11 +315,7 @@ impl Election {
 
     pub fn advance_tick(&mut self) {
         let peer_counts = self.peers.values_mut().map(|peer| &mut peer.unresponsive_tick_count);
-        let own_counts = [
-            &mut self.unresponsive_tick_count,
-            &mut self.stalled_tick_count,
-            &mut self.removed_member_tick_count,
-        ];
+        let own_counts = [&mut self.unresponsive_tick_count, &mut self.stalled_tick_count];
         for tick_count in peer_counts.chain(own_counts).chain(&mut self.overdue_tick_count) {
             *tick_count = tick_count.saturating_add(1);
         }
@@ -405,16 +370,6 @@ impl Election {
         self.list_reachable_peers().filter(|peer| peer.role == MemberRole::Follower)
     }
 
-    /// Whether this member and `voter` are a quorum with a new member that their election lets join.
-    fn has_quorum_after_join(&self, voter: &ReplicaStatus) -> bool {
-        (has_join_witness(&self.status, voter) || self.removed_member_tick_count < ELECTION_TIMEOUT_TICKS)
-            && self.list_followers().map(|peer| &peer.status).any(|new_member| {
-                !new_member.has_joined()
-                    && new_member.membership.version <= self.status.membership.version
-                    && has_quorum([&self.status, voter, new_member].into_iter())
-            })
-    }
-
     /// Returns `None` unless the pre-votes are a quorum, and no other election is in progress.
     fn count_better_candidates(&self) -> Option<u32> {
         let voters = self.list_reachable_peers().filter(|peer| {
@@ -428,8 +383,7 @@ impl Election {
         };
         let is_eligible = self.grants_pre_vote()
             && !self.list_reachable_peers().any(has_later_claim)
-            && (has_quorum(voters.clone().map(|peer| &peer.status).chain([&self.status]))
-                || voters.clone().any(|peer| self.has_quorum_after_join(&peer.status)));
+            && has_quorum(voters.clone().map(|peer| &peer.status).chain([&self.status]));
         let own_rank = is_eligible.then(|| self.describe_member().compute_rank())?;
         // The successor's pre-vote may arrive after the third member's.
         let awaits_successor = self

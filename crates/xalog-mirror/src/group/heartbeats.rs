@@ -28,13 +28,13 @@ impl GroupMember {
         }
     }
 
-    /// Sends heartbeats to whichever member has `index` among the recipients.
+    /// Sends heartbeats to whichever member has `index` among the peers.
     async fn follow_peer(&self, index: usize) -> Infallible {
         loop {
-            let peer = self.election.lock().list_recipients().nth(index).cloned();
+            let peer = self.election.lock().list_peers().nth(index).cloned();
             let known_peer = peer.clone();
             let has_changed =
-                move |election: &Election| election.list_recipients().nth(index) != known_peer.as_ref();
+                move |election: &Election| election.list_peers().nth(index) != known_peer.as_ref();
             tokio::select! {
                 biased;
                 () = self.election.wait_until(has_changed) => {}

@@ -14,14 +14,13 @@ use crate::{
 impl SetState {
     /// `JOIN_WITNESS`: a new member votes once it has stored a membership that lists it. So an admitted
     /// follower, the retained or the removed one, must store that first, after which the previous members can
-    /// elect nobody. Two followers that are not admitted show that together, and so does an election.
+    /// elect nobody.
     pub fn may_send_membership(&self, mirror: &MirrorState) -> bool {
         let is_witness =
             |other: &MirrorState| self.is_counting(other) && other.stored_version == self.membership.version;
         !self.membership.has_elections
             || mirror.has_joined
             || !self.membership.contains_id(mirror.id)
-            || self.membership.is_elected()
             || self.witnessed_version == Some(self.membership.version)
             || self.list_members().any(|(_, other)| other.id != mirror.id && is_witness(other))
     }

@@ -11,7 +11,7 @@ use crate::{
     mirror_set::MirrorSet,
     protocol::Request,
     set_state::{MirrorState, SetState},
-    state::{Member, Membership, ReplicaState, Role},
+    state::{Member, MembershipVersion, ReplicaState, Role},
     tuning::{REPLACEMENT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
@@ -89,7 +89,6 @@ impl MirrorSet {
 
     /// Returns whether the follower that is not at `old_address` answers now, and has every batch sent so far.
     /// Otherwise the store would depend on a follower that has failed since its last confirmation.
-    /// `RETAINED_VERSION`: it has also ended the previous membership, whose members the next one does not name.
     async fn confirm_retained_follower(&self, old_address: &str) -> bool {
         let (log, old_address, tip) =
             (self.engine.get_log(), old_address.to_owned(), self.state.lock().sent_tip);
@@ -99,7 +98,6 @@ impl MirrorSet {
             state.list_members().any(|(address, mirror)| {
                 *address != old_address
                     && state.is_counting(mirror)
-                    && mirror.stored_version == state.membership.version
                     && mirror.confirmed_tip >= Some(tip)
                     && mirror.confirmed_round >= round
             })
@@ -111,44 +109,20 @@ impl MirrorSet {
         self.state.lock().mirrors.get(address).filter(|mirror| mirror.is_admitted)?.process_id
     }
 
-    /// Whether the previous members can elect nobody, because the removed follower has stored `membership`. The process
-    /// that was admitted has lost no promise. Any other needs the retained follower's at the same time (`PREVIOUS_MEMBERS`).
-    async fn is_removal_witnessed(
-        &self,
-        membership: &Membership,
-        new_address: &str,
-        admitted_process_id: Option<u64>,
-    ) -> Option<bool> {
-        let removed_member = membership.find_removed_member()?;
-        let link = self.connect(&removed_member.address).ok()?;
-        let find_process = async || {
-            let status = link.call_for_status(Request::GetStatus).await.ok()?;
-            status.process_id.filter(|_| {
-                (status.id, status.promised_epoch, status.membership.version)
-                    == (removed_member.id, link.epoch, membership.version)
-            })
-        };
-        let process_id = Some(find_process().await?);
-        Some(
-            process_id == admitted_process_id
-                || (self.ask_witness(new_address, membership).await.is_ok()
-                    && find_process().await == process_id),
-        )
-    }
-
-    /// Lets the member at `new_address` join. Otherwise it and a retained follower that has restarted would wait for
-    /// each other.
+    /// Lets the new member of `version` join once the removed follower has stored it. Otherwise a retained follower that
+    /// has restarted and the new member would wait for each other. A process that was admitted has lost no promise.
     async fn wait_for_removal_witness(
         self: Arc<Self>,
-        membership: Membership,
-        new_address: String,
-        admitted_process_id: Option<u64>,
+        address: String,
+        process_id: u64,
+        version: MembershipVersion,
     ) {
-        let version = membership.version;
+        let Ok(link) = self.connect(&address) else { return };
         let poll_status = async {
-            while self.is_removal_witnessed(&membership, &new_address, admitted_process_id).await
-                != Some(true)
-            {
+            while !link.call_for_status(Request::GetStatus).await.is_ok_and(|status| {
+                (status.process_id, status.promised_epoch, status.membership.version)
+                    == (Some(process_id), link.epoch, version)
+            }) {
                 sleep(SESSION_RETRY_DELAY).await;
             }
         };
@@ -181,17 +155,15 @@ impl MirrorSet {
             if is_retained {
                 let mut planned = stored.clone();
                 planned.membership.members.retain(|member| member.address != old_address);
-                planned.membership.members.push(new_member.clone());
+                planned.membership.members.push(new_member);
                 assert_eq!(planned.membership.members.len(), MEMBER_COUNT, "two quorums would not overlap");
                 let process_id = self.find_admitted_process(&old_address);
                 self.change_membership(&mut stored, planned).await;
-                if !stored.membership.contains_address(&old_address) {
-                    let membership = stored.membership.clone();
-                    self.spawn_task(self.clone().wait_for_removal_witness(
-                        membership,
-                        new_member.address,
-                        process_id,
-                    ));
+                if let Some(process_id) =
+                    process_id.filter(|_| !stored.membership.contains_address(&old_address))
+                {
+                    let version = stored.membership.version;
+                    self.spawn_task(self.clone().wait_for_removal_witness(old_address, process_id, version));
                 }
             }
             self.state.modify(|state| state.leaving_id = None);

@@ -3,9 +3,8 @@
 mod damage;
 mod full_volumes;
 mod old_disks;
-mod replacement;
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
@@ -127,17 +126,13 @@ fn removed_member_gets_no_vote_for_its_old_membership() {
         let voter = fixture.get_status(RETAINED_INDEX).await;
         let epoch = xalog_log::Incarnation::generate_id(voter.promised_epoch, 0);
         let (link, store_id) = (fixture.connect_member(RETAINED_INDEX, epoch), voter.store_id.unwrap());
-        let reply = link
-            .call_for_status(Request::Vote { store_id, membership: candidate.membership, may_join: false })
-            .await;
+        let reply = link.call_for_status(Request::Vote { store_id, membership: candidate.membership }).await;
         assert!(
             matches!(reply, Err(MirrorError::Refused(_))),
             "violation in seed {}: the leader and the new member are a quorum, and so is this vote: {reply:?}",
             fixture.seed
         );
-        let reply = link
-            .call_for_status(Request::Vote { store_id, membership: voter.membership, may_join: false })
-            .await;
+        let reply = link.call_for_status(Request::Vote { store_id, membership: voter.membership }).await;
         assert_eq!(reply.unwrap().promised_epoch, epoch, "the current membership gets the vote");
     });
 }
@@ -371,6 +366,59 @@ fn group_recovers_from_a_restart_during_a_replacement() {
         assert!(admission.is_ok(), "the replacement and the restart need the operator");
         fixture.wait_for_admission(NEW_INDEX).await;
         commit_value(&fixture.leader_engine, "row", 1).await;
+    });
+}
+
+/// Both followers may have forgotten their votes for a successor.
+#[test]
+fn removed_member_that_has_restarted_is_no_witness() {
+    let has_early_restart = Cell::new(false);
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        if !restart_during_replacement(&mut fixture).await {
+            return;
+        }
+        has_early_restart.set(true);
+        fixture.restart_process(REMOVED_INDEX);
+        fixture.network.0.lock().cut_links.clear();
+        sleep(Duration::from_secs(25)).await;
+        assert!(!fixture.get_status(REMOVED_INDEX).await.has_joined(), "the removed member was not told");
+        assert!(!fixture.get_status(NEW_INDEX).await.has_joined(), "the new member joins without a witness");
+    });
+    assert!(has_early_restart.get());
+}
+
+/// An open bug: `journal/bugs/power-loss-during-replacement-blocks-election.md`.
+#[test]
+#[should_panic(expected = "four intact members elect no leader")]
+fn group_recovers_from_a_crash_of_every_member_during_a_replacement() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        restart_during_replacement(&mut fixture).await;
+        [LEADER_INDEX, REMOVED_INDEX].into_iter().for_each(|index| fixture.restart_process(index));
+        fixture.network.0.lock().cut_links.clear();
+        let election = timeout(Duration::from_secs(25), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "four intact members elect no leader");
+    });
+}
+
+/// An open bug: `journal/bugs/leader-crash-during-replacement-blocks-election.md`.
+#[test]
+#[should_panic(expected = "one crash stops the group")]
+fn group_recovers_from_a_crash_of_its_leader_during_a_replacement() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
+        fixture.start_replacement().await;
+        fixture.wait_for_new_membership(LEADER_INDEX).await;
+        fixture.isolate_member(NEW_INDEX);
+        fixture.wait_for_new_membership(RETAINED_INDEX).await;
+        fixture.restart_process(LEADER_INDEX);
+        fixture.network.0.lock().cut_links.clear();
+        let election = timeout(Duration::from_secs(25), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "one crash stops the group");
     });
 }
 

@@ -414,7 +414,7 @@ impl Group {
     /// Does nothing unless a new directory may be waiting to join.
     pub fn admit_intact_members(&mut self) {
         for index in self.list_indexes() {
-            if (self.has_emptied_disk || (self.has_replaced_member && self.lost_index.is_some()))
+            if (self.has_emptied_disk || self.has_replaced_member)
                 && self.lost_index != Some(index)
                 && !self.is_admitted(index)
                 && let Some(process) = &self.machines[index].process

@@ -58,9 +58,6 @@ impl Host {
     }
 }
 
-/// Gets the address of a call's recipient.
-pub type CallFilter = Box<dyn Fn(&str, &Call) -> bool + Send>;
-
 pub struct NetworkState {
     random: SmallRng,
     pub listeners: BTreeMap<String, (Host, Arc<dyn Peer>)>,
@@ -71,8 +68,6 @@ pub struct NetworkState {
     pub max_delays_ms: BTreeMap<String, u64>,
     /// The mirrors that a node has asked to discard their copies.
     pub discard_addresses: Vec<String>,
-    /// A call outside a stream stays in transit while this matches it, and is then lost.
-    pub stalled_calls: Option<CallFilter>,
 }
 
 #[derive(Clone)]
@@ -87,7 +82,6 @@ impl Network {
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             discard_addresses: Vec::new(),
-            stalled_calls: None,
         })))
     }
 
@@ -117,10 +111,6 @@ struct Connection {
 }
 
 impl Connection {
-    fn is_stalled(&self, call: &Call) -> bool {
-        self.network.0.lock().stalled_calls.as_ref().is_some_and(|matches| matches(&self.address, call))
-    }
-
     /// Returns whether the message arrives.
     async fn send_message(&self) -> bool {
         let (delay_ms, is_lost) = {
@@ -180,12 +170,6 @@ impl Peer for Connection {
         }
         let connection = self.clone();
         Box::pin(async move {
-            if connection.is_stalled(&call) {
-                while connection.is_stalled(&call) {
-                    sleep(Duration::from_millis(10)).await;
-                }
-                return report_loss().await;
-            }
             connection.schedule_duplicate(&call);
             if connection.send_message().await
                 && let Some(reply) = connection.network.deliver_call(&connection.address, call).await

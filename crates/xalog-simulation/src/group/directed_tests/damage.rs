@@ -1,7 +1,5 @@
 //! Damage that a leader cannot repair from its followers.
 
-use std::cell::Cell;
-
 use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 

@@ -24,9 +24,8 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `reserve.rs`: two repairs with zeroed tables replace the one with deleted tables on a volume without a free byte (6719340) | No index could fit there. The new tests also read every key. A repair [still needs the space of the lost tables](bugs/k27-index-repair-needs-free-space.md) |
 | `participants_are_found_by_store_id_after_the_endpoint_list_changes` uses a short `delivery_timeout` (3147db7) | Same assertions. Recovery now waits that long for a silent participant. The split that can follow has an expected failure |
 | `recordcheck` has no `-strict`, unlike the checker that it came from | Three of the four tolerated deviations are now always anomalies. A [first `Execute` that repeats after a restart](bugs/k65-duplicate-first-execute.md) is only counted, as by that checker's default. Its faults, limits and workload are kept |
-| `removed_member_that_has_restarted_is_no_witness` cuts off the retained follower (f21de63) | Weaker: two restarted followers now witness together, which is [the fix](bugs/k33-restart-during-replacement.md). The old test guarded against two rolled-back disks, and the promise covers one. A new test rolls back each follower, and requires that nothing joins |
 | For Atomikos, `ApplicationFixture.runRecoveryScan` logs a finished transaction instead of an empty `tmlog` (a9798da) | An empty log no longer claims orphans, which is the [cost of the fix](bugs/atomikos-other-managers-tmlog-claims-branches.md). The scan must still roll back its orphan, and `LogImportTest` requires that an empty log claims nothing |
-| `failover.pml` replaces a member only beside a counting follower that has the membership, and `membership.pml` stops counting a replaced directory earlier | Fewer schedules, to match the protocol. No invariant changes, five more variants must fail, and one more bound is checked by default. Spin was not run for this review |
+| `membership.pml` stops counting a replaced directory before it asks the witness (f143c31) | Fewer schedules, as in `handshake.rs`. No invariant changes. Its four runs with pending drops had left `model/check` with f21de63. They are restored, and pass |
 
 ## As strict or stricter
 
@@ -55,7 +54,7 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `JointOutageTest`: the failed rollback expects `RollbackException` (6b65c02) | Stricter: a participant has refused its vote, so the old `HeuristicMixedException` was part of the bug. No node may keep a branch or the row |
 | `deletes_are_refused_before_their_outcomes_fill_the_only_mirror` deletes 5,000 existing rows (3084448) | As strict: absent rows are now refused before the last limit. A new assertion requires that limit before the resolver's requests, and three other tests delete absent rows |
 | `every_mirror_has_the_stale_mark_before_its_client_learns_of_it` became `mirror_stale_mark.rs` (45f79e7) | Stricter: it starts the successors instead of reading manifests, also with either mirror stopped |
-| The group simulation uses `admit-member` after a replacement only if a disk was lost (f21de63) | Stricter |
 | `scrub.rs` reads the dead key for the refusal's message, and its expected failure scans (f432642) | As strict: the old point read is a normal test now |
-| A follower's memory, the only mirror's inodes, the slower mirror, the slow clock, the lookup during a release, and the restarts during a replacement | Stricter: each keeps its assertions, and has more steps or cases. Snapshots of over 10 s have a new expected failure |
+| A follower's memory, the only mirror's inodes, the slower mirror, the slow clock, and the lookup during a release | Stricter: each keeps its assertions, and has more steps or cases. Snapshots of over 10 s have a new expected failure |
 | `FullNodeTest` uses `MockNode`, and the planted bug `repair-reads-old-state` is refreshed | The same assertions and the same fault. Neither was run for this review |
+| The tests of replacements, `failover.pml` and the group simulation (f21de63) | As before: that commit [was undone](bugs/elected-version-lets-new-member-join.md), so `removed_member_that_has_restarted_is_no_witness` has its strict form again |

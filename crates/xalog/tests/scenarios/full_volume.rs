@@ -433,11 +433,24 @@ async fn bookings_that_every_participant_refuses_are_rolled_back_without_a_resol
         let operations = vec![put(format!("{:x}", rand::random::<u128>()), "value")];
         coordinator.begin().execute_and_commit(vec![Branch { node_index: 0, operations }]).await.err()
     };
-    let is_refusal = |error: &TransactionError| error.to_string().contains("STORAGE_FULL");
+    let client = setup.node.create_client();
+    let is_rollback_refused = async || {
+        let global_transaction_id = rand::random::<[u8; 16]>().into();
+        let request = xalog_proto::RollbackRequest {
+            xid: Some(xalog_proto::Xid { global_transaction_id, ..Default::default() }),
+            condition: xalog_proto::RollbackCondition::UnlessFenced.into(),
+            ..Default::default()
+        };
+        client.rollback(request).await.is_err_and(|error| error.get_code() == Some(ErrorCode::StorageFull))
+    };
+    let are_rollbacks_refused =
+        async || !join_all((0..200).map(|_| is_rollback_refused())).await.contains(&false);
     setup.allocate_free_space();
-    wait_until("the node refuses the rollback of a booking", async || {
-        let results = join_all((0..200).map(|_| try_booking())).await;
-        results.iter().flatten().any(|error| is_refusal(error) && error.is_outcome_unknown())
+    // The node is asked directly, because the coordinator can learn of a refusal without reporting it to any caller.
+    wait_until("the node refuses rollbacks before and after a round of bookings", async || {
+        let was_refusing = are_rollbacks_refused().await;
+        join_all((0..200).map(|_| try_booking())).await;
+        was_refusing && are_rollbacks_refused().await
     })
     .await;
     // The resolver of an unknown outcome would record a rollback in the reserve.

@@ -9,4 +9,5 @@ Scripts: clients11/narayana-timeout-commits-database-half
 - **Fix:** While a live thread is in the transaction, `TimeoutCheck` makes the reaper mark it as rollback-only instead, through Narayana's `CheckedAction`. That thread then rolls it back. Cost: a stuck thread keeps its database locks until the database's own timeout. The nodes still end their branches by themselves.
 - **Options that lost:** Probing each pool at startup would refuse most pools, miss Agroal 2.8's race, and not cover plain Narayana. Narayana's lookup hook, `ThreadSetup`, does not run in the reaper's rollback of a JTA transaction.
 - **Still open:** A transaction that is suspended at its timeout, as during `REQUIRES_NEW`, has no thread, so Narayana skips the check. A statement after its resumption can commit alone. Left to try: replace the reaper's entry at the transaction's first lookup. That would also end the reaper's only remedy for an inner transaction that waits for the outer one's lock, and for a suspended transaction that is abandoned.
-- **Test:** `DatabaseBranchTest.statementAfterTheTimeoutRollsBack` and `timeoutRollsBackTheTransactionOfAThreadThatHasEnded`. `knownBugStatementAfterTheTimeoutOfASuspendedTransactionCommits` shows the rest.
+- **Open again with DBCP on the class path,** because the fix [caused a worse split](dbcp-timeout-commits-database-half.md) there. A statement that was created before the timeout commits alone.
+- **Test:** `DatabaseBranchTest.statementAfterTheTimeoutRollsBack` and `timeoutRollsBackTheTransactionOfAThreadThatHasEnded`. `knownBugStatementAfterTheTimeoutOfASuspendedTransactionCommits` and `XalogAutoConfigurationTest.knownBugDbcpStatementFromBeforeTheTimeoutCommits` show the rest.

@@ -1,6 +1,7 @@
 package io.xalog.spring;
 
 import static io.xalog.spring.BookingApplication.NO_HOOK;
+import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -14,11 +15,13 @@ import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
+import jakarta.transaction.Status;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -416,6 +419,57 @@ class XalogAutoConfigurationTest {
             assertTrue(message.contains("the DataSource database cannot prepare"), message);
             startContextWith(ManagedPool.class, Map.of("url", url, "xa", "true")).close();
         }
+    }
+
+    @Test
+    void dbcpRefusesAConnectionAfterTheTimeout(@TempDir Path directory) throws Exception {
+        runWithDbcp(directory, (manager, pool) -> {
+            waitForTimeout(manager);
+            assertThrows(SQLException.class, pool::getConnection);
+            manager.rollback();
+            assertEquals(0, pool.getNumActive());
+        });
+    }
+
+    /** See journal/bugs/narayana-timeout-commits-database-half.md. With a fix, the table does not exist. */
+    @Test
+    void knownBugDbcpStatementFromBeforeTheTimeoutCommits(@TempDir Path directory) throws Exception {
+        runWithDbcp(directory, (manager, pool) -> {
+            Statement statement = pool.getConnection().createStatement();
+            waitForTimeout(manager);
+            statement.execute("CREATE TABLE bookings (id text)");
+            manager.rollback();
+            try (Connection connection = pool.getConnection()) {
+                assertTrue(connection.getMetaData().getTables(null, null, "bookings", null).next(),
+                        "the bug appears to be fixed");
+            }
+        });
+    }
+
+    private interface PoolAction {
+        void runAction(TransactionManager manager, BasicManagedDataSource pool) throws Exception;
+    }
+
+    /** Calls action in a transaction with a timeout of 10 s. */
+    private void runWithDbcp(Path directory, PoolAction action) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
+                ConfigurableApplicationContext other =
+                        startContextWith(ManagedPool.class, Map.of("url", postgres.getJdbcUrl(), "xa", "true"))) {
+            TransactionManager manager = other.getBean(JtaTransactionManager.class).getTransactionManager();
+            manager.setTransactionTimeout(10);
+            try {
+                manager.begin();
+                action.runAction(manager, other.getBean(BasicManagedDataSource.class));
+            } finally {
+                manager.setTransactionTimeout(0);
+                manager.suspend();
+            }
+        }
+    }
+
+    private static void waitForTimeout(TransactionManager manager) throws Exception {
+        waitUntil("the transaction times out",
+                () -> List.of(Status.STATUS_MARKED_ROLLBACK, Status.STATUS_ROLLEDBACK).contains(manager.getStatus()));
     }
 
     @Test

@@ -4,6 +4,8 @@ import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.CheckedAction;
 import com.arjuna.ats.internal.arjuna.coordinator.ReaperWorkerThread;
 import java.util.Hashtable;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Keeps a timeout from rolling back a transaction while a thread works in it. That would return its JDBC connection to
@@ -18,9 +20,23 @@ final class TimeoutCheck extends CheckedAction {
         this.delegate = delegate;
     }
 
+    /**
+     * Does nothing beside DBCP. In a rollback-only transaction it hands out a connection in auto-commit mode and leaks
+     * it, whereas it refuses one after a rollback.
+     */
     static void installCheck() {
+        if (isDbcpPresent()) {
+            return;
+        }
         CheckedActions.decorateFactory(
                 factory -> (uid, actionType) -> new TimeoutCheck(factory.getCheckedAction(uid, actionType)));
+    }
+
+    private static boolean isDbcpPresent() {
+        return Stream.of(TimeoutCheck.class.getClassLoader(), Thread.currentThread().getContextClassLoader())
+                .filter(Objects::nonNull)
+                .anyMatch(loader -> Stream.of("org/apache/commons/dbcp2", "org/apache/tomcat/dbcp/dbcp2")
+                        .anyMatch(prefix -> loader.getResource(prefix + "/managed/TransactionContext.class") != null));
     }
 
     @Override

@@ -112,7 +112,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
+- [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
+- [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
+- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md) (open, in part)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
+- [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (open, in part)
@@ -124,6 +128,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
+- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md) (open, in part)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
 - [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
 - [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
@@ -134,14 +139,21 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
+- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md) (open, in part)
+- [Values are refused for a moment after a mirror with room begins to count](bugs/new-mirror-with-room-is-noticed-late.md)
+- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
+- [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md)
+- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
+- [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
+- [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
@@ -205,6 +217,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
 - [A segment with a damaged live value keeps every later tombstone](bugs/damaged-value-pins-tombstones.md)
+- [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
 - [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
@@ -217,14 +230,16 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node started alone on the word of a mirror that it was dropping](bugs/dropping-witness-hides-promotion.md)
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
+- [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
+- [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
+- [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
-- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
@@ -262,7 +277,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Single decisions can take the checkpoint's space when the cleaner is slow](bugs/k29-decisions-take-checkpoint-space.md)
 - [The Python client goes on with an old disk](bugs/k3-python-client-uses-old-disk.md)
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
-- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
@@ -275,7 +289,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
-- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
 - [Key locks took twice the memory that they were charged](bugs/lock-memory-undercharged.md)
@@ -308,7 +321,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
-- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
@@ -327,7 +339,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
-- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
@@ -409,6 +420,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A fleet restore that is killed twice does not resume](bugs/twice-interrupted-fleet-restore-is-refused.md)
 - [An image from a mirror's first copy passed the test for a rollback](bugs/unadmitted-mirror-image-hides-successor.md)
 - [A unary call accepts a session and fences nothing](bugs/unary-session-fences-nothing.md)
+- [An unexpected exception stops the Java client's orphan resolver until the JVM restarts](bugs/unexpected-exception-stops-orphan-resolver.md)
 - [An unfinished generator stalls every thread of a Python client](bugs/unfinished-generator-stalls-client.md)
 - [`UNLESS_VOTED` rolls back a large branch whose `Prepare` is running](bugs/unless-voted-cancels-running-prepare.md)
 - [Without a store ID, one silent node limits Narayana's recovery to one record in 10 s](bugs/unpinned-silent-node-blocks-recovery.md)

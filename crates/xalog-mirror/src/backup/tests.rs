@@ -343,3 +343,18 @@ async fn a_restore_treats_an_unreadable_block_like_a_block_of_zeros() {
     }
     assert!(damaged_count >= 2);
 }
+
+/// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an intact backup is restored with damage")]
+async fn two_transient_read_errors_leave_no_damage_in_a_restored_store() {
+    let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
+    for skip_count in 0..64 {
+        let disk = initial_disk.fork(1);
+        let fault = Fault { skip_count, ..Fault::fail_next(IoKind::Read, "head-000000000000.segment") };
+        disk.schedule_fault(fault.clone());
+        disk.schedule_fault(fault);
+        let damage = restore_fleet_store(&disk).await.unwrap_or_default();
+        assert!(damage.is_empty(), "an intact backup is restored with damage: {damage:?}");
+    }
+}

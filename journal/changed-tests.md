@@ -58,3 +58,6 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | A follower's memory, the only mirror's inodes, the slower mirror, the slow clock, and the lookup during a release | Stricter: each keeps its assertions, and has more steps or cases. Snapshots of over 10 s have a new expected failure |
 | `FullNodeTest` uses `MockNode`, and the planted bug `repair-reads-old-state` is refreshed | The same assertions and the same fault. Neither was run for this review |
 | The tests of replacements, `failover.pml` and the group simulation (f21de63) | As before: that commit [was undone](bugs/elected-version-lets-new-member-join.md), so `removed_member_that_has_restarted_is_no_witness` has its strict form again |
+| `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver` asks the node whether it refuses rollbacks (aef6671) | As strict: only the setup changes, and no timeout or assertion does. The old wait required an unknown outcome, which a retried rollback can avoid. Without the fix, the last 200 bookings would still have unknown outcomes. Neither case was run for this review |
+| `proven_rollback_of_a_vote_of_release_0_1_…` is an expected failure (5ebb4dc) | The same assertion, for an [outage that is open again](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) because its fix [split a transaction](bugs/expired-0.1.0-commit-is-rolled-back.md). Coverage is weaker: no passing test needs `is_verified` now. A case whose sibling has a recorded rollback would cover it |
+| The test of a clock behind an earlier loss calls `restore_twice_after_accepted_loss` (cb2d036) | As strict: the same clock offsets and assertions. A second restore after 10 minutes is a new expected failure, for an [open bug](bugs/slow-clock-step-blocks-second-restore.md) |

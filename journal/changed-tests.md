@@ -61,3 +61,7 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver` asks the node whether it refuses rollbacks (aef6671) | As strict: only the setup changes, and no timeout or assertion does. The old wait required an unknown outcome, which a retried rollback can avoid. Without the fix, the last 200 bookings would still have unknown outcomes. Neither case was run for this review |
 | `proven_rollback_of_a_vote_of_release_0_1_…` is an expected failure (5ebb4dc) | The same assertion, for an [outage that is open again](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) because its fix [split a transaction](bugs/expired-0.1.0-commit-is-rolled-back.md). Coverage is weaker: no passing test needs `is_verified` now. A case whose sibling has a recorded rollback would cover it |
 | The test of a clock behind an earlier loss calls `restore_twice_after_accepted_loss` (cb2d036) | As strict: the same clock offsets and assertions. A second restore after 10 minutes is a new expected failure, for an [open bug](bugs/slow-clock-step-blocks-second-restore.md) |
+| `OrphanResolverTest`: the manager can throw once from `lacksRecord` (05cc63f) | As strict: only the new test enables the exception, and each test has its own instance |
+| `DatabaseBranchTest` and `DatabaseProcess` take a manager (20783f8) | Stricter: Narayana keeps its steps, setup and assertions. Atomikos adds the `autosave` case and two expected failures of an [open bug](bugs/caught-sql-error-splits-booking.md). No passing case became an expected failure. None was run for this review |
+| `XalogAutoConfigurationTest`: the router's key is `xa` instead of null, and `createParentContext` builds the parent (c714f84) | As strict: in the old test that key has no target, so the router still falls back to the XA pool. The assertions and the parent's bean are the same |
+| The starter's tests run without `TimeoutCheck`, because DBCP is on their class path (2aa9919) | No assertion changes, and none of the older tests waits for a JTA timeout. Coverage is weaker: only the client's tests, such as `DatabaseBranchTest`, install the check now. The new expected failure shows a [split that is open again](bugs/narayana-timeout-commits-database-half.md), which the README lists |

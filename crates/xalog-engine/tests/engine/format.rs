@@ -306,6 +306,18 @@ async fn a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_
     assert!(node.commit("expired").await.unwrap_err().has_unproven_rollback);
 }
 
+/// An open bug: see `journal/bugs/young-upgraded-group-leaves-orphans.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restart has moved the horizon")]
+async fn a_restart_soon_after_an_upgrade_still_proves_the_rollback_of_a_later_branch() {
+    let node = open_fixture(1);
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let branch_age = Duration::from_secs(30);
+    assert!(node.roll_back("before", None).await.unwrap().proves_rollback(branch_age));
+    let response = node.restart_with_clock_step(0).await.roll_back("after", None).await.unwrap();
+    assert!(response.proves_rollback(branch_age), "the restart has moved the horizon: {response:?}");
+}
+
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
 #[tokio::test(start_paused = true)]
 async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {

@@ -107,3 +107,7 @@ No other booking failed.
 - Java work whose writes are [no longer deferred](bugs/k91-deferred-write-skew.md), and PostgreSQL under the new decision log.
 - Failover and transfer times, although a mirror now takes three syncs instead of two to write its state.
 - Cold stores, `bench-storage restart`, backups, and the throughput of forty nodes.
+
+## Later fixes, on one node
+
+41da740 against 827764c, which adds a few atomic loads to each request. `single-node.toml` as above, but for 30 s, alternately on a 32-core AMD EPYC VM with ext4; the sync latency was not kept. 41da740 made 185,245, 223,772 and 207,916 bookings a second, and 827764c made 193,080, 200,002 and 221,437. Every audit passed. The median is 3.8% lower and the runs spread over 19%, so they establish no cost. Groups and JTA were not measured again.

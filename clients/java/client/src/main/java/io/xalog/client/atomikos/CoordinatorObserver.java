@@ -9,11 +9,13 @@ import com.atomikos.icatch.HeurMixedException;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.PostgresBranches;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.transaction.xa.XAResource;
 
 /** Records each transaction in the log before its first prepare, and rolls it back if its decision is not written. */
 final class CoordinatorObserver implements FSMEnterListener {
@@ -48,10 +50,19 @@ final class CoordinatorObserver implements FSMEnterListener {
     public void preEnter(FSMEnterEvent event) {
         try {
             if (event.getState() == TxState.PREPARING) {
-                log.syncTransaction(((CoordinatorImp) event.getSource()).getCoordinatorId());
+                CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
+                List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
+                log.syncTransaction(coordinator.getCoordinatorId());
             }
         } catch (IOException exception) {
             throw new IllegalStateException(exception.getMessage(), exception);
+        }
+    }
+
+    private static void checkParticipant(Participant participant) {
+        if (participant instanceof XAResourceTransaction) {
+            PostgresBranches.checkNotAborted(
+                    (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", participant));
         }
     }
 

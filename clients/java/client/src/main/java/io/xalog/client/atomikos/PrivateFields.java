@@ -2,7 +2,7 @@ package io.xalog.client.atomikos;
 
 import java.lang.reflect.Field;
 
-/** Replaces the components for which Atomikos has no setting. */
+/** Accesses the components for which Atomikos has no setting or getter. */
 final class PrivateFields {
     private PrivateFields() {
     }
@@ -10,12 +10,28 @@ final class PrivateFields {
     /** instance is null for a static field. */
     static void setField(Class<?> type, String fieldName, Object instance, Object value) {
         try {
-            Field field = type.getDeclaredField(fieldName);
-            field.setAccessible(true);
-            field.set(instance, value);
+            findField(type, fieldName).set(instance, value);
         } catch (ReflectiveOperationException | RuntimeException exception) {
-            throw new IllegalStateException(
-                    "cannot set " + type.getName() + "." + fieldName + "; use Atomikos 6.0: " + exception, exception);
+            throw buildAccessError(type, fieldName, exception);
         }
+    }
+
+    static Object getField(Class<?> type, String fieldName, Object instance) {
+        try {
+            return findField(type, fieldName).get(instance);
+        } catch (ReflectiveOperationException | RuntimeException exception) {
+            throw buildAccessError(type, fieldName, exception);
+        }
+    }
+
+    private static Field findField(Class<?> type, String fieldName) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(fieldName);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private static IllegalStateException buildAccessError(Class<?> type, String fieldName, Exception cause) {
+        return new IllegalStateException(
+                "cannot access " + type.getName() + "." + fieldName + "; use Atomikos 6.0: " + cause, cause);
     }
 }

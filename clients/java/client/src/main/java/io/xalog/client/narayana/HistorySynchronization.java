@@ -1,16 +1,19 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.PostgresBranches;
 import jakarta.transaction.Synchronization;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Makes one transaction durable in the {@link ProcessHistory} before Narayana prepares any of its resources. */
+/**
+ * Runs after one transaction's other synchronizations, before Narayana prepares any resource. It rolls the transaction
+ * back if that must not commit, and otherwise makes it durable in the {@link ProcessHistory}.
+ */
 final class HistorySynchronization implements Synchronization {
     /** Narayana's lookup of the current transaction calls {@link #observeCurrentTransaction} again. */
     private static final ThreadLocal<Boolean> IS_OBSERVING = ThreadLocal.withInitial(() -> false);
@@ -18,8 +21,8 @@ final class HistorySynchronization implements Synchronization {
     private final ProcessHistory history;
     private final TwoPhaseCoordinator coordinator;
     private final TransactionImple transaction;
-    /** Null unless this has been registered a second time, behind the other synchronizations. */
-    private SynchronizationImple secondRecord;
+    /** The latest registration behind the other synchronizations, or null. */
+    private SynchronizationImple lastRecord;
 
     private HistorySynchronization(
             ProcessHistory history, TwoPhaseCoordinator coordinator, TransactionImple transaction) {
@@ -55,11 +58,16 @@ final class HistorySynchronization implements Synchronization {
         }
     }
 
-    /** A single resource commits in one phase, and must not depend on the log. */
     @Override
     public void beforeCompletion() {
+        boolean mayBeFollowed = mayBeFollowed();
+        if (mayBeFollowed && tryRegisterLast()) {
+            return;
+        }
+        transaction.getResources().forEach((resource, info) -> PostgresBranches.checkNotAborted(resource));
         try {
-            if (transaction.getResources().size() > 1 || !tryCheckAfterOthers()) {
+            // A single resource commits in one phase, and must not depend on the log.
+            if (transaction.getResources().size() > 1 || mayBeFollowed) {
                 history.syncTransaction(coordinator.get_uid());
             }
         } catch (IOException exception) {
@@ -67,21 +75,19 @@ final class HistorySynchronization implements Synchronization {
         }
     }
 
-    /**
-     * Any synchronization except the client's can enlist a resource. Returns whether none of those follows, or
-     * {@link #beforeCompletion} will run again. The interposed ones run last, in the order of their Uids.
-     */
-    private boolean tryCheckAfterOthers() {
-        if (secondRecord != null) {
-            Uid uid = secondRecord.get_uid();
-            return coordinator.getSynchronizations().keySet().stream().noneMatch(uid::lessThan);
+    /** Whether a synchronization other than the client's may follow, which can enlist or use a resource. */
+    private boolean mayBeFollowed() {
+        if (lastRecord != null) {
+            return coordinator.getSynchronizations().keySet().stream().anyMatch(lastRecord.get_uid()::lessThan);
         }
         int ownCount = transaction.getTxLocalResource(DeferralCheck.class) == null ? 1 : 2;
-        if (coordinator.getSynchronizations().size() <= ownCount) {
-            return true;
-        }
-        secondRecord = new SynchronizationImple(this, true);
-        return coordinator.addSynchronization(secondRecord) == AddOutcome.AR_ADDED;
+        return coordinator.getSynchronizations().size() > ownCount;
+    }
+
+    /** The interposed synchronizations run last, in the order of their Uids. */
+    private boolean tryRegisterLast() {
+        lastRecord = new SynchronizationImple(this, true);
+        return coordinator.addSynchronization(lastRecord) == AddOutcome.AR_ADDED;
     }
 
     @Override

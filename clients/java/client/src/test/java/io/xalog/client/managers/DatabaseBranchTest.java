@@ -60,12 +60,15 @@ class DatabaseBranchTest extends ParticipantsFixture {
     @ParameterizedTest
     @CsvSource({
         "NARAYANA,begin write-node enlist-database insert catch-sql-error commit",
+        "NARAYANA,begin write-node enlist-wrapped-database insert catch-sql-error commit",
+        "NARAYANA,begin write-node enlist-database insert catch-sql-error-in-last-synchronization commit",
+        "NARAYANA,begin enlist-opaque-database insert catch-sql-error write-node commit",
         "ATOMIKOS,begin write-node enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error write-node commit"})
-    void knownBugCaughtErrorSplitsTheBooking(Manager manager, String steps) throws Exception {
-        runSteps(manager, steps, "");
-        List<Long> counters = readCounters();
-        expectFailure("caught-sql-error-splits-booking", () -> assertEquals(counters.get(0), counters.get(1)));
+    void caughtErrorRollsBackTheBooking(Manager manager, String steps) throws Exception {
+        String result = runSteps(manager, steps, "");
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertContains(ROLLBACK, result);
     }
 
     @ParameterizedTest

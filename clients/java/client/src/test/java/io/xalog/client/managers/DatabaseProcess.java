@@ -2,14 +2,22 @@ package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import jakarta.transaction.Status;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionManager;
+import java.io.Serializable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -17,12 +25,14 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
+import org.junit.jupiter.api.function.Executable;
 import org.postgresql.xa.PGXADataSource;
 
 /** Runs the steps of a transaction across a node and PostgreSQL, and prints "result" and its outcome. */
 final class DatabaseProcess {
     static final String KEY = "booking";
     private static final int SHORT_TIMEOUT_SECONDS = 10;
+    private static XAResource hiddenResource;
 
     private final XalogClient client;
     private final XAConnection connection;
@@ -72,6 +82,11 @@ final class DatabaseProcess {
                 session.add(KEY.getBytes(UTF_8), 1);
             }
             case "enlist-database" -> transaction.enlistResource(connection.getXAResource());
+            case "enlist-wrapped-database" ->
+                    transaction.enlistResource(wrapResource(wrapResource(connection.getXAResource())));
+            case "enlist-opaque-database" -> transaction.enlistResource(hideResource(connection.getXAResource()));
+            case "catch-sql-error-in-last-synchronization" ->
+                    runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
             case "insert" -> statement.executeUpdate("INSERT INTO increments VALUES ('" + KEY + "')");
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
@@ -81,6 +96,43 @@ final class DatabaseProcess {
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
+    }
+
+    /** Narayana serializes a proxy into its record. A null resource stands for hiddenResource. */
+    private record DelegatingHandler(XAResource resource) implements InvocationHandler, Serializable {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+            try {
+                return method.getName().equals("equals") ? proxy == arguments[0]
+                        : method.invoke(resource == null ? hiddenResource : resource, arguments);
+            } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+            }
+        }
+    }
+
+    private static XAResource wrapResource(XAResource resource) {
+        return (XAResource) Proxy.newProxyInstance(DatabaseProcess.class.getClassLoader(),
+                new Class<?>[] {XAResource.class}, new DelegatingHandler(resource));
+    }
+
+    /** No instance field leads from the result to resource, so the client cannot inspect its connection. */
+    private static XAResource hideResource(XAResource resource) {
+        hiddenResource = resource;
+        return wrapResource(null);
+    }
+
+    private static void runBeforeCompletion(Executable action) {
+        new TransactionSynchronizationRegistryImple().registerInterposedSynchronization(new Synchronization() {
+            @Override
+            public void beforeCompletion() {
+                assertDoesNotThrow(action);
+            }
+
+            @Override
+            public void afterCompletion(int status) {
+            }
+        });
     }
 
     private void abandonOnOtherThread() throws Exception {

@@ -109,7 +109,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md)
-- [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
@@ -193,6 +192,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A bad sector on a node with mirrors was never repaired](bugs/bad-sector-is-never-repaired.md)
 - [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
 - [On a full volume, branches that start with a delete and are rolled back use up the reserve](bugs/cancelled-deletes-consume-the-reserve.md)
+- [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
 - [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
 - [Checkpoints of many in-doubt branches exceeded the memory bound, also after a restart](bugs/checkpoint-of-in-doubt-branches-memory.md)

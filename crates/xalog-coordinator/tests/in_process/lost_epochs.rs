@@ -226,6 +226,18 @@ async fn proven_rollback_of_a_vote_of_release_0_1_is_delivered_after_an_accepted
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restored_vote_of_release_0_1_follows_the_rollback_of_its_sibling() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_log_of_earlier_release(EARLIER_COORDINATOR_ID, 1000).await;
+    let xid = prepare_earlier_transaction(&cluster, i32::from_be_bytes(*b"xalg"), 1000, 2).await;
+    let backup = cluster.copy_disk(0);
+    cluster.nodes[1].decide(&xid, Decision::Rollback, None).await;
+    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    cluster.nodes[0].replace_directory(backup).await;
+    assert_recovery_rolls_back(&cluster, &xid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restored_vote_of_release_0_1_stays_in_doubt_after_the_commit_of_its_sibling_has_expired() {
     let mut cluster = Cluster::start(2).await;
     cluster.nodes[1].stop().await;

@@ -10,7 +10,7 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | Mirrored campaign: a successor with two mirrors and no promotion always waits for redundancy (3bf95e9) | Every schedule in which that successor stops before its mirrors have caught up | Undone. The 560 seeds reach each required event without it |
 | Simulated corruption: no file causes a rebuild, since the checkpoint has a copy (92bc9f2) | Random damage to a checkpoint never reached the rebuild | Each such damage also runs without the copy, and must rebuild |
 | Planted bug `threads-counter-unlocked-before-insert` (stale before these commits) | It applied by fuzz, inside the loop, and so planted another bug | Refreshed, and caught by `counter_threads`. `check-planted-bugs` permits no fuzz |
-| `tolerate_full_mirrors` allowed 300 ms of `STORAGE_FULL` after every start in a round with a filled volume (d28f892) | It hid [a wrong refusal](bugs/new-mirror-with-room-is-noticed-late.md) in seed 1098, and also covered starts that had not waited | Restored in part: only a start of 100 ms or more has the allowance, because the unpatched run of `check-planted-bugs` would stop at that seed. The refusal has an expected failure. 12,000 schedules have no violation |
+| `tolerate_full_mirrors` allowed 300 ms of `STORAGE_FULL` after every start in a round with a filled volume (d28f892) | It hid [a wrong refusal](bugs/new-mirror-with-room-is-noticed-late.md) in seed 1098, and also covered starts that had not waited | Restored, since the bug is fixed: no start has the allowance |
 | `a_fleet_is_backed_up_after_a_restore_with_one_fast_clock` runs `status` before the first vote (151013a) | That is the manual's order, but the old one [still fails](bugs/fast-clock-at-restore-blocks-backups.md), and the bug was marked as fixed | The old order is an expected failure again, and the bug is open in part |
 | The test of an omitted endpoint in `lost_epochs.rs` waits for a commit instead of `recover` (efd02fc) | The assertion that the owner's recovery is complete | Restored, and it passes. It does not hold in the new case with a replaced store, which the owner has not retired |
 

@@ -206,6 +206,12 @@ impl Engine {
         self.get_node().space.get_mirror_reserve()
     }
 
+    /// Marks the limits of writes as outdated. The caller holds the lock under which it has added a mirror to
+    /// [`xalog_log::Replicator::estimate_space`], so no request sees that mirror count and gets an earlier limit.
+    pub fn record_mirror_join(&self) {
+        self.get_node().space.record_mirror_join();
+    }
+
     /// Whether the cleaner waits for a snapshot to free space on the mirrors.
     pub fn awaits_mirror_removals(&self) -> bool {
         self.get_node().get_store_view().awaits_mirror_removals()

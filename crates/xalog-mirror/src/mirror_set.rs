@@ -170,9 +170,21 @@ impl MirrorSet {
     /// Does nothing if the mirror is no longer listed.
     pub fn update_mirror(&self, address: &str, change: impl FnOnce(&mut MirrorState)) {
         self.state.modify(|state| {
-            state.mirrors.get_mut(address).map(change);
+            if let Some(mirror) = state.mirrors.get_mut(address) {
+                self.apply_mirror_change(mirror, change);
+            }
             state.trim_queue();
         });
+    }
+
+    /// Tells the engine if the space of `mirror` begins to count through `change`.
+    pub fn apply_mirror_change(&self, mirror: &mut MirrorState, change: impl FnOnce(&mut MirrorState)) {
+        let provides_space = |mirror: &MirrorState| mirror.is_admitted && mirror.confirmed_tip.is_some();
+        let provided_space = provides_space(mirror);
+        change(mirror);
+        if !provided_space && provides_space(mirror) {
+            self.engine.record_mirror_join();
+        }
     }
 
     pub fn connect(&self, address: &str) -> Result<Link> {

@@ -230,7 +230,8 @@ impl Session<'_> {
         self.set.state.modify(|state| {
             let is_near = state.has_batches_after(tip);
             if let Some(mirror) = state.mirrors.get_mut(self.address) {
-                (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
+                self.set.apply_mirror_change(mirror, |mirror| mirror.confirmed_tip = Some(tip));
+                mirror.highest_tip = Some(tip);
                 mirror.confirmed_round = stream.confirmed_round;
                 mirror.is_ready |= is_near;
                 if mirror.is_admitted {

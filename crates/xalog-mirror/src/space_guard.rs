@@ -8,15 +8,21 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use xalog_log::SegmentId;
+use xalog_engine::RESERVED_INODE_COUNT;
+use xalog_log::{SPARE_SEGMENT_COUNT, SegmentId};
 
 use crate::{
     error::{MirrorError, Result, fail},
-    protocol::{Reply, Request},
+    protocol::{Reply, Request, Response},
     replica::Replica,
 };
 
+/// The node leaves half of the reserved inodes to snapshots, so a report may exceed the truth by this many.
+const INODE_REPORT_TOLERANCE: u64 = RESERVED_INODE_COUNT / 8;
+
 pub struct SpaceGuard {
+    /// The `available_inode_count` of the last report, or 0 once the node has been told that it is outdated.
+    reported_inode_count: AtomicU64,
     /// The number of the head segment in which the last snapshot ends.
     snapshot_head_number: AtomicU64,
 }
@@ -28,17 +34,21 @@ impl SpaceGuard {
         let checkpoint = replica.files.read_checkpoint().ok().flatten();
         let checkpoint_batch = checkpoint.map(|(_, header)| header.position.batch);
         let batch = checkpoint_batch.or(replica.get_tip().map(|tip| tip.last_batch));
-        Self { snapshot_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into() }
+        Self {
+            reported_inode_count: AtomicU64::new(0),
+            snapshot_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into(),
+        }
     }
 
     /// [`Replica::execute`], unless `request` opens a head segment that must wait for a snapshot.
     pub fn execute(&self, replica: &Replica, request: Request, data: Bytes, is_only_mirror: bool) -> Reply {
         let mut snapshot_head = None;
         match &request {
-            Request::Append { previous, .. }
-                if is_only_mirror && previous.next_batch.offset == 0 && !data.is_empty() =>
-            {
-                self.check_space(replica, previous.next_batch.segment)?;
+            Request::Append { previous, .. } if previous.next_batch.offset == 0 && !data.is_empty() => {
+                self.check_inodes(replica)?;
+                if is_only_mirror {
+                    self.check_space(replica, previous.next_batch.segment)?;
+                }
             }
             Request::Install { snapshot, .. } => snapshot_head = Some(snapshot.tip.last_batch.segment),
             _ => {}
@@ -54,7 +64,35 @@ impl SpaceGuard {
         if let Some(head) = snapshot_head {
             self.snapshot_head_number.store(head.get_number(), Ordering::Relaxed);
         }
+        if let (Response::Space(report), _) = &reply {
+            self.reported_inode_count.store(report.available_inode_count, Ordering::Relaxed);
+        }
         Ok(reply)
+    }
+
+    /// The node limits itself by the last report, and could use every reserved inode before the next. A refusal ends
+    /// its session, and the next one gets a report before its first batch.
+    fn check_inodes(&self, replica: &Replica) -> Result<()> {
+        // The next report names the cause of a failure.
+        let Ok(count) = replica.count_available_inodes(&replica.files.log_directory) else { return Ok(()) };
+        let is_outdated = |reported_count| (reported_count > count + INODE_REPORT_TOLERANCE).then_some(0);
+        if count < RESERVED_INODE_COUNT
+            && let Ok(reported_count) =
+                self.reported_inode_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, is_outdated)
+        {
+            fail!(
+                Refused,
+                "the free inodes of its volume have fallen from {reported_count} to {count} since its last report"
+            );
+        }
+        // This segment and the spare ones must leave enough for an installation, which may be running.
+        if count <= Replica::INSTALLATION_INODE_COUNT + SPARE_SEGMENT_COUNT {
+            fail!(
+                SnapshotNeeded,
+                "its volume has only {count} free inodes; delete other files on that volume"
+            );
+        }
+        Ok(())
     }
 
     /// Counts only whole segments after the snapshot, so the append that follows one is never refused.

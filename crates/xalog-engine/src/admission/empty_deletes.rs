@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use xalog_proto::{ErrorCode, Operation, operation::Kind};
+use xalog_proto::{Completion, ErrorCode, ExecuteRequest, Operation, operation::Kind};
 
 use crate::{
     format::{keys::to_row_key, records::ReplacedValue},
@@ -13,9 +13,31 @@ use crate::{
 };
 
 impl Node {
+    /// Fails if the first request of a branch would free nothing now. The XID stays unused, so a failed dry run must
+    /// not be reported as the branch's result.
+    pub async fn admit_deletes(
+        self: &Arc<Self>,
+        request: &ExecuteRequest,
+        priority: &mut ReadPriority,
+    ) -> Result<(), RequestError> {
+        self.require_existing_row(&request.operations, priority).await?;
+        // `check_start` limits the failures of all other branches.
+        if request.completion() != Completion::Commit {
+            return Ok(());
+        }
+        self.execute_dry_run(request, priority).await.map_err(|cause| {
+            let message = format!(
+                "the volume is nearly full, deletes that freed nothing have used their share of its reserve, and this \
+                 request would fail now: {}; free some space, or delete other rows",
+                cause.error.message
+            );
+            RequestError::new(ErrorCode::StorageFull, message)
+        })
+    }
+
     /// Fails if `operations` would delete no row now. It takes no lock, so the result must decide only an admission.
     /// After a failed read the branch starts, and its own read reports the cause.
-    pub async fn require_existing_row(
+    async fn require_existing_row(
         self: &Arc<Self>,
         operations: &[Operation],
         priority: &mut ReadPriority,

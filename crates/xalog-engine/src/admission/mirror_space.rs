@@ -33,6 +33,11 @@ impl Node {
         }
     }
 
+    pub(super) async fn wait_for_mirror_limit(&self, remaining_time: Option<Duration>) {
+        let must_wait = || self.space.has_outdated_mirror_limit();
+        self.wait_for_snapshot(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
+    }
+
     pub(super) async fn wait_for_spare_segments_on_mirrors(&self, remaining_time: Option<Duration>) {
         let must_wait = || {
             let spare_bytes = SPARE_SEGMENT_COUNT * self.log.get_target_segment_size();

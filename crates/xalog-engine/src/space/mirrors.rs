@@ -1,12 +1,12 @@
 //! Makes the mirror with the most space one more volume of the store. See `journal/mirror-space.md`.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use serde::{Deserialize, Serialize};
 use xalog_log::ReplicaSpace;
 use xalog_proto::ErrorCode;
 
-use super::{DiskSpace, inode_reserve::RESERVED_INODE_COUNT};
+use super::{DiskSpace, MIN_LARGE_RECORD_SIZE, WriteKind, inode_reserve::RESERVED_INODE_COUNT};
 use crate::{request_error::RequestError, store_view::StoreView};
 
 /// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
@@ -27,6 +27,18 @@ pub struct SpaceDemand {
 }
 
 impl DiskSpace {
+    pub fn record_mirror_join(&self) {
+        self.mirror_join_count.fetch_add(1, Release);
+    }
+
+    /// Whether a write may be refused by a limit that omits a mirror which has joined since the latest update.
+    pub fn has_outdated_mirror_limit(&self) -> bool {
+        self.applied_mirror_join_count.load(Acquire) != self.mirror_join_count.load(Acquire)
+            && self.are_mirrors_limiting.load(Relaxed)
+            && self.write_limits[WriteKind::StoresValues as usize].load(Relaxed)
+                < MIN_LARGE_RECORD_SIZE as u64
+    }
+
     /// `None` unless this volume is full. Uses no disk.
     pub fn get_successor_demand(&self, index_bytes: u64) -> Option<SpaceDemand> {
         let required_bytes = self.required_bytes.load(Relaxed);

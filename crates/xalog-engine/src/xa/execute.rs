@@ -100,8 +100,7 @@ impl Node {
             if self.space.refuses_empty_deletes(&self.log)
                 && WriteKind::from_operations(&request.operations) == WriteKind::DeletesRows
             {
-                admission =
-                    Box::pin(self.require_existing_row(&request.operations, &mut read_priority)).await;
+                admission = Box::pin(self.admit_deletes(&request, &mut read_priority)).await;
             }
             self.with_branch(&id, read_priority, |shard, lookup| {
                 // A known XID gets its state. Its rows may be absent because it has committed.
@@ -405,6 +404,28 @@ impl Node {
                 self.finish_active(&mut shard, &branch, Outcome::RolledBack);
             }
         }
+    }
+
+    /// Runs the operations of `request` under their locks, and discards their writes. It logs nothing.
+    pub async fn execute_dry_run(
+        self: &Arc<Self>,
+        request: &ExecuteRequest,
+        priority: &mut ReadPriority,
+    ) -> Result<(), RequestError> {
+        let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
+        let workspace = Mutex::<Workspace>::default();
+        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
+        let own_priority = std::mem::replace(priority, ReadPriority::Admitted);
+        let mut executor = OperationExecutor::new(
+            self,
+            &owner,
+            &workspace,
+            WaitParameters::for_execute(request),
+            own_priority,
+        );
+        let result = executor.run_operations(request.operations.clone()).await;
+        *priority = executor.read_priority;
+        result.map(drop)
     }
 
     pub async fn read(self: &Arc<Self>, request: ReadRequest, client: &str) -> Result<Reply, RequestError> {

@@ -231,11 +231,31 @@ async fn failed_deletes_of_absent_rows_leave_the_reserve_for_other_deletes() {
     check_deletes_after_failed_checks("absent").await;
 }
 
-/// An open bug: see `journal/bugs/failed-deletes-of-existing-rows-consume-the-reserve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is refused")]
 async fn failed_deletes_of_existing_rows_leave_the_reserve_for_other_deletes() {
     check_deletes_after_failed_checks("row0").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conditional_delete_commits_after_deletes_of_a_locked_row_have_timed_out() {
+    let node = create_node(8 << 20);
+    node.start("rows", vec![put("locked", "value"), put("unlocked", "value")], Commit).await.unwrap();
+    node.start("holder", vec![put("locked", "other")], Prepare).await.unwrap();
+    fill_with_rows(&node).await;
+    send_until_refused(&node, async |node, name| {
+        let request = ExecuteRequest {
+            xid: to_xid(name),
+            operations: vec![delete("unlocked"), delete("locked")],
+            completion: Commit.into(),
+            lock_timeout_ms: Some(1),
+            ..Default::default()
+        };
+        node.execute(request).await.unwrap_err().state() == BranchState::RolledBack
+    })
+    .await;
+    let check = Kind::Check(Check { key: "unlocked".into(), expected_value: Some(b"value".into()) });
+    node.start("delete", vec![Operation { kind: Some(check) }, delete("unlocked")], Commit).await.unwrap();
+    assert_eq!(node.read_value("unlocked").await, None);
 }
 
 #[tokio::test(start_paused = true)]

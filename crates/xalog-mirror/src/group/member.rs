@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
 };
 
 use bytes::Bytes;
@@ -20,6 +17,7 @@ use xalog_log::{LogError, LogTip, SegmentId};
 
 use super::{
     election::{Election, MemberReport},
+    space_transfer::TransferBackoff,
     vm_generation::VmGeneration,
 };
 use crate::{
@@ -47,8 +45,8 @@ pub struct GroupMember {
     pub(super) election: Watched<Election>,
     /// Those for whose damage this process has transferred its leadership.
     pub(super) unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
-    /// How often this process has transferred its leadership because its volume was full.
-    pub(super) space_transfer_count: AtomicU32,
+    /// Delays the transfers of this process's leadership because of a full volume.
+    pub(super) space_transfer_backoff: Mutex<TransferBackoff>,
     process_id: u64,
     follower: Mutex<Option<Arc<Mirror>>>,
     vm_generation: Option<VmGeneration>,
@@ -71,7 +69,7 @@ impl GroupMember {
             node,
             election: Watched::new(Election::new()),
             unrepaired_segments: Mutex::default(),
-            space_transfer_count: AtomicU32::new(0),
+            space_transfer_backoff: Mutex::default(),
             follower: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),

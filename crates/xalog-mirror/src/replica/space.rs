@@ -60,6 +60,9 @@ fn is_obsolete(kept_names: &BTreeSet<String>, name: &str) -> bool {
 }
 
 impl Replica {
+    /// The staged checkpoint, `log/install`, and the manifest's temporary file.
+    pub const INSTALLATION_INODE_COUNT: u64 = 3;
+
     /// Includes the files that only wait to be recycled.
     pub fn measure_available_bytes(&self) -> Result<u64> {
         let recyclable_bytes = self.get_log().map_or(0, |(directory, _)| directory.get_recyclable_bytes());
@@ -89,7 +92,7 @@ impl Replica {
         })
     }
 
-    fn count_available_inodes(&self, path: &Path) -> Result<u64> {
+    pub fn count_available_inodes(&self, path: &Path) -> Result<u64> {
         let count =
             self.files.environment.file_system.count_free_inodes(path).with_path(IoAction::Inspect, path)?;
         Ok(count.unwrap_or(u64::MAX))
@@ -121,7 +124,9 @@ impl Replica {
                 self.files.environment.file_system.get_volume_id(path).with_path(IoAction::Inspect, path)
             });
         if log_volume_id? == index_volume_id? {
-            return self.ensure_log_space(snapshot, log_bytes + index_bytes, true);
+            // Bytes come first, because the files that are deleted for them free inodes too.
+            self.ensure_log_space(snapshot, log_bytes + index_bytes, true)?;
+            return self.ensure_free_inodes(&self.files.log_directory, new_files.len());
         }
         let directory = &self.files.index_directory;
         let (available_bytes, required_bytes) =
@@ -132,7 +137,37 @@ impl Replica {
             let message = describe_shortage(directory, available_bytes, required_bytes);
             fail!(Refused, "{message}; free space on that volume, or enlarge it");
         }
-        self.ensure_log_space(snapshot, log_bytes, false)
+        self.ensure_log_space(snapshot, log_bytes, false)?;
+        let table_count = new_files.iter().filter(|file| is_table_file_name(&file.name)).count();
+        self.ensure_free_inodes(directory, table_count)?;
+        self.ensure_free_inodes(&self.files.log_directory, new_files.len() - table_count)
+    }
+
+    /// Staged files that are never installed would take the inodes of batches, and an installation that lacks one
+    /// after its commit ends the process.
+    fn ensure_free_inodes(&self, directory: &Path, file_count: usize) -> Result<()> {
+        let required_count = file_count as u64 + Self::INSTALLATION_INODE_COUNT;
+        if self.count_available_inodes(directory)? >= required_count {
+            return Ok(());
+        }
+        self.delete_unused_segments()?;
+        let available_count = self.count_available_inodes(directory)?;
+        if available_count < required_count {
+            fail!(
+                Refused,
+                "the volume of {directory:?} has {available_count} free inodes, but a snapshot needs {required_count}; \
+                 delete other files on that volume"
+            );
+        }
+        Ok(())
+    }
+
+    fn delete_unused_segments(&self) -> Result<()> {
+        if let Content::Intact(log) = &mut *self.content.lock() {
+            log.clean_up()?;
+            log.get_directory().delete_unused_files()?;
+        }
+        Ok(())
     }
 
     /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,
@@ -168,10 +203,7 @@ impl Replica {
         }
         // Some file systems report freed blocks late, so the sums do not measure again.
         let available_bytes = self.measure_available_bytes()?;
-        if let Content::Intact(log) = &mut *self.content.lock() {
-            log.clean_up()?;
-            log.get_directory().delete_unused_files()?;
-        }
+        self.delete_unused_segments()?;
         if available_bytes >= required_bytes {
             return Ok(self.staging.sync_directories()?);
         }
@@ -214,5 +246,42 @@ impl Replica {
         let result = self.staging.delete_files(|_, name| is_obsolete(&offer.kept_names, name));
         self.files.forget_headers();
         result.and_then(|()| Ok(self.staging.sync_directories()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+    use crate::transfer::{Pace, Transfer, TransferProgress};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_snapshot_that_lacks_inodes_fails_before_the_commit_of_its_installation() {
+        for free_inode_count in 0..100 {
+            let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
+            let environment = SimulatedScheduler::new(1).create_environment(&disk);
+            create_store(&environment, path).unwrap();
+            let progress = RecoveryProgress::default();
+            Engine::open(environment.clone(), path, EngineOptions::default(), &progress)
+                .unwrap()
+                .close()
+                .await;
+            let source = Replica::open(&environment, path).unwrap();
+            let copy = Replica::create(&environment, Path::new("/copy")).unwrap();
+            disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);
+            let transfer =
+                Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), copy.connect()))).unwrap();
+            let snapshot = source.describe_store().unwrap();
+            let Err(error) = transfer.copy_snapshot(snapshot, &TransferProgress::default()).await else {
+                assert!(free_inode_count > 0);
+                return;
+            };
+            assert!(!disk.list_files("/copy").iter().any(|path| path.ends_with("install")), "{error}");
+        }
+        panic!("no snapshot was installed");
     }
 }

@@ -48,8 +48,6 @@ const MAX_OVERLOAD_AFTER_STALL: Duration = Duration::from_millis(250);
 const MAX_SPACE_REPORT_DELAY: Duration = Duration::from_secs(5);
 /// One interval each of the node's monitor and of its allocator, and the time in which a refusal is checked.
 const MAX_SPACE_UPDATE_DELAY: Duration = Duration::from_millis(300);
-/// The interval of the node's monitor. A shorter start ends before any mirror's report has limited writes.
-const MIN_WAITING_START_DURATION: Duration = Duration::from_millis(100);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]
@@ -70,7 +68,6 @@ pub struct Plan {
 struct NodeProcess {
     host: Host,
     node: Arc<MirroredNode>,
-    start_time: Instant,
 }
 
 /// Samples of the log's end that are not durable yet, oldest first.
@@ -253,7 +250,7 @@ impl<'a> Round<'a> {
             store_id,
         );
         self.network.0.lock().listeners.insert(name.into(), (host.clone(), node.create_peer()));
-        let process = NodeProcess { host, node, start_time: Instant::now() };
+        let process = NodeProcess { host, node };
         self.current_node.replace(Some(process.clone()));
         let result = tokio::select! {
             biased;
@@ -401,7 +398,7 @@ impl<'a> Round<'a> {
             () = node.host.wait_for_crash() => Err(ProcessStopped.into()),
             _ = engine.wait_for_failure() => Err(ProcessStopped.into()),
             never = self.tolerate_overload_during_stalls(&process) => match never {},
-            never = self.tolerate_full_mirrors(node, &process) => match never {},
+            never = self.tolerate_full_mirrors(&node.node, &process) => match never {},
             result = work => result,
         };
         process.model.borrow_mut().tolerated_codes.retain(|code| *code != ErrorCode::Overloaded);
@@ -426,14 +423,10 @@ impl<'a> Round<'a> {
     /// another mirror has counted for [`MAX_SPACE_UPDATE_DELAY`]. It runs at each poll of the task, before any reply is checked.
     fn tolerate_full_mirrors(
         &self,
-        NodeProcess { node, start_time, .. }: &NodeProcess,
+        node: &MirroredNode,
         process: &Process<'_>,
     ) -> impl Future<Output = Infallible> {
-        // A start that waits for a full mirror ends in the instant in which another one begins to count.
-        // An open bug: see `journal/bugs/new-mirror-with-room-is-noticed-late.md`.
-        let has_waited = start_time.elapsed() >= MIN_WAITING_START_DURATION
-            && !self.deployment.borrow().filled_addresses.is_empty();
-        let mut refusal_end_time = Instant::now() + MAX_SPACE_UPDATE_DELAY * u32::from(has_waited);
+        let mut refusal_end_time = Instant::now();
         std::future::poll_fn(move |_| {
             let filled_addresses = &self.deployment.borrow().filled_addresses;
             let has_room = |mirror: &MirrorSummary| {

@@ -166,24 +166,3 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
         result.unwrap().unwrap();
     });
 }
-
-#[test]
-#[should_panic(expected = "the volume of every mirror is nearly full")]
-fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
-    build_runtime().block_on(async {
-        let mut setup = start_idle_store(1).await;
-        setup.mirror_disks[0].take_free_space();
-        setup.mirror_disks.push(SimulatedDisk::new(3));
-        setup.start_mirror(1);
-        // Between two runs of the node's monitor.
-        sleep(Duration::from_millis(60_020)).await;
-        add_mirror(setup.get_node(), 1).await;
-        let wait_for_admission = async {
-            while setup.get_node().list_mirrors()[1].phase != MirrorPhase::Counting {
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        setup.wait_for("the admission", wait_for_admission).await;
-        setup.write_rows([1], Some(1)).await;
-    });
-}

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, RESERVED_INODE_COUNT};
-use xalog_mirror::drop_mirrors_offline;
+use xalog_mirror::{drop_mirrors_offline, protocol::MirrorPhase};
 use xalog_platform::{
     simulated_disk::{Fault, SimulatedDisk},
     simulated_scheduler::build_runtime,
@@ -16,7 +16,8 @@ use xalog_proto::{
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use crate::mirror_setup::{
-    CAPACITY, DEADLOCK_TIMEOUT, Setup, count_rows, drop_mirror, start_idle_store, start_with_outdated_mirror,
+    CAPACITY, DEADLOCK_TIMEOUT, Setup, add_mirror, count_rows, drop_mirror, start_idle_store,
+    start_with_outdated_mirror,
 };
 
 /// Mirrors at over 72% of their capacity, on which every segment has a dead value.
@@ -630,9 +631,27 @@ fn the_store_answers_after_the_only_mirror_has_reported_its_lack_of_inodes() {
     check_overwrites_after_inode_exhaustion(Duration::from_secs(60));
 }
 
-/// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "a commit hangs")]
 fn the_store_answers_after_fast_writes_before_the_only_mirror_reports_its_lack_of_inodes() {
     check_overwrites_after_inode_exhaustion(Duration::ZERO);
+}
+
+#[test]
+fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.mirror_disks[0].take_free_space();
+        setup.mirror_disks.push(SimulatedDisk::new(3));
+        setup.start_mirror(1);
+        // Between two runs of the node's monitor.
+        sleep(Duration::from_millis(60_020)).await;
+        add_mirror(setup.get_node(), 1).await;
+        let wait_for_admission = async {
+            while setup.get_node().list_mirrors()[1].phase != MirrorPhase::Counting {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        setup.wait_for("the admission", wait_for_admission).await;
+        setup.write_rows([1], Some(1)).await;
+    });
 }

@@ -621,3 +621,23 @@ define_tests!(
     a_process_that_takes_the_reserve_too_only_delays_decisions,
     a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision,
 );
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root"]
+async fn a_conditional_delete_commits_after_failed_ones_have_used_their_share_of_the_reserve() {
+    let node = VolumeNode::start(128 * MIB, &["--segment-size=256KiB"]);
+    let setup = Setup { node, linked_volume: None, in_doubt_names: Vec::new(), load: Load::new(1, 1, 1) };
+    let client = setup.node.create_client();
+    try_put(&client, "row", "value").await.unwrap();
+    let try_delete = async |expected_value: &str| {
+        let operations = vec![check("row", Some(expected_value.into())), delete("row")];
+        commit_operations(&client, operations).await
+    };
+    setup.allocate_free_space();
+    wait_until("failing deletes are refused before their start", async || {
+        let results = join_all((0..200).map(|_| try_delete("other"))).await;
+        results.into_iter().all(|result| result.unwrap_err().to_string().contains("would fail now"))
+    })
+    .await;
+    wait_until("the row is deleted", async || try_delete("value").await.is_ok()).await;
+}

@@ -299,3 +299,36 @@ async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
         () = async { while count_inodes() > 0 { sleep(Duration::from_millis(10)).await } } => panic!("the mirror has used its last inode"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root"]
+async fn the_store_answers_after_other_files_take_the_inodes_of_the_only_mirror_under_load() {
+    let mut setup = Setup::start(1).await;
+    setup.node.process.serve_arguments.push("--segment-size=64KiB".into());
+    let (client, volume_directory) = (setup.node.crash_and_restart(), setup.volumes[1].get_directory());
+    try_put(&client, "first", "value").await.unwrap();
+    let create_file = |number: &u64| std::fs::File::create(volume_directory.join(number.to_string())).is_ok();
+    let file_count = (0..).take_while(create_file).count() as u64;
+    let last_numbers = file_count - 1000..file_count;
+    for number in last_numbers.clone() {
+        std::fs::remove_file(volume_directory.join(number.to_string())).unwrap();
+    }
+    // The node gets a report of those inodes, and the writes follow their loss directly.
+    sleep(Duration::from_secs(2)).await;
+    commit_when_admitted(&client, vec![put("second", "value")]).await;
+    (last_numbers.start..).take_while(create_file).for_each(drop);
+    let write_until_refused = async |index| {
+        loop {
+            let result = try_put(&client, &format!("row{index}"), "v".repeat(3 * VALUE_LENGTH)).await;
+            match result.map_err(|error| error.get_code()) {
+                Ok(_) | Err(Some(ErrorCode::Overloaded)) => {}
+                Err(code) => return assert_eq!(code, Some(ErrorCode::StorageFull)),
+            }
+        }
+    };
+    let write_and_delete = async {
+        stream::iter(0..4).for_each_concurrent(None, write_until_refused).await;
+        commit_when_admitted(&client, vec![delete("first")]).await;
+    };
+    tokio::time::timeout(LONG_TIMEOUT, write_and_delete).await.expect("a request hangs");
+}

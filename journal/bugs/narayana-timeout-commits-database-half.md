@@ -1,13 +1,12 @@
 # After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone
 
-Status: open, in part
+Status: fixed
 Scripts: clients11/narayana-timeout-commits-database-half
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** A booking reaches its JTA timeout, because a node is paused or a step is slow, and then runs a JDBC statement. The caller gets a rollback, and PostgreSQL keeps the row. Seen with DBCP 10.1.44 and Agroal 2.5 and 2.8, not with Agroal 3.2.
 - **Cause:** Narayana's reaper rolls the transaction back on its own thread, which returns the connection to auto-commit mode. The pools do not stop the statement, or race with the reaper.
-- **Fix:** While a live thread is in the transaction, `TimeoutCheck` makes the reaper mark it as rollback-only instead, through Narayana's `CheckedAction`. That thread then rolls it back. Cost: a stuck thread keeps its database locks until the database's own timeout. The nodes still end their branches by themselves.
-- **Options that lost:** Probing each pool at startup would refuse most pools, miss Agroal 2.8's race, and not cover plain Narayana. Narayana's lookup hook, `ThreadSetup`, does not run in the reaper's rollback of a JTA transaction.
-- **Still open:** A transaction that is suspended at its timeout, as during `REQUIRES_NEW`, has no thread, so Narayana skips the check. A statement after its resumption can commit alone. Left to try: replace the reaper's entry at the transaction's first lookup. That would also end the reaper's only remedy for an inner transaction that waits for the outer one's lock, and for a suspended transaction that is abandoned.
-- **Open again with DBCP on the class path,** because the fix [caused a worse split](dbcp-timeout-commits-database-half.md) there. A statement that was created before the timeout commits alone.
-- **Test:** `DatabaseBranchTest.statementAfterTheTimeoutRollsBack` and `timeoutRollsBackTheTransactionOfAThreadThatHasEnded`. `knownBugStatementAfterTheTimeoutOfASuspendedTransactionCommits` and `XalogAutoConfigurationTest.knownBugDbcpStatementFromBeforeTheTimeoutCommits` show the rest.
+- **Fix:** `TimeoutCheck` replaces each transaction in the reaper. At the timeout it only records that, so the transaction stays active, the pools keep enlisting, and `HistorySynchronization` fails the commit. The reaper still rolls back a transaction whose threads have all ended. On real processes, seven orders of statement, suspension and timeout neither split nor leak with DBCP 10.1.44 and Agroal 2.5, 2.8 and 3.2. Before, three split with DBCP and three with Agroal 2.5.
+- **Cost:** A stuck thread, an inner transaction that waits for the outer one's database lock, and an abandoned suspended or imported transaction keep their database locks until the database's own timeout. An abandoned one also keeps its pooled connection. The nodes still end their branches by themselves. `getStatus()` does not show the timeout, and an `AtomicAction` outside JTA can commit after it. The client uses four more of Narayana's fields, and writes two that are final.
+- **Options that lost:** Marking the transaction as rollback-only through Narayana's `CheckedAction`, the first fix, missed a suspended transaction and [caused a worse split](dbcp-timeout-commits-database-half.md) with DBCP. Replacing the reaper's entry at the transaction's first lookup needs no reflection, but misses a timeout before that lookup. Probing each pool at startup would refuse most pools, miss Agroal 2.8's race, and not cover plain Narayana. Narayana's lookup hook, `ThreadSetup`, does not run in the reaper's rollback of a JTA transaction.
+- **Test:** `DatabaseBranchTest.statementAfterTheTimeoutRollsBack`, `statementAfterTheTimeoutOfASuspendedTransactionRollsBack` and `timeoutRollsBackTheTransactionOfAThreadThatHasEnded`; `XalogAutoConfigurationTest.dbcpStatementFromBeforeTheTimeoutRollsBack`.

@@ -5,9 +5,12 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.arjuna.ats.arjuna.coordinator.BasicAction;
+import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
@@ -15,7 +18,7 @@ import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
-import jakarta.transaction.Status;
+import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -422,28 +425,50 @@ class XalogAutoConfigurationTest {
     }
 
     @Test
-    void dbcpRefusesAConnectionAfterTheTimeout(@TempDir Path directory) throws Exception {
+    void dbcpConnectionFromAfterTheTimeoutRollsBack(@TempDir Path directory) throws Exception {
         runWithDbcp(directory, (manager, pool) -> {
-            waitForTimeout(manager);
-            assertThrows(SQLException.class, pool::getConnection);
-            manager.rollback();
+            waitForTimeout();
+            createTable(pool);
+            assertThrows(RollbackException.class, manager::commit);
             assertEquals(0, pool.getNumActive());
+            assertFalse(hasTable(pool));
         });
     }
 
-    /** See journal/bugs/narayana-timeout-commits-database-half.md. With a fix, the table does not exist. */
     @Test
-    void knownBugDbcpStatementFromBeforeTheTimeoutCommits(@TempDir Path directory) throws Exception {
+    void dbcpStatementFromBeforeTheTimeoutRollsBack(@TempDir Path directory) throws Exception {
         runWithDbcp(directory, (manager, pool) -> {
-            Statement statement = pool.getConnection().createStatement();
-            waitForTimeout(manager);
-            statement.execute("CREATE TABLE bookings (id text)");
-            manager.rollback();
-            try (Connection connection = pool.getConnection()) {
-                assertTrue(connection.getMetaData().getTables(null, null, "bookings", null).next(),
-                        "the bug appears to be fixed");
+            try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
+                waitForTimeout();
+                statement.execute("CREATE TABLE bookings (id text)");
             }
+            manager.rollback();
+            assertEquals(0, pool.getNumActive());
+            assertFalse(hasTable(pool));
         });
+    }
+
+    /** See journal/bugs/dbcp-rollback-only-commits-database-half.md. With a fix, the table does not exist. */
+    @Test
+    void knownBugDbcpConnectionInARollbackOnlyTransactionCommits(@TempDir Path directory) throws Exception {
+        runWithDbcp(directory, (manager, pool) -> {
+            manager.setRollbackOnly();
+            createTable(pool);
+            manager.rollback();
+            assertTrue(hasTable(pool), "the bug appears to be fixed");
+        });
+    }
+
+    private static void createTable(DataSource pool) throws SQLException {
+        try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE bookings (id text)");
+        }
+    }
+
+    private static boolean hasTable(DataSource pool) throws SQLException {
+        try (Connection connection = pool.getConnection()) {
+            return connection.getMetaData().getTables(null, null, "bookings", null).next();
+        }
     }
 
     private interface PoolAction {
@@ -467,9 +492,10 @@ class XalogAutoConfigurationTest {
         }
     }
 
-    private static void waitForTimeout(TransactionManager manager) throws Exception {
-        waitUntil("the transaction times out",
-                () -> List.of(Status.STATUS_MARKED_ROLLBACK, Status.STATUS_ROLLEDBACK).contains(manager.getStatus()));
+    private static void waitForTimeout() throws Exception {
+        BasicAction action = BasicAction.Current();
+        waitUntil("the reaper has handled the timeout",
+                () -> TransactionReaper.transactionReaper().getTimeout(action) == 0);
     }
 
     @Test

@@ -64,6 +64,7 @@ final class HistorySynchronization implements Synchronization {
         if (mayBeFollowed && tryRegisterLast()) {
             return;
         }
+        TimeoutCheck.checkNotTimedOut(coordinator);
         transaction.getResources().forEach((resource, info) -> PostgresBranches.checkNotAborted(resource));
         try {
             // A single resource commits in one phase, and must not depend on the log.

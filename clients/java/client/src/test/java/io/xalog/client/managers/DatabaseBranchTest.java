@@ -1,6 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -44,11 +43,10 @@ class DatabaseBranchTest extends ParticipantsFixture {
     }
 
     @Test
-    void knownBugStatementAfterTheTimeoutOfASuspendedTransactionCommits() throws Exception {
+    void statementAfterTheTimeoutOfASuspendedTransactionRollsBack() throws Exception {
         assertContains(ROLLBACK, runSteps(
                 "set-short-timeout begin enlist-database write-node suspend wait-for-timeout resume insert commit"));
-        List<Long> counters = readCounters();
-        expectFailure("narayana-timeout-commits-database-half", () -> assertEquals(List.of(0L, 0L), counters));
+        assertEquals(List.of(0L, 0L), readCounters());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
@@ -91,8 +92,10 @@ final class DatabaseProcess {
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
             case "resume" -> manager.resume(transaction);
-            case "wait-for-timeout" -> waitForStatus(Status.STATUS_MARKED_ROLLBACK, Status.STATUS_ROLLEDBACK);
-            case "wait-for-rollback" -> waitForStatus(Status.STATUS_ROLLEDBACK);
+            case "wait-for-timeout" -> waitUntil("the reaper has handled the timeout",
+                    () -> TransactionReaper.transactionReaper().numberOfTimeouts() == 0);
+            case "wait-for-rollback" ->
+                    waitUntil("the transaction rolls back", () -> transaction.getStatus() == Status.STATUS_ROLLEDBACK);
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
@@ -143,9 +146,5 @@ final class DatabaseProcess {
         });
         new Thread(task).start();
         task.get();
-    }
-
-    private void waitForStatus(Integer... statuses) throws Exception {
-        waitUntil("the transaction times out", () -> List.of(statuses).contains(transaction.getStatus()));
     }
 }

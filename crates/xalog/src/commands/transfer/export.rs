@@ -183,7 +183,7 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     if metadata.nlink() > 1 {
         return refuse(format!("{partial_path:?} has another hard link; replace it by a copy, or delete it"));
     }
-    let (progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path)?;
+    let (progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path, 1)?;
     let progress = match saved_progress {
         None if metadata.len() > 0 => {
             return refuse(format!(

@@ -37,6 +37,8 @@ const BATCH_ROW_COUNT: u64 = 1000;
 const BATCH_BYTES: u64 = 512 << 10;
 const QUEUED_BATCH_COUNT: usize = 4;
 const MAX_REPORTED_ROW_COUNT: usize = 20;
+/// The first format version with the current fields of [`Progress`].
+const MIN_PROGRESS_VERSION: u32 = 3;
 
 /// Write the rows of a JSON Lines, JSON or CSV file to a node
 ///
@@ -92,6 +94,14 @@ impl Progress {
     /// Every row up to here is committed.
     fn get_position(&self) -> FilePosition {
         self.connections.iter().map(|connection| connection.position).min().unwrap_or_default()
+    }
+}
+
+/// Fails if another run has taken over the progress file at `path`.
+fn check_latest_run(path: &Path, import_id: [u8; 16], epoch: u64) -> Result<()> {
+    match ProgressFile::open::<Progress>(path, MIN_PROGRESS_VERSION)? {
+        (_, Some(progress)) if (progress.import_id, progress.epoch) == (import_id, epoch) => Ok(()),
+        (file, _) => Err(file.create_takeover_error()),
     }
 }
 
@@ -248,6 +258,7 @@ impl Import<'_> {
             epoch: self.progress.writing_epoch,
             connection_index: connection_index as u8,
             retry_timeout: self.arguments.transfer.retry_timeout,
+            progress_path: self.progress_file.path.clone(),
         }
     }
 
@@ -275,9 +286,20 @@ impl Import<'_> {
             return Err(OutcomeExpired.into());
         }
         for (connection, batch_count) in self.progress.connections.iter_mut().zip(batch_counts) {
-            connection.batch_count = batch_count;
+            (connection.batch_count, connection.unsettled_since) = (batch_count, None);
         }
         Ok(())
+    }
+
+    /// The rollbacks that stop an earlier run can expire, and a release cannot.
+    async fn release_earlier_runs(&mut self) -> Result<()> {
+        if self.progress.writing_epoch == 0 {
+            return Ok(());
+        }
+        // No later run needs their outcomes once the settled progress is saved.
+        self.save_progress()?;
+        let result = self.create_writer(0).release_outcomes(self.progress.epoch).await;
+        result.map_err(|error| self.describe_failure(error.into()))
     }
 
     /// Writes every batch that is not committed, and saves the progress as it goes. The outer error says that
@@ -336,11 +358,12 @@ impl Import<'_> {
 
     async fn import_rows(&mut self) -> Result<()> {
         self.settle_last_run().await.map_err(|error| self.describe_failure(error))?;
+        self.release_earlier_runs().await?;
         let result = match self.write_rows().await? {
             Err(error) if !error.is::<InputChanged>() => return Err(self.describe_failure(error)),
             result => result.context("repeating the command writes every row again"),
         };
-        let release_result = self.create_writer(0).release_outcomes().await;
+        let release_result = self.create_writer(0).release_outcomes(u64::MAX).await;
         // The progress of a changed input describes no file, so it must go in any case.
         if result.is_ok() {
             release_result.map_err(|error| self.describe_failure(error.into()))?;
@@ -361,7 +384,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let point = transfer.fetch_point().await?;
     let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&point.store_id)));
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
-    let (mut progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path)?;
+    let (mut progress_file, saved_progress) =
+        ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
     let content_hash = check_rows(&arguments.input, path, metadata.len())?;
     let mut progress = match saved_progress {
         Some(progress) if progress.content_hash != content_hash => {

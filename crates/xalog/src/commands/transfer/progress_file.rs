@@ -25,8 +25,9 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// Also returns the progress, if the file exists.
-    pub fn open<T: DeserializeOwned>(path: &Path) -> Result<(Self, Option<T>)> {
+    /// Also returns the progress, if the file exists. One before format version `min_version` has other fields,
+    /// which may decode without an error.
+    pub fn open<T: DeserializeOwned>(path: &Path, min_version: u32) -> Result<(Self, Option<T>)> {
         let mut file = match File::options().read(true).write(true).open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Ok((Self { path: path.into(), current: None }, None));
@@ -35,11 +36,16 @@ impl ProgressFile {
         };
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes).with_context(|| format!("cannot read {path:?}"))?;
-        let progress = metadata_file::decode(&bytes, path).map_err(|error| {
+        let create_error = |error: String| {
             ExitStatus::InvalidArgument.with_message(format!(
                 "{path:?} is not a progress file of this command and release: {error}; move it away to start from the beginning"
             ))
-        })?;
+        };
+        if let Some(version) = metadata_file::peek_version(&bytes).filter(|version| *version < min_version) {
+            return Err(create_error(format!("it has format version {version}")));
+        }
+        let progress =
+            metadata_file::decode(&bytes, path).map_err(|error| create_error(error.to_string()))?;
         Ok((Self { path: path.into(), current: Some(file) }, Some(progress)))
     }
 
@@ -60,9 +66,13 @@ impl ProgressFile {
         if self.lock_current_file().with_context(|| format!("cannot lock {:?}", self.path))? {
             return Ok(());
         }
+        Err(self.create_takeover_error())
+    }
+
+    pub fn create_takeover_error(&self) -> anyhow::Error {
         let message =
             format!("another run of this command has taken over {:?}, or it was deleted", self.path);
-        Err(ExitStatus::Refused.with_message(message))
+        ExitStatus::Refused.with_message(message)
     }
 
     pub fn save(&mut self, progress: &impl Serialize) -> Result<()> {

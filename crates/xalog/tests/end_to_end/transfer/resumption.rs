@@ -125,3 +125,58 @@ async fn a_suspended_import_that_another_run_has_completed_leaves_no_progress_fi
     assert!(!Path::new(&progress_path).exists());
     node.run_command(&["import", &input]).assert_success();
 }
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_superseded_import_that_reconnects_writes_nothing() {
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+
+    let mut node = TestNode::start();
+    let input = create_blocked_input(&node).await;
+    let last_key = format!("row/{:06}", ROW_COUNT - 1);
+    prepare_branch(&node.create_client(), "last", vec![operation::put(last_key, "locked")]).await;
+    let mut child = spawn_command(&node, &["import", &input, "--connections=1"]);
+    wait_for_retry(&mut child);
+    let send_signal = |signal| kill_process(Pid::from_child(&child), signal).unwrap();
+    let progress_path = find_progress_path(&input, &node);
+    wait_until("the run is suspended outside a save", async || {
+        send_signal(Signal::CONT);
+        send_signal(Signal::STOP);
+        rustix::process::waitpid(Some(Pid::from_child(&child)), rustix::process::WaitOptions::UNTRACED)
+            .unwrap();
+        fs::File::open(&progress_path).unwrap().try_lock().is_ok()
+    })
+    .await;
+    // The restart ends the stream before the next run can fence it.
+    node.crash_and_restart();
+    release_locked_key(&node).await;
+    node.run_command(&["import", &input, "--retry-timeout=0s"]).assert_failure(5, "stopped after 19000 rows");
+    create_branch(&node.create_client(), "last").rollback().await.unwrap();
+    let updated_count = update_rows(&node).await;
+
+    // The periodic save, which also detects the takeover, is slow.
+    let mut tracer = Command::new("strace")
+        .args(["--trace=fdatasync", "--inject=fdatasync:delay_enter=3s", &format!("--attach={}", child.id())])
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut trace = BufReader::new(tracer.stderr.take().unwrap()).lines();
+    assert!(trace.any(|line| line.unwrap().contains("attached")));
+    send_signal(Signal::CONT);
+    tracer.wait().unwrap();
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(4, "has taken over");
+    node.run_command(&["import", &input]).assert_success();
+    assert_updates_kept(&node, updated_count);
+}
+
+#[test]
+fn an_import_refuses_a_progress_file_of_release_0_2() {
+    let node = TestNode::start();
+    let input = write_input(&node, "key,value\nk,v\n");
+    let progress = include_bytes!("progress-0.2.0");
+    fs::write(find_progress_path(&input, &node), progress).unwrap();
+    node.run_command(&["import", &input]).assert_failure(2, "it has format version 2");
+}

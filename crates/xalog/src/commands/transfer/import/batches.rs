@@ -3,14 +3,19 @@
 //! An XID names its run, connection, batch and attempt. An attempt starts only after the one before it is
 //! durably rolled back, and a batch only after the one before it has committed. So a later run can follow the
 //! outcomes from any batch that is known to be committed.
+//!
+//! A session fences an earlier run only while it is connected. So a run that takes over also rolls back the first
+//! attempt without an outcome, and a run that finds an attempt rolled back starts the next only if the progress
+//! file is still its own.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use xalog_client::{Branch, Client, ClientError, CommitTime};
 use xalog_proto::{
     BranchState, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest, RollbackResponse, Xid,
 };
 
+use super::check_latest_run;
 use crate::commands::transfer::{Retries, retry_request};
 
 /// "ximp" in ASCII.
@@ -23,6 +28,7 @@ pub struct BatchWriter {
     pub epoch: u64,
     pub connection_index: u8,
     pub retry_timeout: Duration,
+    pub progress_path: PathBuf,
 }
 
 /// The store may have discarded the outcome of a commit, so the batch can be neither skipped nor repeated.
@@ -83,12 +89,15 @@ impl BatchWriter {
             if may_have_committed && !response.proves_rollback(commit_time.get_age()) {
                 return Err(BatchFailure { error: OutcomeExpired.into(), may_have_committed });
             }
+            check_latest_run(&self.progress_path, self.import_id, self.epoch)
+                .map_err(|error| BatchFailure { error, may_have_committed: false })?;
             attempt_index += 1;
         }
     }
 
-    /// Returns how many batches this writer has committed, given that it has at least `batch_count`. Its
-    /// session must be fenced, and the caller must check afterwards that no outcome has expired.
+    /// Returns how many batches this writer has committed, given that it has at least `batch_count`. It can
+    /// commit no more. Its progress file must be taken over, and the caller must check afterwards that no outcome
+    /// has expired.
     pub async fn count_committed_batches(&self, mut batch_count: u64) -> Result<u64, ClientError> {
         let mut attempt_index = 0;
         loop {
@@ -96,12 +105,11 @@ impl BatchWriter {
             let request = GetBranchRequest { xid: Some(xid.clone()) };
             let branch =
                 retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await?;
-            if branch.state() == BranchState::Unspecified && !branch.has_unproven_rollback {
-                return Ok(batch_count);
-            }
+            let is_last_attempt = branch.state() == BranchState::Unspecified && !branch.has_unproven_rollback;
             (batch_count, attempt_index) =
                 match self.settle_attempt(xid, &mut Retries::new(self.retry_timeout)).await? {
                     None => (batch_count + 1, 0),
+                    Some(_) if is_last_attempt => return Ok(batch_count),
                     Some(_) => (batch_count, attempt_index + 1),
                 };
         }
@@ -115,9 +123,9 @@ impl BatchWriter {
         Ok(response.retained_age_ms.map(Duration::from_millis))
     }
 
-    /// Frees the outcomes of every run and connection, and refuses any request that is still in flight.
-    pub async fn release_outcomes(&self) -> Result<(), ClientError> {
-        let end_id = [&self.import_id[..], &[u8::MAX]].concat();
+    /// Frees the outcomes of every run before `end_epoch`, and refuses their requests for good.
+    pub async fn release_outcomes(&self, end_epoch: u64) -> Result<(), ClientError> {
+        let end_id = [&self.import_id[..], &end_epoch.to_be_bytes()].concat();
         let request =
             ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id: self.import_id.into(), end_id };
         retry_request(self.retry_timeout, || self.client.release_outcomes(request.clone())).await.map(drop)

@@ -334,6 +334,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
+- [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
@@ -410,6 +411,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
+- [An import that was taken over reconnects, and overwrites acknowledged updates](bugs/superseded-import-overwrites-updates.md)
 - [A suspended import writes a batch again whose outcome has expired](bugs/suspended-import-rewrites-expired-batch.md)
 - [Damage that reached the end of the log silently shortened the history](bugs/tail-damage-after-clean-stop.md)
 - [A certificate that is not valid yet replaces a working one](bugs/tls-reload-accepts-unusable-certificate.md)

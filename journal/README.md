@@ -108,7 +108,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Open
 
-- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
+- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
@@ -155,6 +155,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
+- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)
 
 ### Closed
 
@@ -443,4 +444,3 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
 - [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)
-- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)

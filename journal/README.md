@@ -109,6 +109,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md)
+- [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
@@ -140,15 +141,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
+- [A silent node delays Narayana's recovery of the others](bugs/narayana-silent-node-delays-recovery.md)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
+- [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
+- [The runbook's first option for a stale group never serves](bugs/stale-group-runbook-never-serves.md)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)

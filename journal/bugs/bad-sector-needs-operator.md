@@ -9,3 +9,4 @@ Scripts: none
 - **In the only header of a sealed segment, with mirrors:** its rows give `DATA_CORRUPTED` until the operator moves the segment out and restarts the node. That is a segment of one batch, up to 1 MiB. A mirror may have another leader's segment of that name, and only a header or equal bytes tell the two apart. Left to try: accept the copy of a mirror that has installed a snapshot of this node with that segment.
 - **Fix:** None, for lack of time.
 - **Test:** three expected failures. In `crates/xalog-engine/tests/engine/read_errors.rs`, `a_node_starts_with_a_bad_sector_after_the_end_of_its_log` and `a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned`. In `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, `a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired`.
+- **Built and undone:** cd404730 lets the cleaner read zeros for an unreadable block that holds only dead values, and its tests pass. It came too late for real processes, a tester and the full CI.

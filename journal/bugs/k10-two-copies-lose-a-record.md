@@ -26,3 +26,5 @@ The `--mirrored` simulation accepts this wait, and two more: for an only mirror 
 - **B.** M2 is cut off at t, and N commits with M1. N and M1 restart on images of time t.
 
 Every disk is as it was at t in both, and A is an ordinary restart, which must serve. Only a client's history point can tell. No fix is left to try. `a_start_is_refused_if_every_copy_of_a_record_is_rolled_back` in `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs` shows B, and is expected to fail.
+
+A later attempt, not finished and not on main, made a start wait if a dropped mirror has records that every remaining copy lacks. The argument above does not cover that case, so it is left to try.

@@ -8,3 +8,4 @@ Scripts: java13/young-upgraded-group-leaves-orphans
 - **Cause:** Until `retention-clock` is first saved, after ten minutes, each start takes its own time for [the horizon of 0.1.0's outcomes](upgrade-hides-rollbacks.md).
 - **Fix:** None was tried, for lack of time. Left to try: save that property together with the first horizon.
 - **Test:** `crates/xalog-engine/tests/engine/format.rs`, `a_restart_soon_after_an_upgrade_still_proves_the_rollback_of_a_later_branch`, is expected to fail.
+- **Built and undone:** a721d197 saves the retention clock at the first serving tick after an upgrade, and its test passes. It came too late for real processes, a tester and the full CI.

@@ -122,7 +122,11 @@ impl Mirror {
     pub(crate) fn force_admission(&self) -> Result<()> {
         let admit = |state: &mut ReplicaState| {
             if state.role != Role::Member || !state.membership.contains_id(state.id) {
-                fail!(Refused, "this directory has not joined a group");
+                fail!(
+                    Refused,
+                    "this directory has not joined a group, or was removed from it; if the leader was lost during \
+                     `xalog replace-member`, see \"An interrupted replacement\" in docs/runbook.md"
+                );
             }
             state.is_admitted = true;
             self.replica.require_log().map(drop)

@@ -140,8 +140,9 @@ impl Startup<'_> {
         fail!(Unreachable, "it did not answer within {HEARTBEAT_TIMEOUT:?}")
     }
 
-    /// Asks the configured mirrors, and the members of the latest membership that anyone has.
-    async fn collect_statuses(&self) -> Result<(Membership, Statuses)> {
+    /// Asks the configured mirrors, and the members of the latest membership that anyone has. The last result has the
+    /// replies of the mirrors that only an earlier membership lists.
+    async fn collect_statuses(&self) -> Result<(Membership, Statuses, Statuses)> {
         let mut replies: BTreeMap<String, Result<ReplicaStatus>> = BTreeMap::new();
         loop {
             let mut base = self.state.membership.clone();
@@ -175,6 +176,11 @@ impl Startup<'_> {
             let unasked: Vec<&String> =
                 required.iter().copied().filter(|address| !replies.contains_key(*address)).collect();
             if unasked.is_empty() {
+                let removed_statuses = answers
+                    .iter()
+                    .filter(|(address, status)| !required.contains(address) && !base.contains_id(status.id))
+                    .map(|(address, status)| ((*address).clone(), (*status).clone()))
+                    .collect();
                 let mut statuses = Statuses::new();
                 for (address, status) in answers.into_iter().filter(|(address, _)| required.contains(address))
                 {
@@ -190,7 +196,7 @@ impl Startup<'_> {
                     Some(((*address).clone(), replies[*address].clone().err()?.to_string()))
                 });
                 self.await_mirrors(&base, &statuses, failures.collect())?;
-                return Ok((base, statuses));
+                return Ok((base, statuses, removed_statuses));
             }
             let links =
                 unasked.iter().map(|address| self.node.connect(address, 0)).collect::<Result<Vec<_>>>()?;
@@ -369,6 +375,28 @@ impl Startup<'_> {
         self.await_mirrors(base, statuses, reasons.collect())
     }
 
+    /// A mirror leaves the membership only after another has all that it confirmed. So if it has later records than
+    /// every remaining copy, those were rolled back. Its log is no substitute, because it ends at the drop.
+    fn check_removed_mirrors(
+        &self,
+        base: &Membership,
+        statuses: &Statuses,
+        removed_statuses: &Statuses,
+    ) -> Result<()> {
+        let tips = statuses.values().map(|status| status.reached_tip).chain([self.replica.get_tip()]);
+        let latest_tip = tips.max().flatten();
+        let has_later_record =
+            |tip: LogTip| latest_tip.is_none_or(|latest| tip > latest && tip.sequence > latest.sequence);
+        let reason = "it was dropped, but has records that this directory and the remaining mirrors lack, so their \
+                      disks may be old; start the latest node's directory instead, or give up those and all later \
+                      records with `xalog drop-mirror --accept-split-brain-risk`";
+        let reasons = removed_statuses
+            .iter()
+            .filter(|(_, status)| status.reached_tip.is_some_and(has_later_record))
+            .map(|(address, _)| (address.clone(), reason.into()));
+        self.await_mirrors(base, statuses, reasons.collect())
+    }
+
     /// Whether a successor of this node could go on serving, although the mirrors of `statuses` promise.
     fn lacks_witness(&self, base: &Membership, statuses: &Statuses) -> bool {
         // A stopped node loses its last mirror only with the risk accepted.
@@ -417,7 +445,7 @@ impl Startup<'_> {
 
     async fn attempt_startup(&mut self) -> Result<Agreement> {
         let dropped_addresses = self.node.get_dropped_addresses();
-        let (base, mut statuses) = self.collect_statuses().await?;
+        let (base, mut statuses, removed_statuses) = self.collect_statuses().await?;
         // Otherwise nothing could replace a damaged copy, which can still serve its other rows.
         if !statuses.is_empty() && statuses.values().all(|status| status.is_admitted) {
             self.replica.check_segment_lengths()?;
@@ -426,6 +454,7 @@ impl Startup<'_> {
         self.check_completeness(&base, &statuses)?;
         self.check_promises(&base, &statuses)?;
         self.check_lost_members(&base, &statuses)?;
+        self.check_removed_mirrors(&base, &statuses, &removed_statuses)?;
         if statuses.is_empty() && base.members.is_empty() {
             check_former_members(self.node, &self.state.membership, &self.replica).await?;
         }

@@ -3,6 +3,7 @@
 mod damage;
 mod full_volumes;
 mod old_disks;
+mod replacement;
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 

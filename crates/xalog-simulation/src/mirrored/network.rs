@@ -58,6 +58,9 @@ impl Host {
     }
 }
 
+/// The first parameter is the address of the call's recipient.
+pub type CallFilter = fn(&str, &Request) -> bool;
+
 pub struct NetworkState {
     random: SmallRng,
     pub listeners: BTreeMap<String, (Host, Arc<dyn Peer>)>,
@@ -68,6 +71,8 @@ pub struct NetworkState {
     pub max_delays_ms: BTreeMap<String, u64>,
     /// The mirrors that a node has asked to discard their copies.
     pub discard_addresses: Vec<String>,
+    /// Applies to the calls outside a stream.
+    pub is_call_lost: CallFilter,
 }
 
 #[derive(Clone)]
@@ -82,6 +87,7 @@ impl Network {
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             discard_addresses: Vec::new(),
+            is_call_lost: |_, _| false,
         })))
     }
 
@@ -165,6 +171,9 @@ async fn report_loss() -> Reply {
 
 impl Peer for Connection {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        if (self.network.0.lock().is_call_lost)(&self.address, &call.request) {
+            return Box::pin(report_loss());
+        }
         if matches!(call.request, Request::DiscardCopy { .. }) {
             self.network.0.lock().discard_addresses.push(self.address.clone());
         }

@@ -380,3 +380,48 @@ fn a_promoted_mirror_restarts_without_a_decision_while_the_other_catches_up() {
         setup.audit_rows(setup.get_engine()).await;
     });
 }
+
+#[test]
+fn a_start_on_a_rolled_back_mirror_waits_if_a_dropped_mirror_has_later_records() {
+    for (is_promoted, has_later_record) in [(true, true), (false, true), (true, false), (false, false)] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(2).await;
+            let image = setup.mirror_disks[0].fork(1);
+            if has_later_record {
+                setup.write_rows([1], Some(1)).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            drop_mirror(setup.get_node(), 1, false).await.unwrap();
+            setup.wait_until("the removal", || !setup.get_mirror_status(1).has_joined()).await;
+            setup.crash_node();
+
+            let node = if is_promoted {
+                setup.stop_mirror(0);
+                image.crash_process();
+                promote_mirror(&setup.create_environment(&image), Path::new(DATA_DIRECTORY), &[], false)
+                    .unwrap();
+                setup.node_disk = image;
+                setup.create_node_with_mirrors(0..0)
+            } else {
+                setup.restart_mirror_on(0, image);
+                setup.node_disk = SimulatedDisk::new(3);
+                setup.create_node_with_mirrors(0..1)
+            };
+            let accept_loss = async {
+                if has_later_record {
+                    sleep(START_TIMEOUT).await;
+                    let mirrors = node.list_mirrors();
+                    assert!(
+                        mirrors
+                            .iter()
+                            .any(|mirror| mirror.address == "1" && mirror.phase == MirrorPhase::Awaited),
+                        "the node starts without an acknowledged row: {mirrors:?}"
+                    );
+                    drop_mirror(&node, 1, false).await.unwrap_err();
+                    drop_mirror(&node, 1, true).await.unwrap();
+                }
+            };
+            tokio::join!(setup.open_engine(node.clone()), accept_loss);
+        });
+    }
+}

@@ -47,8 +47,8 @@ final class ChannelFactory implements Function<String, ManagedChannel> {
                     .trustManager(caFile.toFile())
                     .build();
         } catch (IllegalArgumentException | SSLException exception) {
-            throw new IllegalArgumentException(exception.getMessage() + "; expected PEM certificates and a PKCS #8"
-                    + " key, to which `openssl pkey -in FILE` converts other formats", exception);
+            throw new IllegalArgumentException(exception.getMessage() + "; expected PEM certificates and an RSA or"
+                    + " ECDSA key in PKCS #8, to which `openssl pkey -in FILE` converts other formats", exception);
         }
     }
 

@@ -72,6 +72,14 @@ class TlsTest extends NodeFixture {
     }
 
     @Test
+    void ed25519KeyIsRefusedWithTheSupportedAlgorithms() throws Exception {
+        runOpenssl("genpkey -algorithm ed25519 -out ed25519.key");
+        Exception error = assertThrows(IllegalArgumentException.class, () -> configureClient(node.getEndpoint())
+                .setTls(getFile("client.pem"), getFile("ed25519.key"), getFile("ca.pem")));
+        assertTrue(error.getMessage().contains("RSA or ECDSA"), error.getMessage());
+    }
+
+    @Test
     void unusableFileIsNamed() throws Exception {
         runOpenssl("ec -in client.key -out sec1.key");
         for (String name : List.of("missing.key", "sec1.key")) {

@@ -9,6 +9,7 @@ import com.atomikos.recovery.TxState;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,11 +42,21 @@ final class PreviousAtomikosLog {
 
     /** The last record of each transaction, also of the finished ones since Atomikos's last checkpoint. */
     static Collection<PendingTransactionRecord> readRecords() throws IOException {
-        Map<String, PendingTransactionRecord> records = new HashMap<>();
-        for (Path version : listVersions()) {
-            readFile(version, records);
+        while (true) {
+            List<Path> versions = listVersions();
+            Map<String, PendingTransactionRecord> records = new HashMap<>();
+            try {
+                for (Path version : versions) {
+                    readFile(version, records);
+                }
+                return records.values();
+            } catch (NoSuchFileException absence) {
+                // Another Atomikos's checkpoint moves the records to a later version, so the file cannot be skipped.
+                if (versions.equals(listVersions())) {
+                    throw absence;
+                }
+            }
         }
-        return records.values();
     }
 
     /** The records of the unfinished transactions that have committed or that another manager decides. */

@@ -45,6 +45,8 @@ public final class DecisionLog implements AutoCloseable {
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long SOURCE_INTERVAL_MILLIS = 100;
+    /** Guarded by the class. */
+    private static final Map<Path, FileChannel> LOCKED_FILES = new HashMap<>();
 
     /** A null value removes its key. */
     private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
@@ -95,13 +97,19 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
-    /** Closing the result releases the lock. */
-    static FileChannel lockFile(Path path) throws IOException {
+    /** Closing the result releases the lock. So does closing any other descriptor of the file in this process. */
+    static synchronized FileChannel lockFile(Path path) throws IOException {
+        Path realPath = path.toAbsolutePath().getParent().toRealPath().resolve(path.getFileName());
+        LOCKED_FILES.values().removeIf(channel -> !channel.isOpen());
+        if (LOCKED_FILES.containsKey(realPath)) {
+            throw new IOException("this JVM has already opened it");
+        }
         FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new IOException("another JVM has locked it; give each JVM its own name and log directory");
         }
+        LOCKED_FILES.put(realPath, channel);
         return channel;
     }
 

@@ -9,12 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -295,5 +297,33 @@ class DecisionLogTest {
         log.close();
         assertThrows(IOException.class, () -> log.writeRecords(Map.of("late", VALUE)));
         assertEquals(Set.of("first"), log.listRecords("").keySet());
+    }
+
+    /** Closing a second descriptor of the lock file, as the garbage collector does, would release the first's lock. */
+    @Test
+    void secondOpenInOneJvmIsRefusedAndKeepsTheLock() throws Exception {
+        try (DecisionLog log = openLog()) {
+            String message = assertThrows(IOException.class, this::openLog).getMessage();
+            assertTrue(message.contains("this JVM has already opened it"), message);
+            List<String> command =
+                    ChildProcess.buildJavaCommand(List.of(), OpenProcess.class, List.of(log.getPath().toString()));
+            try (ChildProcess jvm = new ChildProcess(command, path.resolveSibling("stderr"))) {
+                assertTrue(jvm.readUntil("result ").contains("another JVM has locked it"));
+            }
+        }
+        openLog().close();
+    }
+
+    static final class OpenProcess {
+        private OpenProcess() {
+        }
+
+        public static void main(String[] arguments) {
+            try (DecisionLog log = DecisionLog.openLog(Path.of(arguments[0]))) {
+                System.out.println("result opened " + log.getPath());
+            } catch (UncheckedIOException exception) {
+                System.out.println("result " + exception);
+            }
+        }
     }
 }

@@ -1,8 +1,10 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -320,6 +322,28 @@ class LogImportTest extends ApplicationFixture {
         logFinishedTransaction("new", "booking", System.currentTimeMillis() - 1);
         crashWithOwnLog(Manager.ATOMIKOS);
         assertRestartLeavesBranchInDoubt();
+    }
+
+    @Test
+    void knownBugImportedCopyOfAtomikosLogSplitsALaterBooking() throws Exception {
+        logFinishedTransaction("new", "booking", Long.MAX_VALUE);
+        crashWithOwnLog(Manager.ATOMIKOS);
+        expectFailure("old-log-rolls-back-database-branch", this::assertRestartLeavesBranchInDoubt);
+        assertArrayEquals(VALUE, createClient(nodes.get(0)).get(KEY));
+        assertNull(createClient(nodes.get(1)).get(KEY));
+    }
+
+    /** The first version is a FIFO. While the start reads it, a checkpoint replaces both listed versions. */
+    @Test
+    void checkpointDuringTheReadOfAtomikosLogLosesNoDecision() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Path logDirectory = directory.resolve("jvm");
+        Files.move(findFile(".*/tmlog\\d+\\.log"), logDirectory.resolve("tmlog8.log"));
+        ChildProcess.runCommand(List.of("mkfifo", "tmlog7.log"), logDirectory.resolve("mkfifo.out"));
+        List<String> command = List.of("sh", "-c", "exec 3>tmlog7.log; mv tmlog8.log tmlog9.log; rm tmlog7.log");
+        closeAfterTest(new ChildProcess(command, logDirectory.resolve("checkpoint.out")));
+        startApplication(Manager.ATOMIKOS, "jvm", "booking");
+        waitForOutcome(VALUE);
     }
 
     /** The restart is in the directory "new". The branch without a context stands for a database's. */

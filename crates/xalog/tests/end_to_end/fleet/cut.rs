@@ -489,3 +489,26 @@ async fn restoring_one_store_keeps_later_transactions_atomic() {
     fleet.wait_until_ready().await;
     assert_ne!(fleet.find_key("booking").await.len(), 1, "the transaction is split");
 }
+
+#[tokio::test]
+async fn a_fleet_restore_refuses_a_link_whose_target_belongs_to_another_directory() {
+    let fleet = Fleet::start(1, &[]).await;
+    fleet.back_up().assert_success();
+    let store_id = fleet.get_store_id(0);
+    for name in ["log", "index"] {
+        let target = fleet.get_path(&format!("{name}-target"));
+        fs::create_dir(&target).unwrap();
+        let [original, copy] = ["original", "copy"].map(|suffix| format!("{name}-{suffix}"));
+        for parent in [&original, &copy] {
+            let data_directory = fleet.get_path(parent).join(&store_id);
+            fs::create_dir_all(&data_directory).unwrap();
+            std::os::unix::fs::symlink(&target, data_directory.join(name)).unwrap();
+        }
+        fleet.restore_backup(&original, &[]).assert_success();
+        fleet.restore_backup(&copy, &[]).assert_failure(1, "its target belongs to");
+        fleet
+            .restore_backup(&format!("{copy}/{store_id}"), &["--store-id", &store_id])
+            .assert_failure(1, "its target belongs to");
+        fleet.restore_backup(&original, &[]).assert_success();
+    }
+}

@@ -1,7 +1,9 @@
 //! Restores a backup whose log does not open, as the older copy that it was before the damage.
 
+use std::ops::RangeBounds;
+
 use xalog_engine::offline::find_earliest_log_end;
-use xalog_log::{LogPosition, Manifest, SegmentId};
+use xalog_log::{LogError, LogPosition, Manifest, SegmentId};
 
 use crate::{error::Result, replica::Replica, snapshot::Snapshot};
 
@@ -11,13 +13,35 @@ fn has_whole_history(manifest: &Manifest) -> bool {
     manifest.next_sealed_number == 0 && manifest.segments.keys().copied().eq(head_segments)
 }
 
+/// Describes the first segment in `range` that is missing, or shorter than `manifest` lists. Other errors prove neither.
+fn find_incomplete_segment(
+    replica: &Replica,
+    manifest: &Manifest,
+    range: impl RangeBounds<SegmentId>,
+) -> Option<String> {
+    manifest.segments.range(range).find_map(|(segment, &listed_length)| {
+        let path = replica.files.log_directory.join(segment.to_string());
+        match replica.files.get_length(&path) {
+            Ok(length) if length < listed_length.into() => {
+                Some(format!("{path:?} has {length} bytes, but the manifest lists {listed_length}"))
+            }
+            Err(LogError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => {
+                Some(format!("{path:?} is missing"))
+            }
+            _ => None,
+        }
+    })
+}
+
 /// Returns the snapshot that ends before the damage, and a description of what it lacks. Returns `None` if the
 /// log is intact, or if no such snapshot is a state that the store has had. Blocks.
 pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, String)>> {
     let files = &replica.files;
-    let (Some(damage), Some(identity), Some(manifest)) =
-        (replica.get_damage(), replica.get_identity(), replica.get_manifest())
-    else {
+    let (Some(identity), Some(manifest)) = (replica.get_identity(), replica.get_manifest()) else {
+        return Ok(None);
+    };
+    let damage = replica.get_damage().map(|damage| damage.to_string());
+    let Some(mut damage) = damage.or_else(|| find_incomplete_segment(replica, &manifest, ..)) else {
         return Ok(None);
     };
     let find_tip = |start: Option<LogPosition>| -> Result<_> {
@@ -25,7 +49,13 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
         let tip = replica.create_scanner(None).find_tip_before_damage(start.batch)?;
         Ok(tip.filter(|tip| tip.sequence >= start.sequence))
     };
-    let checkpoint_position = find_earliest_log_end(&files.environment, &files.index_directory, &manifest)?;
+    let mut checkpoint_position =
+        find_earliest_log_end(&files.environment, &files.index_directory, &manifest)?;
+    if let Some(position) = checkpoint_position
+        && let Some(earlier_damage) = find_incomplete_segment(replica, &manifest, ..position.batch.segment)
+    {
+        (damage, checkpoint_position) = (earlier_damage, None);
+    }
     let (tip, checkpoint) = match find_tip(checkpoint_position)? {
         Some(tip) => (Some(tip), files.read_checkpoint()?.map(|(checkpoint, _)| checkpoint)),
         // The index is ahead of this tip, so the node rebuilds it.

@@ -195,21 +195,47 @@ async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
     assert!(second_segment.exists(), "no segment is restored");
 }
 
-/// An open bug: see `journal/bugs/intact-checkpoint-prevents-prefix-restore.md`.
 #[tokio::test]
-#[should_panic(expected = "no log is restored")]
 async fn a_backup_that_lacks_a_segment_before_its_checkpoint_restores_its_earlier_records() {
+    const ROW_COUNT: usize = 200;
     let mut fixture = Fixture::start_with_backup().await;
     // New keys, because overwrites would start the cleaner.
     let client = fixture.node.create_client();
-    for index in 0..100 {
-        try_put(&client, &format!("later-row-{index}"), vec![0; 10_000]).await.unwrap();
+    let format_key = |index: usize| format!("later-row-{index:03}");
+    for index in 0..ROW_COUNT {
+        try_put(&client, &format_key(index), "b".repeat(10_000)).await.unwrap();
     }
     fixture.node.run_command(&["checkpoint"]).assert_success();
     fixture.back_up().assert_success();
-    fs::remove_file(fixture.backup_directory.join("log/head-000000000001.segment")).unwrap();
-    assert_eq!(fixture.restore("restored", &[]).exit_code, Some(8));
-    assert!(fixture.node.process.data_directory.join("log/manifest").exists(), "no log is restored");
+    let (path, offset) = find_bytes(&fixture.backup_directory, "segment", &format_key(100));
+    let is_in_segment =
+        |index: &usize| find_bytes(&fixture.backup_directory, "segment", &format_key(*index)).0 == path;
+    let first_index = (0..ROW_COUNT).find(is_in_segment).unwrap();
+    for (name, segment_length, expected_row_count) in
+        [("short", Some(offset), 100), ("missing", None, first_index)]
+    {
+        match segment_length {
+            Some(length) => {
+                fs::File::options().write(true).open(&path).unwrap().set_len(length as u64).unwrap()
+            }
+            None => fs::remove_file(&path).unwrap(),
+        }
+        fixture.restore(name, &["--accept-data-loss"]).assert_failure(8, "is restored up to record");
+        assert!(fixture.node.process.start().unwrap_err().to_string().contains("accept-data-loss"));
+        for subcommand in ["verify", "accept-data-loss"] {
+            CommandResult::from(fixture.node.process.build_command(subcommand).output().unwrap())
+                .assert_success();
+        }
+        fixture.node.process.start().unwrap();
+        let client = fixture.node.create_client();
+        assert_eq!(try_get(&client, "a-slot").await.unwrap().as_deref(), Some("live-value"));
+        for index in 0..ROW_COUNT {
+            let expected = (index < expected_row_count).then(|| "b".repeat(10_000));
+            assert!(try_get(&client, &format_key(index)).await.unwrap() == expected, "{name}: row {index}");
+        }
+        try_put(&client, "new-key", "value").await.unwrap();
+        assert!(try_get(&fixture.node.crash_and_restart(), "new-key").await.unwrap().is_some());
+    }
 }
 
 /// Returns the fixture after a restore that has failed. The damaged batch overwrites `a-slot`.

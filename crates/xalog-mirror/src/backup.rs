@@ -18,7 +18,9 @@ use xalog_log::{IDENTITY_FILE_NAME, StoreId};
 use xalog_platform::Environment;
 
 pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
-use self::checked_copy::{discard_staged_files, mark_damaged_files, remove_index, stage_files};
+use self::checked_copy::{
+    discard_staged_files, mark_damaged_files, remove_index, restage_damaged_files, stage_files,
+};
 use crate::{
     error::{MirrorError, Result, fail},
     mirror::open_in_role,
@@ -319,6 +321,7 @@ pub(crate) async fn restore_snapshot(
     mark_damaged_files(&replica, &snapshot).await?;
     let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.connect(), replica.connect())))?;
     let damaged_files = stage_files(&replica, &transfer, &snapshot, progress).await?;
+    let damaged_files = restage_damaged_files(&replica, &transfer, &snapshot, damaged_files).await?;
     // There is no other source, and a node serves the intact rows of a damaged segment.
     let (segments, tables): (Vec<_>, Vec<_>) =
         damaged_files.into_iter().partition(|file| file.get_segment().is_some());

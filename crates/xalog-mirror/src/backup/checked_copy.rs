@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
@@ -22,6 +23,7 @@ use crate::{
 
 /// For each store. A fleet backup checks all of its stores at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;
+const RESTAGE_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileOrigin {
@@ -134,6 +136,28 @@ pub async fn stage_files(
     replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
     transfer.copy_files(snapshot, progress).await?;
     find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &[]).await
+}
+
+/// Stages `damaged_files` again after each of [`RESTAGE_DELAYS`], and returns those that are damaged every time.
+/// A restore gets zeros for a failed read, so one damaged copy does not prove that the backup is damaged.
+pub async fn restage_damaged_files(
+    replica: &Arc<Replica>,
+    transfer: &Transfer,
+    snapshot: &Snapshot,
+    mut damaged_files: Vec<FileEntry>,
+) -> Result<Vec<FileEntry>> {
+    for delay in RESTAGE_DELAYS {
+        if damaged_files.is_empty() {
+            break;
+        }
+        tokio::time::sleep(delay).await;
+        discard_staged_files(replica, snapshot, &damaged_files)?;
+        transfer.copy_files(snapshot, &TransferProgress::default()).await?;
+        let mut intact_files = snapshot.files.clone();
+        intact_files.retain(|file| !damaged_files.contains(file));
+        damaged_files = find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &intact_files).await?;
+    }
+    Ok(damaged_files)
 }
 
 /// Leaves the index out of `snapshot`, and deletes its staged tables. Whoever serves the copy rebuilds it.

@@ -344,9 +344,7 @@ async fn a_restore_treats_an_unreadable_block_like_a_block_of_zeros() {
     assert!(damaged_count >= 2);
 }
 
-/// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an intact backup is restored with damage")]
 async fn two_transient_read_errors_leave_no_damage_in_a_restored_store() {
     let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
     for skip_count in 0..64 {

@@ -123,7 +123,7 @@ pub fn check_restored_store(data_directory: &Path, damaged_segments: &[String]) 
         eprintln!("warning: {}", format_fault(fault, false));
     })?;
     let message = format!(
-        "{data_directory:?} is restored with the backup's damage in {}; start it without mirrors or peers, and see \"Corruption\" in docs/runbook.md",
+        "{data_directory:?} is restored with damage in {}, where the backup was damaged or unreadable; if `xalog verify` finds none in the backup, restore it again into an empty directory. Otherwise start the store without mirrors or peers, and see \"Corruption\" in docs/runbook.md",
         damaged_segments.join(", ")
     );
     if data_fault_count.into_inner() > 0 {

@@ -106,7 +106,11 @@ pub async fn record_earlier_restores(engine: &Engine, restores: Vec<StoreRestore
     let fields: BTreeSet<_> =
         cut.earlier_restores.iter().chain(&restores).filter_map(format_restore).collect();
     let (directory, value) = (log.get_directory().clone(), Vec::from_iter(fields).join(" "));
-    let save_value = move || Ok(directory.set_property(EARLIER_RESTORES_PROPERTY, Some(&value))?);
+    let save_value = move || {
+        // A deposed leader reopens the directory as a follower, whose manifest this job must not replace.
+        let _guard = directory.hold_ownership()?;
+        Ok(directory.set_property(EARLIER_RESTORES_PROPERTY, Some(&value))?)
+    };
     run_blocking(engine.get_environment(), save_value).await
 }
 

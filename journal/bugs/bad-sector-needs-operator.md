@@ -1,12 +1,11 @@
 # A bad sector needs an operator in three places, although it has taken no live data
 
-Status: open
+Status: open, in part
 Scripts: none
 
 - **Found by:** a model tester reported the first two cases as leads. A sweep over every block of a simulated store found the third. Nothing is lost in any of them.
 - **After the log's end, without mirrors:** the node does not start until the block is overwritten. The start searches the rest of the head segment, and the first block of each later one, for proof that the batch at the end was synced. In one execution the unreadable block was never written. In the other, the disk has zeroed a confirmed batch shortly before a crash, and the unreadable block is the header of the next one, or the batch itself. All readable bytes are equal, so starting would [cut confirmed batches](read-error-cuts-confirmed-batches.md). A mark of a clean stop would settle that one case; it was not built.
-- **In a dead value, without mirrors:** the cleaner cannot read the batch, so the segment stays. Left to try: read zeros for the block, as `verify` does, and require that only dead values fail their checksums.
+- **In a dead value, without mirrors (fixed):** the cleaner could not read the batch, so the segment stayed.
 - **In the only header of a sealed segment, with mirrors:** its rows give `DATA_CORRUPTED` until the operator moves the segment out and restarts the node. That is a segment of one batch, up to 1 MiB. A mirror may have another leader's segment of that name, and only a header or equal bytes tell the two apart. Left to try: accept the copy of a mirror that has installed a snapshot of this node with that segment.
-- **Fix:** None, for lack of time.
-- **Test:** three expected failures. In `crates/xalog-engine/tests/engine/read_errors.rs`, `a_node_starts_with_a_bad_sector_after_the_end_of_its_log` and `a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned`. In `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, `a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired`.
-- **Built and undone:** cd404730 lets the cleaner read zeros for an unreadable block that holds only dead values, and its tests pass. It came too late for real processes, a tester and the full CI.
+- **Fix:** The cleaner reads zeros for an unreadable block, as `verify` does. Every record and live value must still pass its checksum. If one does not, the pass reports the failed read and not corruption, so it is retried. Cost: after a failed read, the cleaner reads that range block by block. No fix was tried for the other two cases, for lack of time. The runbook has a procedure for each, which was not run on a real device.
+- **Test:** In `crates/xalog-engine/tests/engine/read_errors.rs`, `a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned`, `the_cleaner_loses_nothing_at_an_unreadable_block`, and the expected failure `a_node_starts_with_a_bad_sector_after_the_end_of_its_log`. In `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, the expected failure `a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired`.

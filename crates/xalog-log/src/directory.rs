@@ -444,11 +444,15 @@ impl LogDirectory {
         }
     }
 
-    pub fn open_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+    pub fn open_segment_file(&self, segment: SegmentId) -> Result<Arc<dyn File>, LogError> {
         let path = self.get_segment_path(segment);
         let file = retry_failed_read(|| self.environment.file_system.open_for_reading(&path));
-        let file = file.with_path(IoAction::Open, &path)?;
-        SegmentReader::new(file, path, segment, self.identity.salt)
+        file.with_path(IoAction::Open, &path)
+    }
+
+    pub fn open_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+        let file = self.open_segment_file(segment)?;
+        SegmentReader::new(file, self.get_segment_path(segment), segment, self.identity.salt)
     }
 
     /// Only a listed segment enters the cache, so a removal's eviction is final.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
+    io, mem,
     sync::Arc,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use xalog_index::{Entry, Key, Value};
-use xalog_log::{Batch, ChecksumSeed, Location, LogError, Record, SegmentId};
+use xalog_log::{Batch, ChecksumSeed, IoAction, Location, LogError, Record, SegmentId, SegmentReader};
 use xalog_platform::file_system::ReadMode;
 
 use super::{
@@ -31,6 +31,7 @@ use crate::{
             unpack_decisions,
         },
     },
+    offline::salvage::SalvagedFile,
     state::liveness::{Liveness, LivenessCursor},
     store_view::StoreView,
 };
@@ -113,7 +114,29 @@ impl<'a> Copier<'a> {
     }
 
     /// Victims must come in the order of the plan.
+    ///
+    /// An unreadable block is read as zeros. Every record and every live value must still pass its checksum, so
+    /// the copy succeeds only if that block held neither.
     pub async fn copy_victim(&mut self, victim: SegmentId) -> Result<(), CopyError> {
+        let damaged = |error| CopyError::DamagedVictim(victim, error);
+        let (path, salt) = (self.store.log.get_segment_path(victim), self.store.log.get_identity().salt);
+        let file = Arc::new(SalvagedFile::new(self.store.log.open_segment_file(victim).map_err(damaged)?));
+        let reader = SegmentReader::new(file.clone(), path.clone(), victim, salt).map_err(damaged)?;
+        match (self.copy_batches(victim, reader).await, file.first_failure.get()) {
+            // The block may be intact, and only a failed read is retried.
+            (Err(CopyError::DamagedVictim(..)), Some((offset, cause))) => {
+                let cause = Arc::new(io::Error::other(format!("{cause} at offset {offset}")));
+                Err(damaged(LogError::Io { action: IoAction::Read, path, cause }))
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn copy_batches(
+        &mut self,
+        victim: SegmentId,
+        victim_reader: SegmentReader,
+    ) -> Result<(), CopyError> {
         self.copied_count += 1;
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
         self.liveness = self.store.state.segments.lock().liveness.start_copy(victim);
@@ -121,7 +144,7 @@ impl<'a> Copier<'a> {
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;
-        let mut reader = self.store.log.open_reader(victim).map_err(damaged)?;
+        let mut reader = victim_reader;
         loop {
             self.store.check_running()?;
             if large_batch_guard.is_none()

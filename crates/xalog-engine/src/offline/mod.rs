@@ -3,7 +3,7 @@
 mod dump;
 mod file_check;
 mod overlay;
-mod salvage;
+pub(crate) mod salvage;
 mod transactions;
 mod verify;
 

@@ -142,9 +142,38 @@ async fn a_node_starts_with_a_bad_sector_after_the_end_of_its_log() {
     assert_eq!(node.lose_power().await.read_value("key").await.unwrap(), b"value");
 }
 
-/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the segment remains")]
+async fn the_cleaner_loses_nothing_at_an_unreadable_block() {
+    let (segment, mut outcome_counts) = (SegmentId::from_head_number(0), [0; 2]);
+    let value = "v".repeat(10_000);
+    for offset in (0..).step_by(4096) {
+        let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+        node.start("rows", vec![put("dead", &*value), put("live", &*value)], Commit).await.unwrap();
+        node.start("in doubt", vec![put("pending", &*value)], Prepare).await.unwrap();
+        node.start("overwrite", vec![put("dead", "new")], Commit).await.unwrap();
+        node.overwrite_other_keys(0, 200_000).await;
+        node.engine.write_checkpoint().await.unwrap();
+        let path = node.engine.get_log().get_segment_path(segment);
+        let bytes = node.disk.read_file(&path);
+        if offset >= bytes.len() as u64 {
+            break;
+        }
+        node.disk.make_block_unreadable(&path, offset);
+        let is_cleaned = node.engine.clean_segments(vec![segment]).await.unwrap().is_empty();
+        outcome_counts[usize::from(is_cleaned)] += 1;
+        if !is_cleaned {
+            node.disk.write_file(&path, &bytes);
+        }
+        let node = node.rebuild().await;
+        node.commit("in doubt").await.unwrap();
+        for (key, expected) in [("dead", "new"), ("live", &value), ("pending", &value)] {
+            assert_eq!(node.read_value(key).await.unwrap(), expected.as_bytes(), "offset {offset}");
+        }
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned() {
     let node = create_used_node().await;
     let (log, segment) = (node.engine.get_log(), SegmentId::from_head_number(1));

@@ -108,7 +108,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Open
 
-- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md)
+- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
@@ -159,7 +159,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
-- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)
 
 ### Closed
 
@@ -167,6 +166,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
+- [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
@@ -266,8 +266,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
+- [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
 - [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
+- [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
@@ -448,3 +450,4 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
 - [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)
+- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)

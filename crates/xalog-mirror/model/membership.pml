@@ -7,6 +7,7 @@
  *
  * A mirror may be rolled back to an image that lacks a record which it has confirmed and whose marker
  * the node has written. A later image looks like the current disk; see journal/bugs/k8-*.md.
+ * With HAS_LOST_NODE the node's disk is lost at the same time, while a dropped mirror has every acknowledged record.
  *
  * Records are a number in base 8 whose digits are the epochs that wrote them. A mirror's ID is 0 if
  * nothing answers at its address. Each -DWITHOUT_* removes one rule, and must make the check fail.
@@ -20,6 +21,9 @@
 #endif
 #ifndef HAS_PENDING_DROP
 #define HAS_PENDING_DROP 0
+#endif
+#ifndef HAS_LOST_NODE
+#define HAS_LOST_NODE 0
 #endif
 #ifndef MAX_COMMAND_COUNT
 #define MAX_COMMAND_COUNT 3
@@ -161,7 +165,7 @@ inline acknowledge_records(n) {
   SERVE_MIRROR(n, 1)
 
 /* Of a start: the copies with the latest membership and the latest log, and the addresses that answer. */
-hidden byte base, latest, answers, keeps_drops, base_members[2];
+hidden byte base, latest, answers, keeps_drops, base_members[2], awaits_removed_mirror;
 #define HAS_ANSWERED(m) ((answers >> m & 1) && copy[m].id > 0)
 #define IS_OWN_ENTRY(n, m) (base_members[m] == 0 || base_members[m] == copy[n].id)
 #define HAS_FOREIGN_PROMISE(n, m) (HAS_ANSWERED(m) && base_members[m] == copy[m].id && copy[m].epoch > copy[n].epoch)
@@ -211,9 +215,28 @@ hidden byte base, latest, answers, keeps_drops, base_members[2];
 #define MAY_OVERWRITE_NODE(n) CONTAINS(copy[latest].records, copy[n].records)
 #endif
 
+/* After a rollback, only the lost node is replaced. */
+#define MAY_REPLACE_NODE (!is_rolled_back || (HAS_LOST_NODE && copy[2].epoch + copy[3].epoch == 0))
+
 inline ask_mirror(m) {
   base = (HAS_ANSWERED(m) && copy[m].version > copy[base].version -> m : base);
   latest = (HAS_ANSWERED(m) && IS_LATER(m, latest) -> m : latest)
+}
+
+/* Bit 2 of `answers`: mirror 1 is asked only because an earlier membership lists it, and reports its own removal.
+ * The start uses its membership, but not its log. */
+inline ask_removed_mirror() {
+  awaits_removed_mirror = 0;
+  if
+  :: (answers & 4) && copy[1].id > 0 && copy[base].members[1] == copy[1].id && copy[1].members[1] != copy[1].id &&
+     copy[1].version > copy[base].version ->
+     base = 1;
+#ifndef WITHOUT_REMOVED_MIRROR_CHECK
+     awaits_removed_mirror = IS_LATER(1, latest) && LENGTH(copy[1].records) > LENGTH(copy[latest].records)
+#endif
+  :: else
+  fi;
+  skip
 }
 
 /* The node that mirror m has promised may use the other one, whatever an earlier epoch has chosen since. */
@@ -254,7 +277,7 @@ inline list_mirror(n, m) {
 
 inline start_node(n, answering_addresses) {
   answers = answering_addresses; base = n; latest = n;
-  ask_mirror(0); ask_mirror(1);
+  ask_mirror(0); ask_mirror(1); ask_removed_mirror();
   base_members[0] = copy[base].members[0]; base_members[1] = copy[base].members[1];
   add_promised_member(0); add_promised_member(1);
   keeps_drops = KEEPS_DROPS(n);
@@ -262,8 +285,11 @@ inline start_node(n, answering_addresses) {
   :: (copy[n].epochs > 0 || (HAS_ANSWERED(0) && IS_ADMITTED(0)) || (HAS_ANSWERED(1) && IS_ADMITTED(1))) &&
      (base == n || base_members[0] + base_members[1] > 0) &&
      PERMITS_START(n, 0) && PERMITS_START(n, 1) ->
+     /* Without a rollback, that wait would be a needless outage. */
+     assert(!awaits_removed_mirror || is_rolled_back);
      if
-     :: MAY_OVERWRITE_NODE(n) && (REPLACES_NODE(n) -> !is_rolled_back : CAN_FENCE_SUCCESSOR(n)) ->
+     :: MAY_OVERWRITE_NODE(n) && !awaits_removed_mirror &&
+        (REPLACES_NODE(n) -> MAY_REPLACE_NODE : CAN_FENCE_SUCCESSOR(n)) ->
         last_epoch++; copy[n].epoch = last_epoch;
         fence_mirror(n, 0); fence_mirror(n, 1);
         copy_log(latest, n); copy[n].epochs = copy[n].epochs | 1 << last_epoch;
@@ -295,6 +321,11 @@ inline copy_mirror(source, destination) {
 #define MAY_ROLL_BACK (!is_rolled_back && copy[4].id > 0 && copy[4].id == copy[0].id && copy[3].epoch > 0 && \
   !CONTAINS(copy[4].records, copy[2].confirmed[0]))
 
+/* Mirror 1 knows of its drop, and the image of mirror 0 still lists it. Records after the drop leave no trace; see
+ * journal/bugs/k10-*.md. */
+#define MAY_LOSE_NODE (!is_rolled_back && copy[3].epochs == 0 && copy[4].id > 0 && copy[4].id == copy[0].id && \
+  copy[1].id > 0 && copy[4].members[1] == copy[1].id && copy[1].members[1] == 0 && CONTAINS(copy[1].records, acknowledged))
+
 #define REPLACE_MIRROR(m) \
   /* promote */ \
   :: d_step { copy[m].is_admitted && copy[3].epochs == 0 && MAY_RUN_COMMAND -> command_count++; \
@@ -316,7 +347,15 @@ init {
   REPLACE_MIRROR(1)
 #if HAS_ROLLBACK
   :: d_step { copy[4].id == 0 && copy[2].records == 0 -> copy_mirror(0, 4) }
-  :: d_step { MAY_ROLL_BACK -> is_rolled_back = 1; copy_mirror(4, 0) }
+  :: d_step { !HAS_LOST_NODE && MAY_ROLL_BACK -> is_rolled_back = 1; copy_mirror(4, 0) }
+#endif
+#if HAS_LOST_NODE
+  /* The node tells mirror 1 of its drop. */
+  :: d_step { copy[2].members[1] == 0 && copy[1].members[1] > 0 && copy[1].version < copy[2].version && MAY_FENCE(2, 1) ->
+       copy[1].epoch = copy[2].epoch; copy[1].is_admitted = 0; copy_membership(2, 1) }
+  :: d_step { MAY_LOSE_NODE -> is_rolled_back = 1; copy_mirror(4, 0); reset_mirror(2, 0) }
+  :: d_step { last_epoch < MAX_EPOCH && HAS_BEGUN -> start_node(3, 4) }
+  :: d_step { last_epoch < MAX_EPOCH && HAS_BEGUN -> start_node(3, 5) }
 #endif
   od
 }

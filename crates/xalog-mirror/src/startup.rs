@@ -375,8 +375,9 @@ impl Startup<'_> {
         self.await_mirrors(base, statuses, reasons.collect())
     }
 
-    /// A mirror leaves the membership only after another has all that it confirmed. So if it has later records than
-    /// every remaining copy, those were rolled back. Its log is no substitute, because it ends at the drop.
+    /// `REMOVED_MIRROR_CHECK`: a mirror leaves the membership only after another has all that it confirmed. So if it has
+    /// later records than every remaining copy, those were rolled back. Its log is no substitute, because it ends at the
+    /// drop.
     fn check_removed_mirrors(
         &self,
         base: &Membership,
@@ -388,8 +389,9 @@ impl Startup<'_> {
         let has_later_record =
             |tip: LogTip| latest_tip.is_none_or(|latest| tip > latest && tip.sequence > latest.sequence);
         let reason = "it was dropped, but has records that this directory and the remaining mirrors lack, so their \
-                      disks may be old; start the latest node's directory instead, or give up those and all later \
-                      records with `xalog drop-mirror --accept-split-brain-risk`";
+                      disks may be old; start the latest node's directory instead, or restart with this mirror in \
+                      --mirror to keep the records up to its drop, or give up those too with \
+                      `xalog drop-mirror --accept-split-brain-risk`";
         let reasons = removed_statuses
             .iter()
             .filter(|(_, status)| status.reached_tip.is_some_and(has_later_record))

@@ -71,6 +71,11 @@
         <artifactId>postgresql</artifactId>
         <version>42.7.15</version>
       </dependency>
+      <dependency>
+        <groupId>org.apache.tomcat</groupId>
+        <artifactId>tomcat-dbcp</artifactId>
+        <version>10.1.44</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -68,6 +68,11 @@
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.tomcat</groupId>
+      <artifactId>tomcat-dbcp</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- For the import of Narayana's journal. -->
     <dependency>
       <groupId>org.apache.activemq</groupId>

@@ -53,7 +53,6 @@
     <dependency>
       <groupId>org.apache.tomcat</groupId>
       <artifactId>tomcat-dbcp</artifactId>
-      <version>10.1.44</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -61,6 +61,7 @@ import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class XalogAutoConfigurationTest {
@@ -448,14 +449,18 @@ class XalogAutoConfigurationTest {
         });
     }
 
-    /** See journal/bugs/dbcp-rollback-only-commits-database-half.md. With a fix, the table does not exist. */
     @Test
-    void knownBugDbcpConnectionInARollbackOnlyTransactionCommits(@TempDir Path directory) throws Exception {
+    void dbcpConnectionInARollbackOnlyTransactionIsRefused(@TempDir Path directory) throws Exception {
         runWithDbcp(directory, (manager, pool) -> {
-            manager.setRollbackOnly();
-            createTable(pool);
+            // Spring marks the outer transaction when an inner one fails.
+            assertThrows(ArithmeticException.class, () -> new TransactionTemplate(new JtaTransactionManager(manager))
+                    .executeWithoutResult(status -> {
+                        throw new ArithmeticException();
+                    }));
+            assertThrows(SQLException.class, () -> createTable(pool));
             manager.rollback();
-            assertTrue(hasTable(pool), "the bug appears to be fixed");
+            assertEquals(0, pool.getNumActive());
+            assertFalse(hasTable(pool));
         });
     }
 

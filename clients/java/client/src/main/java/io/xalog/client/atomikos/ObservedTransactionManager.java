@@ -3,8 +3,11 @@ package io.xalog.client.atomikos;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.Propagation;
+import com.atomikos.icatch.SysException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
+import com.atomikos.recovery.TxState;
+import io.xalog.client.DbcpCalls;
 
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
 record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener)
@@ -43,9 +46,14 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
         return manager.suspend();
     }
 
+    /** DBCP looks up the transaction before it borrows a connection, and before it creates a statement. */
     @Override
     public CompositeTransaction getCompositeTransaction() {
-        return manager.getCompositeTransaction();
+        CompositeTransaction transaction = manager.getCompositeTransaction();
+        if (transaction != null && transaction.getState() == TxState.MARKED_ABORT && DbcpCalls.isCalledByDbcp()) {
+            throw new SysException(DbcpCalls.REFUSAL_MESSAGE);
+        }
+        return transaction;
     }
 
     @Override

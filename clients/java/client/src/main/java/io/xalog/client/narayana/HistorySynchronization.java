@@ -40,6 +40,7 @@ final class HistorySynchronization implements Synchronization {
         try {
             if (BasicAction.Current() instanceof TwoPhaseCoordinator coordinator) {
                 addSynchronization(history, coordinator);
+                GuardedTransaction.checkLookup(coordinator);
             }
         } finally {
             IS_OBSERVING.set(false);
@@ -49,6 +50,7 @@ final class HistorySynchronization implements Synchronization {
     private static void addSynchronization(ProcessHistory history, TwoPhaseCoordinator coordinator) {
         TransactionImple transaction = TransactionImple.getTransaction(coordinator.get_uid());
         if (transaction != null && transaction.getTxLocalResource(HistorySynchronization.class) == null) {
+            transaction = GuardedTransaction.replaceIfNew(transaction, coordinator);
             HistorySynchronization synchronization = new HistorySynchronization(history, coordinator, transaction);
             transaction.putTxLocalResource(HistorySynchronization.class, synchronization);
             // Narayana rejects it for a recovered transaction, which another process began.

@@ -35,6 +35,7 @@ final class NarayanaAdapter extends ManagerAdapter {
             ThreadActionData.addSetup(instance::reportCurrentTransaction);
             NewTransaction.installListener(ManagerAdapter::reportNewTransaction);
             TimeoutCheck.installCheck();
+            GuardedTransaction.installListener();
         }
         return instance;
     }
@@ -86,12 +87,12 @@ final class NarayanaAdapter extends ManagerAdapter {
         return otherCount.get();
     }
 
-    /** A subclass is a subordinate transaction, whose parent may already have collected votes. */
+    /** Any other class may be a subordinate transaction, whose parent may already have collected votes. */
     @Override
     protected boolean tryDeferLocks(Xid xid, Runnable sender) {
         TransactionImple transaction = findTransaction(xid);
         BooleanSupplier hasOtherResources = () -> !Objects.equals(findSiblingGroup(xid), 0);
-        return transaction != null && transaction.getClass() == TransactionImple.class
+        return transaction instanceof GuardedTransaction
                 && !hasOtherResources.getAsBoolean()
                 && DeferralCheck.tryAddSender(transaction, hasOtherResources, sender);
     }

@@ -49,6 +49,26 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals(List.of(0L, 0L), readCounters());
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "NARAYANA,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
+        "NARAYANA,borrow begin write-node set-rollback-only try-insert-pooled close-pooled",
+        "NARAYANA,begin write-node borrow set-rollback-only insert-pooled close-pooled",
+        "NARAYANA,import write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
+        "ATOMIKOS,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
+        "ATOMIKOS,borrow begin write-node set-rollback-only try-insert-pooled close-pooled"})
+    void dbcpCommitsNothingInARollbackOnlyTransaction(Manager manager, String steps) throws Exception {
+        String result = runSteps(manager, steps + " rollback assert-pool-idle", "");
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals("ok", result);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void otherCallerGetsRollbackExceptionFromARollbackOnlyTransaction(Manager manager) throws Exception {
+        assertContains(ROLLBACK, runSteps(manager, "begin set-rollback-only enlist-database", ""));
+    }
+
     @Test
     void caughtErrorInTheFirstParticipantRollsBackTheNode() throws Exception {
         assertContains(ROLLBACK, runSteps("begin enlist-database insert catch-sql-error write-node commit"));

@@ -3,13 +3,18 @@ package io.xalog.client.managers;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransaction;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
+import io.xalog.client.DbcpCalls;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
+import io.xalog.client.XalogXid;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.Transaction;
@@ -20,18 +25,23 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
+import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
 import org.junit.jupiter.api.function.Executable;
 import org.postgresql.xa.PGXADataSource;
 
 /** Runs the steps of a transaction across a node and PostgreSQL, and prints "result" and its outcome. */
 final class DatabaseProcess {
     static final String KEY = "booking";
+    private static final String INSERT_SQL = "INSERT INTO increments VALUES ('" + KEY + "')";
     private static final int SHORT_TIMEOUT_SECONDS = 10;
     private static XAResource hiddenResource;
 
@@ -40,7 +50,9 @@ final class DatabaseProcess {
     /** Stays open, as a pool's statement does when its branch ends. */
     private final Statement statement;
     private final TransactionManager manager;
+    private final BasicManagedDataSource pool = new BasicManagedDataSource();
     private Transaction transaction;
+    private Connection pooledConnection;
 
     private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
         PGXADataSource source = new PGXADataSource();
@@ -52,6 +64,8 @@ final class DatabaseProcess {
         List<XAResource> others =
                 managerType == Manager.ATOMIKOS ? List.of(source.getXAConnection().getXAResource()) : List.of();
         manager = managerType.start(Path.of("log"), List.of(client), others);
+        pool.setTransactionManager(manager);
+        pool.setXaDataSourceInstance(source);
         NodeFixture.waitUntilConnected(client);
     }
 
@@ -69,12 +83,22 @@ final class DatabaseProcess {
         Runtime.getRuntime().halt(0);
     }
 
+    /** "try-A+B" runs the steps A and B, and ignores the client's refusal of DBCP. */
     private void runStep(String step) throws Exception {
+        if (step.startsWith("try-")) {
+            tryStep(step.substring("try-".length()));
+            return;
+        }
         switch (step) {
             case "set-short-timeout" -> manager.setTransactionTimeout(SHORT_TIMEOUT_SECONDS);
             case "begin" -> {
                 manager.begin();
                 transaction = manager.getTransaction();
+            }
+            case "import" -> {
+                transaction = SubordinationManager.getTransactionImporter()
+                        .importTransaction(new XalogXid(1, KEY.getBytes(UTF_8), new byte[] {1}));
+                manager.resume(transaction);
             }
             case "abandon-on-other-thread" -> abandonOnOtherThread();
             case "write-node" -> {
@@ -88,7 +112,12 @@ final class DatabaseProcess {
             case "enlist-opaque-database" -> transaction.enlistResource(hideResource(connection.getXAResource()));
             case "catch-sql-error-in-last-synchronization" ->
                     runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
-            case "insert" -> statement.executeUpdate("INSERT INTO increments VALUES ('" + KEY + "')");
+            case "insert" -> statement.executeUpdate(INSERT_SQL);
+            case "borrow" -> pooledConnection = pool.getConnection();
+            case "insert-pooled" -> pooledConnection.createStatement().executeUpdate(INSERT_SQL);
+            case "close-pooled" -> pooledConnection.close();
+            case "assert-pool-idle" -> assertEquals(0, pool.getNumActive());
+            case "set-rollback-only" -> manager.setRollbackOnly();
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
             case "resume" -> manager.resume(transaction);
@@ -96,8 +125,31 @@ final class DatabaseProcess {
                     () -> TransactionReaper.transactionReaper().numberOfTimeouts() == 0);
             case "wait-for-rollback" ->
                     waitUntil("the transaction rolls back", () -> transaction.getStatus() == Status.STATUS_ROLLEDBACK);
+            case "rollback" -> rollBackTransaction();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
+        }
+    }
+
+    private void rollBackTransaction() throws Exception {
+        if (transaction instanceof SubordinateTransaction imported) {
+            manager.suspend();
+            imported.doRollback();
+        } else {
+            manager.rollback();
+        }
+    }
+
+    private void tryStep(String step) throws Exception {
+        try {
+            for (String part : step.split("\\+")) {
+                runStep(part);
+            }
+        } catch (SQLException | IllegalStateException exception) {
+            if (Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+                    .noneMatch(cause -> DbcpCalls.REFUSAL_MESSAGE.equals(cause.getMessage()))) {
+                throw exception;
+            }
         }
     }
 

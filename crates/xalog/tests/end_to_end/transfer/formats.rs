@@ -130,6 +130,21 @@ fn quotes_and_flags_resolve_an_ambiguous_field() {
 }
 
 #[test]
+fn a_row_of_whitespace_is_stored_if_its_key_is_quoted_and_refused_otherwise() {
+    let node = TestNode::start();
+    import_file(&node, "key,value\n\" \",\"\t\"\n \n,\n\"\",\"\"\n\"\n\",\n", &[]).assert_success();
+    assert_eq!(scan_rows(&node), [r#"{"key":" ","value":"\t"}"#, r#"{"key":"\n","value":""}"#]);
+    for (row, expected_message) in [
+        (" , ", "row 2: it has only whitespace"),
+        (" ,", "row 2: it has only whitespace"),
+        ("\"\",\" \"", "row 2: the key is empty"),
+        ("\" \"", "row 2: the header has 2 fields"),
+    ] {
+        import_file(&node, format!("key,value\n{row}\n"), &[]).assert_failure(2, expected_message);
+    }
+}
+
+#[test]
 fn a_row_without_an_end_is_refused_before_it_fills_the_memory() {
     let node = TestNode::start();
     let input = write_input(&node, "key,value\na,b\nc,\"");

@@ -21,6 +21,12 @@ fn count_filled_fields(record: &ByteRecord) -> usize {
     record.iter().filter(|field| !field.trim_ascii().is_empty()).count()
 }
 
+/// Whether `record` is a blank line, or has only empty fields. Whitespace in a field may be data.
+fn is_blank_row(record: &Record) -> bool {
+    record.fields.iter().all(<[u8]>::is_empty)
+        || (record.is_quoted == [false] && count_filled_fields(&record.fields) == 0)
+}
+
 fn quote_bytes(bytes: &[u8]) -> String {
     quote_text(&String::from_utf8_lossy(bytes))
 }
@@ -180,6 +186,9 @@ impl Header {
         );
         let key_type = match key {
             "" => return Err("the key is empty; write an empty key as \\x under key_hex".into()),
+            _ if !record.is_quoted[self.key.index] && count_filled_fields(&record.fields) == 0 => {
+                return Err("it has only whitespace: delete it, or quote its key to store it".into());
+            }
             _ if self.key.is_hex => ValueType::Hex,
             _ if is_bytea(key) => {
                 return Err(format!("the key {} is a bytea: name its column key_hex", quote_text(key)));
@@ -225,7 +234,7 @@ pub fn read_rows(
     let mut total_row = None;
     while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
-        if quoting.is_ok() && (row_number <= header.row_number || count_filled_fields(&record.fields) == 0) {
+        if quoting.is_ok() && (row_number <= header.row_number || is_blank_row(&record)) {
             continue;
         }
         let row = quoting.and_then(|()| header.parse_row(&record, arguments));

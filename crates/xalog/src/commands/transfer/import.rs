@@ -276,7 +276,7 @@ impl Import<'_> {
             return Ok(());
         };
         let count_batches = async |(index, connection): (usize, &ConnectionProgress)| {
-            self.create_writer(index).count_committed_batches(connection.batch_count).await
+            self.create_writer(index).settle_batches(connection.batch_count).await
         };
         let batch_counts = try_join_all(connections.iter().enumerate().map(count_batches)).await?;
         let retained_age = self.create_writer(0).fetch_retained_age().await?;
@@ -286,20 +286,9 @@ impl Import<'_> {
             return Err(OutcomeExpired.into());
         }
         for (connection, batch_count) in self.progress.connections.iter_mut().zip(batch_counts) {
-            (connection.batch_count, connection.unsettled_since) = (batch_count, None);
+            connection.batch_count = batch_count;
         }
         Ok(())
-    }
-
-    /// The rollbacks that stop an earlier run can expire, and a release cannot.
-    async fn release_earlier_runs(&mut self) -> Result<()> {
-        if self.progress.writing_epoch == 0 {
-            return Ok(());
-        }
-        // No later run needs their outcomes once the settled progress is saved.
-        self.save_progress()?;
-        let result = self.create_writer(0).release_outcomes(self.progress.epoch).await;
-        result.map_err(|error| self.describe_failure(error.into()))
     }
 
     /// Writes every batch that is not committed, and saves the progress as it goes. The outer error says that
@@ -358,12 +347,11 @@ impl Import<'_> {
 
     async fn import_rows(&mut self) -> Result<()> {
         self.settle_last_run().await.map_err(|error| self.describe_failure(error))?;
-        self.release_earlier_runs().await?;
         let result = match self.write_rows().await? {
             Err(error) if !error.is::<InputChanged>() => return Err(self.describe_failure(error)),
             result => result.context("repeating the command writes every row again"),
         };
-        let release_result = self.create_writer(0).release_outcomes(u64::MAX).await;
+        let release_result = self.create_writer(0).release_outcomes().await;
         // The progress of a changed input describes no file, so it must go in any case.
         if result.is_ok() {
             release_result.map_err(|error| self.describe_failure(error.into()))?;

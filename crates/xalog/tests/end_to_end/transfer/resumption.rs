@@ -172,6 +172,62 @@ async fn a_superseded_import_that_reconnects_writes_nothing() {
     assert_updates_kept(&node, updated_count);
 }
 
+/// Starts an import that gets `signal` during the save of its progress that precedes its first row: at `fdatasync`
+/// before the rename, or at `fsync` after it. Its standard error has the trace.
+fn spawn_import_with_signal(node: &TestNode, input: &str, system_call: &str, signal: &str) -> Child {
+    let mut command = Command::new("strace");
+    command.args([
+        "--daemonize",
+        "--trace=fsync,fdatasync",
+        &format!("--inject={system_call}:signal={signal}:when=2"),
+    ]);
+    command.args([EXECUTABLE, "import", input, "--endpoint", &node.process.get_endpoint()]);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_superseded_import_writes_nothing_after_its_successor_is_killed_and_the_rollbacks_expire() {
+    use std::io::{BufRead, BufReader};
+
+    let mut node = TestNode::start();
+    let (client, input) = (node.create_client(), write_input(&node, "key,value\nkey,imported\n"));
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let mut first_run = spawn_import_with_signal(&node, &input, "fsync", "STOP");
+    let mut trace = BufReader::new(first_run.stderr.as_mut().unwrap()).lines();
+    assert!(trace.any(|line| line.unwrap().contains("stopped by SIGSTOP")));
+    assert_eq!(spawn_import_with_signal(&node, &input, "fsync", "KILL").wait().unwrap().code(), None);
+
+    create_branch(&client, "later").execute_and_commit(vec![operation::put("other", "")]).await.unwrap();
+    node.process.serve_arguments.push("--outcome-retention=1s".into());
+    let client = node.crash_and_restart();
+    wait_until("a later outcome has expired", async || {
+        let request = xalog_proto::GetBranchRequest { xid: Some(create_xid("later")) };
+        client.get_branch(request).await.unwrap().state() == xalog_proto::BranchState::Unspecified
+    })
+    .await;
+    kill_process(Pid::from_child(&first_run), Signal::CONT).unwrap();
+    CommandResult::from(first_run.wait_with_output().unwrap()).assert_failure(4, "has taken over");
+    assert_eq!(try_get(&client, "key").await.unwrap(), None, "the progress file lacks this commit");
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn an_import_resumes_after_runs_that_are_killed_between_their_release_and_their_save() {
+    let node = TestNode::start();
+    let input = create_blocked_input(&node).await;
+    let old_progress = run_import_to_end(&node, &input).await;
+    fs::write(find_progress_path(&input, &node), old_progress).unwrap();
+    for _ in 0..2 {
+        let exit_status = spawn_import_with_signal(&node, &input, "fdatasync", "KILL").wait().unwrap();
+        assert_eq!(exit_status.code(), None);
+    }
+    create_branch(&node.create_client(), "last").rollback().await.unwrap();
+    let updated_count = update_rows(&node).await;
+    node.run_command(&["import", &input]).assert_success();
+    assert_updates_kept(&node, updated_count);
+}
+
 #[test]
 fn an_import_refuses_a_progress_file_of_release_0_2() {
     let node = TestNode::start();

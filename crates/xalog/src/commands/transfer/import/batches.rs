@@ -6,13 +6,15 @@
 //!
 //! A session fences an earlier run only while it is connected. So a run that takes over also rolls back the first
 //! attempt without an outcome, and a run that finds an attempt rolled back starts the next only if the progress
-//! file is still its own.
+//! file is still its own. That rollback can expire, so the later run releases the XIDs after the last commit before
+//! it saves the count.
 
 use std::{path::PathBuf, time::Duration};
 
 use xalog_client::{Branch, Client, ClientError, CommitTime};
 use xalog_proto::{
-    BranchState, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest, RollbackResponse, Xid,
+    BranchState, ErrorCode, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest,
+    RollbackResponse, Xid,
 };
 
 use super::check_latest_run;
@@ -98,13 +100,25 @@ impl BatchWriter {
     /// Returns how many batches this writer has committed, given that it has at least `batch_count`. It can
     /// commit no more. Its progress file must be taken over, and the caller must check afterwards that no outcome
     /// has expired.
-    pub async fn count_committed_batches(&self, mut batch_count: u64) -> Result<u64, ClientError> {
+    pub async fn settle_batches(&self, batch_count: u64) -> Result<u64, ClientError> {
+        let batch_count = self.count_committed_batches(batch_count).await?;
+        // The end is exclusive, which leaves the XID of `fetch_retained_age`.
+        let [start_id, end_id] =
+            [batch_count, u64::MAX].map(|batch_index| self.create_xid(batch_index, 0).global_transaction_id);
+        self.release_range(start_id, end_id).await.map(|()| batch_count)
+    }
+
+    async fn count_committed_batches(&self, mut batch_count: u64) -> Result<u64, ClientError> {
         let mut attempt_index = 0;
         loop {
             let xid = self.create_xid(batch_count, attempt_index);
             let request = GetBranchRequest { xid: Some(xid.clone()) };
-            let branch =
-                retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await?;
+            let result = retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await;
+            let branch = match result {
+                // A run that ended before its save has counted the same batches.
+                Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => return Ok(batch_count),
+                result => result?,
+            };
             let is_last_attempt = branch.state() == BranchState::Unspecified && !branch.has_unproven_rollback;
             (batch_count, attempt_index) =
                 match self.settle_attempt(xid, &mut Retries::new(self.retry_timeout)).await? {
@@ -123,11 +137,15 @@ impl BatchWriter {
         Ok(response.retained_age_ms.map(Duration::from_millis))
     }
 
-    /// Frees the outcomes of every run before `end_epoch`, and refuses their requests for good.
-    pub async fn release_outcomes(&self, end_epoch: u64) -> Result<(), ClientError> {
-        let end_id = [&self.import_id[..], &end_epoch.to_be_bytes()].concat();
-        let request =
-            ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id: self.import_id.into(), end_id };
+    /// Frees the outcomes of this run and all earlier ones. A later run must be able to settle its own batches.
+    pub async fn release_outcomes(&self) -> Result<(), ClientError> {
+        let end_id = [&self.import_id[..], &(self.epoch + 1).to_be_bytes()].concat();
+        self.release_range(self.import_id.into(), end_id).await
+    }
+
+    /// The node refuses every later request for a global transaction ID in `[start_id, end_id)`.
+    async fn release_range(&self, start_id: Vec<u8>, end_id: Vec<u8>) -> Result<(), ClientError> {
+        let request = ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id, end_id };
         retry_request(self.retry_timeout, || self.client.release_outcomes(request.clone())).await.map(drop)
     }
 }

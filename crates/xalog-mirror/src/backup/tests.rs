@@ -356,3 +356,42 @@ async fn two_transient_read_errors_leave_no_damage_in_a_restored_store() {
         assert!(damage.is_empty(), "an intact backup is restored with damage: {damage:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_engine_does_not_replace_the_manifest_to_record_a_restore() {
+    let disk = create_source(1).await;
+    let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());
+    let engine =
+        Engine::open(create_environment(&disk), Path::new(DATA_DIRECTORY), options, &progress).unwrap();
+    let store_id = engine.get_log().get_store_id();
+    let cut = format!("cut {store_id}");
+    engine.get_log().set_property(crate::cut_restore::RESTORED_CUT_PROPERTY, Some(&cut)).unwrap();
+    let record_restore = async |restore_time_unix_ms| {
+        let restores = vec![xalog_proto::StoreRestore { store_id: store_id.0.into(), restore_time_unix_ms }];
+        let previous_manifest = disk.read_file("/data/log/manifest");
+        let result = crate::record_earlier_restores(&engine, restores).await;
+        (result.is_ok(), disk.read_file("/data/log/manifest") != previous_manifest)
+    };
+    assert_eq!(record_restore(1).await, (true, true));
+    engine.close().await;
+    assert_eq!(record_restore(2).await, (false, false));
+}
+
+/// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeated restore keeps the damage")]
+async fn a_repeated_restore_replaces_a_block_that_has_become_readable() {
+    let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
+    let path = Path::new(BACKUP_DIRECTORY).join("log/head-000000000000.segment");
+    let bytes = initial_disk.read_file(&path);
+    for offset in (0..bytes.len()).step_by(BLOCK_SIZE).take(16) {
+        let disk = initial_disk.fork(1);
+        disk.make_block_unreadable(&path, offset as u64);
+        drop(restore_fleet_store(&disk).await);
+        disk.delete_file(&path);
+        disk.write_file(&path, &bytes);
+        disk.crash_process();
+        let damage = restore_fleet_store(&disk).await.unwrap();
+        assert!(damage.is_empty(), "the repeated restore keeps the damage: {damage:?}");
+    }
+}

@@ -65,6 +65,24 @@ async fn a_group_refuses_only_the_client_of_a_restored_copy() {
     assert_refused(try_get(&client, "key").await, ErrorCode::StaleStore);
 }
 
+/// An open bug: see `journal/bugs/rehearsal-stops-recently-restored-group.md`.
+#[tokio::test]
+#[should_panic(expected = "the group is marked as stale")]
+async fn a_recently_restored_group_refuses_only_the_client_of_a_restored_copy() {
+    let mut group = TestGroup::start().await;
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    group.members[1..].iter().for_each(|member| std::fs::remove_dir_all(&member.data_directory).unwrap());
+    let data_directory = group.members[0].data_directory.to_str().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", data_directory]).assert_success();
+    group.start_members().await;
+    let known_point = Some(get_point_of_restored_copy(&group.get_endpoint()).await);
+    let client = group.connect_to_leader().await;
+    let result = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert_refused(result, ErrorCode::StaleStore);
+    let error_code = try_put(&client, "key", "value").await.err().and_then(|error| error.get_code());
+    assert_ne!(error_code, Some(ErrorCode::StaleStore), "the group is marked as stale");
+}
+
 #[tokio::test]
 async fn a_refused_session_fences_no_stream() {
     let node = TestNode::start();

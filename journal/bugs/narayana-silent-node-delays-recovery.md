@@ -1,10 +1,11 @@
 # A silent node delays Narayana's recovery of the others
 
-Status: open
+Status: fixed
 Scripts: clients14/narayana-silent-node-delays-recovery
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** A JVM beside PostgreSQL restarts while an unrelated node is paused. After 480 s, 5 of 14 logged commits were still locked on a healthy node; without the pause, none after 6 s. 0.2.0 fails too.
 - **Cause:** Narayana scans every resource again for each record whose PostgreSQL branch has committed, and `XalogXaResource.recover` waits 10 s each time.
-- **Fix:** None was finished.
-- **Test:** None in the suites, for lack of time.
+- **Fix:** After a scan that took at least 500 ms to fail, the recovery resource's scans fail at once with `XAER_RMFAIL`, never with an empty list, until a scan in the background succeeds or fails fast. On real processes, all 14 commits were delivered after 10 s; without the fix, 10 were still locked after 90 s.
+- **Cost:** Each silent node still delays recovery by one request timeout. A scan between the node's return and the background scan's success fails, and waits for the manager's next period.
+- **Test:** `SilentNodeTest.repeatedScanFailsWithoutARequestUntilTheNodeAnswers`.

@@ -33,11 +33,13 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
 final class NodeApi {
     private static final Duration NODE_LOCK_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration SLOW_SCAN_DURATION = Duration.ofMillis(500);
     private static final long RETRY_INTERVAL_MILLIS = 20;
     private static final long BACKGROUND_RETRY_INTERVAL_MILLIS = 200;
     private static final System.Logger LOGGER = System.getLogger(NodeApi.class.getName());
@@ -48,6 +50,8 @@ final class NodeApi {
     private final OptionalInt lockTimeoutMillis;
     private final Duration operationTimeout;
     private final PendingDecisions pendingDecisions = new PendingDecisions();
+    /** Not null while the thread xalog-scan-probe runs. */
+    private final AtomicReference<XalogException> slowScanFailure = new AtomicReference<>();
 
     NodeApi(Connection connection, Duration requestTimeout, Duration lockTimeout) {
         this.connection = connection;
@@ -135,6 +139,43 @@ final class NodeApi {
     /** The in-doubt and the heuristically decided branches, with their coordinator contexts. */
     Map<XalogXid, ByteString> recover() {
         return recover(RecoverRequest.newBuilder());
+    }
+
+    /**
+     * Like {@link #recover()}, for a manager's recovery, which may scan every resource again for each of its records.
+     * After a slow failure it fails at once, until a scan in the background has succeeded or failed fast.
+     */
+    Map<XalogXid, ByteString> recoverUnlessSilent() {
+        XalogException failure = slowScanFailure.get();
+        if (failure != null) {
+            throw XalogException.createUnavailable(
+                    "the node has answered no scan since this failure: " + failure.getMessage(), false, failure);
+        }
+        long startNanos = System.nanoTime();
+        try {
+            return recover();
+        } catch (XalogException exception) {
+            if (isSlowScan(startNanos) && slowScanFailure.compareAndSet(null, exception)) {
+                retryInBackground("xalog-scan-probe", this::probeScan);
+            }
+            throw exception;
+        }
+    }
+
+    private void probeScan() {
+        long startNanos = System.nanoTime();
+        try {
+            recover();
+        } catch (XalogException exception) {
+            if (isSlowScan(startNanos)) {
+                throw exception;
+            }
+        }
+        slowScanFailure.set(null);
+    }
+
+    private static boolean isSlowScan(long startNanos) {
+        return System.nanoTime() - startNanos >= SLOW_SCAN_DURATION.toNanos();
     }
 
     /** Whether the branch is in doubt and, by its node's clock, may be at least as old as the unsigned ageMillis. */

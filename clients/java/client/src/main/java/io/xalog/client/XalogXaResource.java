@@ -257,8 +257,9 @@ final class XalogXaResource implements XAResource, Serializable {
         if ((flags & TMSTARTRSCAN) == 0) {
             return new Xid[0];
         }
+        NodeApi node = getClient().getNode();
         try {
-            return getClient().getNode().recover().entrySet().stream()
+            return (recoveryFilter == null ? node.recover() : node.recoverUnlessSilent()).entrySet().stream()
                     .filter(branch -> recoveryFilter == null || recoveryFilter.test(branch.getKey(), branch.getValue()))
                     .map(Map.Entry::getKey)
                     .toArray(Xid[]::new);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
 /** Records each transaction in the log before its first prepare, and rolls it back if its decision is not written. */
 final class CoordinatorObserver implements FSMEnterListener {
@@ -59,10 +60,12 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
     }
 
-    private static void checkParticipant(Participant participant) {
+    /** Throws IllegalStateException if participant must not commit. */
+    static void checkParticipant(Participant participant) {
         if (participant instanceof XAResourceTransaction) {
             PostgresBranches.checkNotAborted(
-                    (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", participant));
+                    (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", participant),
+                    (Xid) PrivateFields.getField(XAResourceTransaction.class, "xid", participant));
         }
     }
 

@@ -24,6 +24,7 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     @Override
     public CompositeTransaction createCompositeTransaction(long timeout) {
         CompositeTransaction transaction = manager.createCompositeTransaction(timeout);
+        transaction.addSubTxAwareParticipant(new OnePhaseCheck());
         listener.run();
         return transaction;
     }

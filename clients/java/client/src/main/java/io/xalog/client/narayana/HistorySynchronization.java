@@ -67,7 +67,7 @@ final class HistorySynchronization implements Synchronization {
             return;
         }
         TimeoutCheck.checkNotTimedOut(coordinator);
-        transaction.getResources().forEach((resource, info) -> PostgresBranches.checkNotAborted(resource));
+        transaction.getResources().forEach((resource, info) -> PostgresBranches.checkNotAborted(resource, info.xid()));
         try {
             // A single resource commits in one phase, and must not depend on the log.
             if (transaction.getResources().size() > 1 || mayBeFollowed) {

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -80,6 +81,9 @@ class DatabaseBranchTest extends ParticipantsFixture {
         "NARAYANA,begin write-node enlist-database insert catch-sql-error commit",
         "NARAYANA,begin write-node enlist-wrapped-database insert catch-sql-error commit",
         "NARAYANA,begin write-node enlist-database insert catch-sql-error-in-last-synchronization commit",
+        "NARAYANA,begin write-node enlist-held-database insert catch-sql-error commit",
+        "NARAYANA,begin enlist-database insert catch-sql-error commit",
+        "ATOMIKOS,begin enlist-database insert catch-sql-error commit",
         "NARAYANA,begin enlist-opaque-database insert catch-sql-error write-node commit",
         "ATOMIKOS,begin write-node enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error write-node commit"})
@@ -87,6 +91,34 @@ class DatabaseBranchTest extends ParticipantsFixture {
         String result = runSteps(manager, steps, "");
         assertEquals(List.of(0L, 0L), readCounters());
         assertContains(ROLLBACK, result);
+    }
+
+    @Test
+    void abortedBranchOfAnotherTransactionDoesNotRollBackTheBooking() throws Exception {
+        assertEquals("ok", runSteps("begin write-node enlist-database-beside-aborted-branch insert commit"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void databaseAloneCommits(Manager manager) throws Exception {
+        assertEquals("ok", runSteps(manager, "begin enlist-database insert commit", ""));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @Test
+    void knownBugCaughtErrorBehindAnOpaqueWrapperSplitsTheBooking() throws Exception {
+        runSteps("begin write-node enlist-opaque-database insert catch-sql-error commit");
+        List<Long> counters = readCounters();
+        expectFailure("opaque-wrapper-hides-aborted-branch", () -> assertEquals(List.of(0L, 0L), counters));
+    }
+
+    @Test
+    void knownBugAbandonedSuspendedTransactionOutlastsItsTimeout() throws Exception {
+        String result =
+                runSteps("set-short-timeout begin enlist-database insert suspend wait-for-timeout assert-rolled-back");
+        assertEquals(List.of(0L, 0L), readCounters());
+        expectFailure("abandoned-suspended-transaction-keeps-connection", () -> assertEquals("ok", result));
     }
 
     @ParameterizedTest

@@ -30,7 +30,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
@@ -42,9 +45,11 @@ import org.postgresql.xa.PGXADataSource;
 final class DatabaseProcess {
     static final String KEY = "booking";
     private static final String INSERT_SQL = "INSERT INTO increments VALUES ('" + KEY + "')";
+    private static final XalogXid FOREIGN_XID = new XalogXid(1, KEY.getBytes(UTF_8), new byte[] {1});
     private static final int SHORT_TIMEOUT_SECONDS = 10;
     private static XAResource hiddenResource;
 
+    private final PGXADataSource source = new PGXADataSource();
     private final XalogClient client;
     private final XAConnection connection;
     /** Stays open, as a pool's statement does when its branch ends. */
@@ -55,7 +60,6 @@ final class DatabaseProcess {
     private Connection pooledConnection;
 
     private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
-        PGXADataSource source = new PGXADataSource();
         source.setUrl(jdbcUrl);
         connection = source.getXAConnection();
         statement = connection.getConnection().createStatement();
@@ -96,8 +100,7 @@ final class DatabaseProcess {
                 transaction = manager.getTransaction();
             }
             case "import" -> {
-                transaction = SubordinationManager.getTransactionImporter()
-                        .importTransaction(new XalogXid(1, KEY.getBytes(UTF_8), new byte[] {1}));
+                transaction = SubordinationManager.getTransactionImporter().importTransaction(FOREIGN_XID);
                 manager.resume(transaction);
             }
             case "abandon-on-other-thread" -> abandonOnOtherThread();
@@ -109,6 +112,9 @@ final class DatabaseProcess {
             case "enlist-database" -> transaction.enlistResource(connection.getXAResource());
             case "enlist-wrapped-database" ->
                     transaction.enlistResource(wrapResource(wrapResource(connection.getXAResource())));
+            case "enlist-held-database" -> transaction.enlistResource(holdResource(connection.getXAResource(), null));
+            case "enlist-database-beside-aborted-branch" ->
+                    transaction.enlistResource(holdResource(connection.getXAResource(), startAbortedBranch()));
             case "enlist-opaque-database" -> transaction.enlistResource(hideResource(connection.getXAResource()));
             case "catch-sql-error-in-last-synchronization" ->
                     runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
@@ -125,6 +131,7 @@ final class DatabaseProcess {
                     () -> TransactionReaper.transactionReaper().numberOfTimeouts() == 0);
             case "wait-for-rollback" ->
                     waitUntil("the transaction rolls back", () -> transaction.getStatus() == Status.STATUS_ROLLEDBACK);
+            case "assert-rolled-back" -> assertEquals(Status.STATUS_ROLLEDBACK, transaction.getStatus());
             case "rollback" -> rollBackTransaction();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
@@ -167,14 +174,49 @@ final class DatabaseProcess {
     }
 
     private static XAResource wrapResource(XAResource resource) {
-        return (XAResource) Proxy.newProxyInstance(DatabaseProcess.class.getClassLoader(),
-                new Class<?>[] {XAResource.class}, new DelegatingHandler(resource));
+        return createProxy(new DelegatingHandler(resource));
+    }
+
+    private static XAResource createProxy(InvocationHandler handler) {
+        return (XAResource) Proxy.newProxyInstance(
+                DatabaseProcess.class.getClassLoader(), new Class<?>[] {XAResource.class}, handler);
     }
 
     /** No instance field leads from the result to resource, so the client cannot inspect its connection. */
     private static XAResource hideResource(XAResource resource) {
         hiddenResource = resource;
         return wrapResource(null);
+    }
+
+    /** As in an AOP proxy, the path to the target has objects that are no XAResource. neighbor is never called. */
+    private static final class HoldingHandler implements InvocationHandler, Serializable {
+        private static final long serialVersionUID = 1L;
+
+        private final transient Optional<XAResource> neighbor;
+        private final transient Supplier<XAResource> target;
+
+        HoldingHandler(XAResource resource, XAResource neighbor) {
+            this.neighbor = Optional.ofNullable(neighbor);
+            target = new AtomicReference<>(resource)::get;
+        }
+
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+            return new DelegatingHandler(target.get()).invoke(proxy, method, arguments);
+        }
+    }
+
+    private static XAResource holdResource(XAResource resource, XAResource neighbor) {
+        return createProxy(new HoldingHandler(resource, neighbor));
+    }
+
+    /** Returns the resource of another transaction's branch. */
+    private XAResource startAbortedBranch() throws Exception {
+        XAConnection other = source.getXAConnection();
+        Statement otherStatement = other.getConnection().createStatement();
+        other.getXAResource().start(FOREIGN_XID, XAResource.TMNOFLAGS);
+        assertThrows(SQLException.class, () -> otherStatement.execute("SELECT 1 / 0"));
+        return other.getXAResource();
     }
 
     private static void runBeforeCompletion(Executable action) {

@@ -44,7 +44,7 @@ pub struct MirrorState {
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,
     pub checkpoint_error: Option<String>,
-    /// In a group: why its last readmission failed.
+    /// In a group: why its last readmission failed, or why it has not joined although it has caught up.
     pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.
     pub cleaning_budget: Option<CleaningBudget>,

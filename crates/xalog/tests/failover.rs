@@ -4,7 +4,7 @@ mod support;
 
 use std::{fs, os::unix::fs::FileExt, path::Path, process::Command, time::Duration};
 
-use support::{group::TestGroup, *};
+use support::{failing_link::*, group::TestGroup, *};
 use tokio::time::{sleep, timeout};
 use xalog_client::operation;
 use xalog_proto::{
@@ -269,6 +269,25 @@ async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
 }
 
 #[tokio::test]
+async fn replace_member_returns_if_every_snapshot_fails() {
+    let mut group = TestGroup::create(4);
+    group.start_members().await;
+    group.transfer_leadership(0).await;
+    try_put(&group.connect_to_leader().await, "row", vec![1; 2 * MAX_FORWARDED_BYTES]).await.unwrap();
+    group.members[3].start().unwrap();
+    let (old_address, endpoint) = (group.members[1].get_endpoint(), group.get_endpoint());
+    let new_address = start_failing_link(group.members[3].get_endpoint()).await;
+    assert_command_reports_failing_copy(&[
+        "replace-member",
+        &old_address,
+        &new_address,
+        "--endpoint",
+        &endpoint,
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn status_finds_a_leader_that_has_replaced_a_listed_member() {
     let mut group = TestGroup::create(4);
     group.start_members().await;
@@ -330,6 +349,46 @@ async fn the_only_surviving_member_starts_a_new_group() {
     assert!(group.members[leader].build_command("accept-data-loss").output().unwrap().status.success());
     group.start_members().await;
     check_store(&group).await;
+}
+
+/// "A stale or lost disk" in `docs/runbook.md`.
+#[tokio::test]
+async fn a_stale_group_serves_every_commit_from_the_current_disk_of_its_leader() {
+    let mut group = TestGroup::start().await;
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    let images = [0, 1, 2].map(|index| group.directory.path().join(format!("image-{index}")));
+    group
+        .members
+        .iter()
+        .zip(&images)
+        .for_each(|(member, image)| copy_directory(&member.data_directory, image));
+    group.start_members().await;
+    fill_store(&group).await;
+    let leader = group.wait_for_leader().await;
+    let known_point = get_store_info(&group, leader, Default::default()).await.unwrap().point;
+    let request = GetStoreInfoRequest { known_point, ..Default::default() };
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    let current_disk = group.directory.path().join("current");
+    copy_directory(&group.members[leader].data_directory, &current_disk);
+    group
+        .members
+        .iter()
+        .zip(&images)
+        .for_each(|(member, image)| copy_directory(image, &member.data_directory));
+    group.start_members().await;
+    let error = get_store_info(&group, group.wait_for_leader().await, request.clone()).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::StaleStore, "{error:?}");
+
+    for member in &mut group.members {
+        member.kill().unwrap();
+        fs::remove_dir_all(&member.data_directory).unwrap();
+    }
+    copy_directory(&current_disk, &group.members[leader].data_directory);
+    assert!(group.members[leader].build_command("accept-data-loss").output().unwrap().status.success());
+    group.start_members().await;
+    group.members[leader].kill().unwrap();
+    check_store(&group).await;
+    get_store_info(&group, group.wait_for_leader().await, request).await.unwrap();
 }
 
 #[tokio::test]

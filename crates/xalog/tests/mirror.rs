@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use support::*;
+use support::{failing_link::*, *};
 use tokio::time::timeout;
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
@@ -227,6 +227,16 @@ async fn a_replaced_node_that_wakes_answers_nothing_and_exits_for_good() {
     assert_eq!(node.process.wait_for_exit().unwrap().code(), Some(8));
     assert!(node.process.read_log_tail().contains("another node has replaced this one"));
     assert_eq!(list_in_doubt(&client).await, ["in-doubt"]);
+}
+
+#[tokio::test]
+async fn add_mirror_returns_if_every_snapshot_fails() {
+    let (node, mut spares) = start_cluster(2, 1);
+    try_put(&node.create_client(), "row", vec![1; 2 * MAX_FORWARDED_BYTES]).await.unwrap();
+    let mirror = &mut spares[0].mirrors[0];
+    mirror.start().unwrap();
+    let (address, endpoint) = (start_failing_link(mirror.get_endpoint()).await, node.process.get_endpoint());
+    assert_command_reports_failing_copy(&["add-mirror", &address, "--endpoint", &endpoint]).await;
 }
 
 #[tokio::test]

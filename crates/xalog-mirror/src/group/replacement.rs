@@ -105,6 +105,14 @@ impl MirrorSet {
         timeout(REPLACEMENT_TIMEOUT, self.state.wait_until(has_answered)).await.is_ok()
     }
 
+    /// A slow follower has no error of its own, so nothing else tells the operator why the replacement waits.
+    fn report_retained_follower(&self, new_address: &str, has_confirmed: bool) {
+        let error = (!has_confirmed).then(|| {
+            format!("it joins only after the retained follower confirms the latest batch within {REPLACEMENT_TIMEOUT:?}")
+        });
+        self.update_mirror(new_address, |mirror| mirror.witness_error = error);
+    }
+
     fn find_admitted_process(&self, address: &str) -> Option<u64> {
         self.state.lock().mirrors.get(address).filter(|mirror| mirror.is_admitted)?.process_id
     }
@@ -144,6 +152,7 @@ impl MirrorSet {
             let replacement = self.state.lock().find_replacement().map(|(new, old)| (new, old.clone()));
             let Some((new_member, old_address)) = replacement else { continue };
             if !self.confirm_retained_follower(&old_address).await {
+                self.report_retained_follower(&new_member.address, false);
                 continue;
             }
             // `RETAINED_LOG`: what only the old follower has confirmed must be on the retained one.
@@ -152,6 +161,7 @@ impl MirrorSet {
                 state.sent_tip
             });
             let is_retained = timeout(REPLACEMENT_TIMEOUT, self.wait_for_copy(tip)).await.is_ok();
+            self.report_retained_follower(&new_member.address, is_retained);
             if is_retained {
                 let mut planned = stored.clone();
                 planned.membership.members.retain(|member| member.address != old_address);

@@ -11,7 +11,7 @@ use xalog_mirror::{
     protocol::{MirrorPhase, MirrorSummary, Request},
 };
 
-use super::mirror::{NodeLink, find_leader, list_mirrors, parse_mirror_address};
+use super::mirror::{FailureTimer, NodeLink, find_leader, list_mirrors, parse_mirror_address};
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -109,7 +109,7 @@ pub struct ReplaceArguments {
 pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let (mut last_success_time, mut is_requested) = (Instant::now(), false);
+    let (mut failure_timer, mut is_requested) = (FailureTimer::new(connection.timeout), false);
     loop {
         let (leader, members) = call_leader(&connection, Request::ListMirrors).await?;
         let find_member = |address: &str| members.iter().find(|member| member.address == address);
@@ -127,15 +127,13 @@ pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
             }
         }
         let mut required_members = members.iter().filter(|member| member.address != old_address);
-        match required_members.find_map(|member| Some((&member.address, member.last_error.as_ref()?))) {
-            Some((address, reason)) if last_success_time.elapsed() > connection.timeout => {
-                let message = format!(
-                    "{new_address} cannot count yet, but the leader keeps trying; {address}: {reason}"
-                );
-                return Err(ExitStatus::Retryable.with_message(message));
-            }
-            Some(_) => {}
-            None => last_success_time = Instant::now(),
+        if let Some((address, reason)) =
+            required_members.find_map(|member| Some((&member.address, member.last_error.as_ref()?)))
+            && failure_timer.record_error()
+        {
+            let message =
+                format!("{new_address} cannot count yet, but the leader keeps trying; {address}: {reason}");
+            return Err(ExitStatus::Retryable.with_message(message));
         }
         spinner.tick();
         sleep(POLL_INTERVAL).await;

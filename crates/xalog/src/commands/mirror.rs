@@ -32,6 +32,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// With a shorter timeout, the interval between two polls or two sessions would pass for a recovery.
+const MIN_RECOVERY_TIME: Duration = Duration::from_secs(1);
 
 /// Keeps the host's name, which the store records and a TLS certificate must match.
 pub fn parse_mirror_address(text: &str) -> Result<String, String> {
@@ -220,6 +222,31 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
     }
 }
 
+/// Limits the wait for a copy that keeps failing, but not for a large one. A failed session starts again at once, and its
+/// handshake clears the error. So only a whole `timeout` without an error ends a series of failures.
+pub(super) struct FailureTimer {
+    timeout: Duration,
+    /// Of the first and the latest error of the series.
+    error_times: Option<(Instant, Instant)>,
+}
+
+impl FailureTimer {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, error_times: None }
+    }
+
+    /// Returns whether the series of failures has lasted longer than `timeout`.
+    pub fn record_error(&mut self) -> bool {
+        let now = Instant::now();
+        let series = self
+            .error_times
+            .filter(|(_, latest_time)| now - *latest_time <= self.timeout.max(MIN_RECOVERY_TIME));
+        let first_time = series.map_or(now, |(first_time, _)| first_time);
+        self.error_times = Some((first_time, now));
+        now - first_time > self.timeout
+    }
+}
+
 /// Add a mirror to a running node, and wait until it counts
 ///
 /// The node keeps serving while the mirror catches up, and remembers it from then on. Add it to
@@ -237,7 +264,7 @@ pub async fn run_add(AddArguments { address, connection }: AddArguments) -> Resu
     let node = NodeLink::connect(&connection)?;
     node.call(Request::AddMirror { address: address.clone() }).await?;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let mut last_success_time = Instant::now();
+    let mut failure_timer = FailureTimer::new(connection.timeout);
     loop {
         let mirrors = node.call(Request::ListMirrors).await?;
         let mirror = mirrors.iter().find(|mirror| mirror.address == address);
@@ -248,18 +275,14 @@ pub async fn run_add(AddArguments { address, connection }: AddArguments) -> Resu
             return Ok(print_line(format_args!("mirror {address} has caught up and counts"))?);
         }
         // Every other mirror must record the new one first.
-        match mirrors.iter().find(|mirror| mirror.phase == MirrorPhase::Unreachable) {
-            Some(MirrorSummary { address: other, last_error, .. })
-                if last_success_time.elapsed() > connection.timeout =>
-            {
-                let reason = last_error.as_deref().unwrap_or_default();
-                let message = format!(
-                    "{address} cannot count yet, but the node keeps trying; mirror {other}: {reason}"
-                );
-                return Err(ExitStatus::Retryable.with_message(message));
-            }
-            Some(_) => {}
-            None => last_success_time = Instant::now(),
+        if let Some(MirrorSummary { address: other, last_error, .. }) =
+            mirrors.iter().find(|mirror| mirror.phase == MirrorPhase::Unreachable)
+            && failure_timer.record_error()
+        {
+            let reason = last_error.as_deref().unwrap_or_default();
+            let message =
+                format!("{address} cannot count yet, but the node keeps trying; mirror {other}: {reason}");
+            return Err(ExitStatus::Retryable.with_message(message));
         }
         spinner.set_message(format!("catching up; {} records behind", mirror.lag_record_count));
         spinner.tick();

@@ -118,3 +118,23 @@ fn retained_follower_starts_a_new_group_with_every_commit_after_the_leader_is_lo
         assert_row_exists(&leader.engine, "row after the change").await;
     });
 }
+
+/// `xalog replace-member` waits for as long as no member has an error.
+#[test]
+fn new_member_has_an_error_while_the_retained_follower_is_too_slow() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(5)).await;
+        let get_error = || {
+            let members = fixture.processes[LEADER_INDEX].member.list_members();
+            members.into_iter().find(|member| member.address == format_address(NEW_INDEX)).unwrap().last_error
+        };
+        fixture.processes[RETAINED_INDEX].pause_tasks();
+        fixture.start_replacement().await;
+        sleep(Duration::from_secs(3)).await;
+        assert!(get_error().is_some_and(|error| error.contains("retained follower")), "{:?}", get_error());
+        fixture.processes[RETAINED_INDEX].resume_tasks();
+        fixture.wait_for_admission(NEW_INDEX).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(get_error(), None);
+    });
+}

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -26,6 +26,8 @@ pub struct InodeReserve {
     missing_count: AtomicU64,
     /// The volume's free inodes when files were last missing. A lack of blocks can leave some.
     free_count: AtomicU64,
+    /// Until then, `missing_count` assumes that all files exist, so that a write can try each.
+    is_loaded: AtomicBool,
     change_lock: Mutex<()>,
 }
 
@@ -37,6 +39,7 @@ impl InodeReserve {
             directory,
             missing_count: AtomicU64::new(0),
             free_count: AtomicU64::new(0),
+            is_loaded: AtomicBool::new(false),
             change_lock: Mutex::new(()),
         }
     }
@@ -49,7 +52,8 @@ impl InodeReserve {
     /// The free inodes and the files of the reserve, or `None` if the volume has no limit.
     pub fn count_usable_inodes(&self) -> io::Result<Option<u64>> {
         let _guard = self.change_lock.lock();
-        let file_count = RESERVED_INODE_COUNT - self.get_missing_count();
+        let file_count =
+            if self.is_loaded.load(Relaxed) { RESERVED_INODE_COUNT - self.get_missing_count() } else { 0 };
         Ok(self.count_free_inodes()?.map(|free_count| free_count.saturating_add(file_count)))
     }
 
@@ -81,6 +85,7 @@ impl InodeReserve {
         };
         let file_count = (0..RESERVED_INODE_COUNT).take_while(is_usable).count() as u64;
         self.missing_count.store(RESERVED_INODE_COUNT - file_count, Relaxed);
+        self.is_loaded.store(true, Relaxed);
         Ok(())
     }
 

@@ -60,8 +60,8 @@ fn is_obsolete(kept_names: &BTreeSet<String>, name: &str) -> bool {
 }
 
 impl Replica {
-    /// The staged checkpoint, `log/install`, and the manifest's temporary file.
-    pub const INSTALLATION_INODE_COUNT: u64 = 3;
+    /// The staged checkpoint, `log/install`, the manifest and the identity. In a first copy, they replace no file.
+    pub const INSTALLATION_INODE_COUNT: u64 = 4;
 
     /// Includes the files that only wait to be recycled.
     pub fn measure_available_bytes(&self) -> Result<u64> {
@@ -261,15 +261,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_that_lacks_inodes_fails_before_the_commit_of_its_installation() {
+        check_first_copy_with_few_inodes(false).await;
+        check_first_copy_with_few_inodes(true).await;
+    }
+
+    async fn check_first_copy_with_few_inodes(has_checkpoint: bool) {
         for free_inode_count in 0..100 {
             let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
             let environment = SimulatedScheduler::new(1).create_environment(&disk);
             create_store(&environment, path).unwrap();
             let progress = RecoveryProgress::default();
-            Engine::open(environment.clone(), path, EngineOptions::default(), &progress)
-                .unwrap()
-                .close()
-                .await;
+            let engine =
+                Engine::open(environment.clone(), path, EngineOptions::default(), &progress).unwrap();
+            if has_checkpoint {
+                engine.write_checkpoint().await.unwrap();
+            }
+            engine.close().await;
+            drop(engine);
             let source = Replica::open(&environment, path).unwrap();
             let copy = Replica::create(&environment, Path::new("/copy")).unwrap();
             disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);

@@ -637,6 +637,58 @@ fn the_store_answers_after_fast_writes_before_the_only_mirror_reports_its_lack_o
 }
 
 #[test]
+fn an_empty_mirror_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_running() {
+    for free_inode_count in 0..12 {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            let disk = SimulatedDisk::new(3);
+            setup.mirror_disks.push(disk.clone());
+            setup.start_mirror(1);
+            disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);
+            add_mirror(setup.get_node(), 1).await;
+            sleep(Duration::from_secs(5)).await;
+            let error = setup.get_node().list_mirrors().remove(1).last_error.unwrap_or_default();
+            assert!(!error.contains("the mirror has failed"), "with {free_inode_count} free inodes: {error}");
+            disk.set_max_file_count(10_000);
+            let is_counting = || setup.get_node().list_mirrors()[1].phase == MirrorPhase::Counting;
+            setup.wait_until("the admission", is_counting).await;
+        });
+    }
+}
+
+/// Shows the effect of a process that takes each inode which the mirror releases, and not that race. See
+/// `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
+#[test]
+#[should_panic(expected = "the mirror refuses batches and snapshots")]
+fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_mirror() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, 100 * CAPACITY).await;
+        setup.write_rows(0..1000, Some(1)).await;
+        setup.wait_for_mirror().await;
+        let disk = &setup.mirror_disks[0];
+        setup.stop_mirror(0);
+        disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"))
+            .iter()
+            .for_each(|path| disk.delete_file(path));
+        disk.set_max_file_count(disk.list_files("/").len() as u64);
+        setup.start_mirror(0);
+        for number in 0..1000u64 {
+            let delete = try_commit(
+                setup.get_engine(),
+                format!("delete{number}"),
+                build_delete(&number.to_be_bytes()),
+            );
+            if timeout(Duration::from_secs(30), delete).await.is_err() {
+                let error = setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
+                assert!(!error.contains("free inodes"), "the mirror refuses batches and snapshots: {error}");
+                panic!("the delete of row {number} has timed out: {error}");
+            }
+        }
+    });
+}
+
+#[test]
 fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(1).await;

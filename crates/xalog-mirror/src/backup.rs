@@ -14,7 +14,7 @@ use xalog_engine::{
     offline::OfflineStore,
     ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
 };
-use xalog_log::{IDENTITY_FILE_NAME, StoreId};
+use xalog_log::{IDENTITY_FILE_NAME, LogTip, StoreId};
 use xalog_platform::Environment;
 
 pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
@@ -31,6 +31,9 @@ use crate::{
     transfer::{Pace, Transfer, TransferProgress},
     tuning::LEASE_DURATION,
 };
+
+/// A restore gets zeros for a failed read, so it accepts damage only if it finds it again after each of these.
+const REREAD_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 /// The store, the incarnation and the sequence number at which a backup ends.
 pub type BackupTip = (StoreId, u64, u64);
@@ -256,13 +259,39 @@ pub async fn restore_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let source = open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
-    let (snapshot, truncation) = match damaged_tail::describe_intact_prefix(&source)? {
-        Some((snapshot, description)) => (snapshot, Some(description)),
-        None => (source.describe_store()?, None),
-    };
+    let (source, snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
     let report = restore_snapshot(environment, (source, snapshot), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
+}
+
+/// Opens the backup of a single store. Also returns a description of the damage, if the snapshot ends at it. Blocks.
+async fn open_intact_prefix(
+    environment: &Environment,
+    backup_directory: &Path,
+) -> Result<(Arc<Replica>, Snapshot, Option<String>)> {
+    let (mut delays, mut earlier_tips) = (REREAD_DELAYS.into_iter(), Vec::<LogTip>::new());
+    loop {
+        let source =
+            open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
+        let Some((snapshot, truncation)) = damaged_tail::describe_intact_prefix(&source)? else {
+            return source.describe_store().map(|snapshot| (source, snapshot, None));
+        };
+        let Some(delay) = delays.next() else {
+            if let Some(tip) = earlier_tips.into_iter().find(|tip| *tip != snapshot.tip) {
+                fail!(
+                    Incomplete,
+                    "the log in {backup_directory:?} was readable up to record {} in one scan and {} in another, so \
+                     reads fail intermittently; check its device, and run `xalog restore` again",
+                    tip.sequence,
+                    snapshot.tip.sequence
+                );
+            }
+            return Ok((source, snapshot, Some(truncation)));
+        };
+        earlier_tips.push(snapshot.tip);
+        source.close();
+        tokio::time::sleep(delay).await;
+    }
 }
 
 fn open_source_replica(overlay: &Environment, backup_directory: &Path) -> Result<Arc<Replica>> {

@@ -6,13 +6,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
-    time::Duration,
 };
 
 use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
 use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::parallel::run_jobs;
 
+use super::REREAD_DELAYS;
 use crate::{
     error::{MirrorError, Result},
     protocol::run_blocking,
@@ -23,7 +23,6 @@ use crate::{
 
 /// For each store. A fleet backup checks all of its stores at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;
-const RESTAGE_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileOrigin {
@@ -138,15 +137,14 @@ pub async fn stage_files(
     find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &[]).await
 }
 
-/// Stages `damaged_files` again after each of [`RESTAGE_DELAYS`], and returns those that are damaged every time.
-/// A restore gets zeros for a failed read, so one damaged copy does not prove that the backup is damaged.
+/// Stages `damaged_files` again after each of [`REREAD_DELAYS`], and returns those that are damaged every time.
 pub async fn restage_damaged_files(
     replica: &Arc<Replica>,
     transfer: &Transfer,
     snapshot: &Snapshot,
     mut damaged_files: Vec<FileEntry>,
 ) -> Result<Vec<FileEntry>> {
-    for delay in RESTAGE_DELAYS {
+    for delay in REREAD_DELAYS {
         if damaged_files.is_empty() {
             break;
         }

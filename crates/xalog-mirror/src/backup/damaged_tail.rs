@@ -47,7 +47,7 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
     let find_tip = |start: Option<LogPosition>| -> Result<_> {
         let Some(start) = start else { return Ok(None) };
         let tip = replica.create_scanner(None).find_tip_before_damage(start.batch)?;
-        Ok(tip.filter(|tip| tip.sequence >= start.sequence))
+        Ok(tip.filter(|tip| tip.sequence >= start.sequence).map(|tip| (start.batch.segment, tip)))
     };
     let mut checkpoint_position =
         find_earliest_log_end(&files.environment, &files.index_directory, &manifest)?;
@@ -56,19 +56,20 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
     {
         (damage, checkpoint_position) = (earlier_damage, None);
     }
-    let (tip, checkpoint) = match find_tip(checkpoint_position)? {
-        Some(tip) => (Some(tip), files.read_checkpoint()?.map(|(checkpoint, _)| checkpoint)),
+    let (scan, checkpoint) = match find_tip(checkpoint_position)? {
+        Some(scan) => (Some(scan), files.read_checkpoint()?.map(|(checkpoint, _)| checkpoint)),
         // The index is ahead of this tip, so the node rebuilds it.
         None => (find_tip(has_whole_history(&manifest).then_some(LogPosition::START))?, None),
     };
-    let Some(tip) = tip.filter(|tip| tip.sequence > 0) else { return Ok(None) };
+    let Some((first_segment, tip)) = scan.filter(|(_, tip)| tip.sequence > 0) else { return Ok(None) };
     let description = format!(
         "{damage}; the log is restored up to record {} of {}",
         tip.sequence, manifest.synced_sequence
     );
     let mut manifest = Manifest::clone(&manifest);
-    // The file may end at the damage. Its batches up to the tip have just been read.
-    manifest.segments.entry(tip.last_batch.segment).and_modify(|length| *length = 0);
+    // These files may end at the damage, or lack unused bytes. The scan has just read each up to its last needed batch.
+    let segments = manifest.segments.range_mut(first_segment..=tip.last_batch.segment);
+    segments.filter(|(segment, _)| segment.is_head()).for_each(|(_, length)| *length = 0);
     manifest.incarnations.retain(|incarnation| incarnation.id <= tip.incarnation);
     Ok(Some((files.describe_store(identity, manifest, tip, checkpoint)?, description)))
 }

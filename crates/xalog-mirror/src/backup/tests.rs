@@ -358,6 +358,41 @@ async fn two_transient_read_errors_leave_no_damage_in_a_restored_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn transient_read_errors_do_not_truncate_a_restored_log() {
+    let (source_disk, initial_disk) = (create_source(1).await, SimulatedDisk::new(2));
+    for prefix in ["second-row", "third-row", "fourth-row"] {
+        write_rows(&source_disk, prefix, 1).await;
+    }
+    back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap();
+    // Every record then follows the position at which the scan starts.
+    initial_disk.list_files("/backup/index").iter().for_each(|path| initial_disk.delete_file(path));
+    let restore_to_disk = async |disk: &SimulatedDisk| {
+        let (source, destination) = (Path::new(BACKUP_DIRECTORY), Path::new(DATA_DIRECTORY));
+        let result = restore_store(&create_environment(disk), source, destination, &Default::default()).await;
+        result.map(|report| (report.summary.last_sequence, report.truncation.is_some()))
+    };
+    let path = Path::new(BACKUP_DIRECTORY).join("log/head-000000000000.segment");
+    for is_damaged in [false, true] {
+        if is_damaged {
+            let offset = initial_disk.read_file(&path).windows(6).position(|bytes| bytes == b"fourth");
+            initial_disk.flip_bit(&path, offset.unwrap() as u64, 0);
+        }
+        let expected = restore_to_disk(&initial_disk.fork(1)).await.unwrap();
+        assert_eq!(expected.1, is_damaged);
+        for (skip_count, error_count) in
+            (0..16).flat_map(|skip_count| (2..16).map(move |count| (skip_count, count)))
+        {
+            let disk = initial_disk.fork(1);
+            let fault = Fault { skip_count, ..Fault::fail_next(IoKind::Read, "backup/log/head-") };
+            (0..error_count).for_each(|_| disk.schedule_fault(fault.clone()));
+            if let Ok(result) = restore_to_disk(&disk).await {
+                assert_eq!(result, expected, "skip_count {skip_count}, error_count {error_count}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_closed_engine_does_not_replace_the_manifest_to_record_a_restore() {
     let disk = create_source(1).await;
     let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());

@@ -197,7 +197,8 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
         // The flag accepts the loss of what the backup lacks, and this is more.
         return Err(ExitStatus::DamagedStore.with_message(format!(
-            "{truncation}; `xalog dump` reads the later records of the backup. {data_directory:?} serves after \
+            "{truncation}. If `xalog verify` finds no damage in the backup, reads have failed: run `xalog restore` again. \
+             Otherwise `xalog dump` reads the later records of the backup, and {data_directory:?} serves after \
              `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
         )));
     }

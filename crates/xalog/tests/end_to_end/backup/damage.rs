@@ -238,6 +238,36 @@ async fn a_backup_that_lacks_a_segment_before_its_checkpoint_restores_its_earlie
     }
 }
 
+#[tokio::test]
+async fn a_segment_that_lacks_only_unused_bytes_is_restored_with_every_later_record() {
+    const ROW_COUNT: usize = 12;
+    let mut fixture = Fixture::start();
+    let (client, value) = (fixture.node.create_client(), "b".repeat(40_000));
+    for index in 0..ROW_COUNT {
+        try_put(&client, &format!("row-{index:02}"), value.clone()).await.unwrap();
+    }
+    fixture.node.run_command(&["checkpoint"]).assert_success();
+    fixture.back_up().assert_success();
+    let (path, _) = find_bytes(&fixture.backup_directory, "segment", "row-03");
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, bytes.strip_suffix(&[0; 4096]).expect("the last block is unused")).unwrap();
+
+    fixture.restore("restored", &[]).assert_failure(8, "is restored up to record");
+    for subcommand in ["verify", "accept-data-loss"] {
+        CommandResult::from(fixture.node.process.build_command(subcommand).output().unwrap())
+            .assert_success();
+    }
+    fixture.node.process.start().unwrap();
+    try_put(&fixture.node.create_client(), "new-key", "value").await.unwrap();
+    let client = fixture.node.crash_and_restart();
+    for index in 0..ROW_COUNT {
+        assert!(
+            try_get(&client, &format!("row-{index:02}")).await.unwrap() == Some(value.clone()),
+            "row {index}"
+        );
+    }
+}
+
 /// Returns the fixture after a restore that has failed. The damaged batch overwrites `a-slot`.
 async fn restore_with_damaged_checkpoint_batch(is_cleaned: bool) -> Fixture {
     let mut fixture = Fixture::start_with_backup().await;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 use xalog_engine::{
     Engine, EngineOptions, Failure, RecoveryProgress, mirroring::FIRST_VOTE_TIME_PROPERTY,
     offline::OfflineStore,
@@ -20,12 +21,14 @@ use xalog_proto::{RecoverRequest, Request, Response, RestoredCut, StoreRestore};
 use crate::{
     backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot},
     error::{MirrorError, Result, fail},
+    node::MirroredNode,
     operator::accept_data_loss,
     protocol::run_blocking,
     replica::Replica,
+    set_state::{MirrorState, SetState},
     state::{ReplicaState, Role},
     transfer::TransferProgress,
-    tuning::CONCURRENT_DECISION_COUNT,
+    tuning::{CONCURRENT_DECISION_COUNT, RESTORE_RECORD_TIMEOUT},
 };
 
 /// Manifest properties that name a cut, once it is copied and once its branches are decided.
@@ -112,6 +115,31 @@ pub async fn record_earlier_restores(engine: &Engine, restores: Vec<StoreRestore
         Ok(directory.set_property(EARLIER_RESTORES_PROPERTY, Some(&value))?)
     };
     run_blocking(engine.get_environment(), save_value).await
+}
+
+/// Waits until every mirror or follower has what [`record_earlier_restores`] has saved. Only a snapshot carries it,
+/// and a successor without it takes a repeated restore for one that followed its first vote.
+pub async fn wait_for_restore_record_copies(node: &MirroredNode) -> Result<()> {
+    let Some(set) = node.get_mirror_set() else { return Ok(()) };
+    let manifest = set.engine.get_log().get_manifest();
+    let Some(value) = manifest.properties.get(EARLIER_RESTORES_PROPERTY).cloned() else { return Ok(()) };
+    let find_outdated_address = move |state: &SetState| {
+        let lacks_restore = |mirror: &MirrorState| {
+            let copy = mirror.earlier_restores.as_deref().unwrap_or_default();
+            value.split_whitespace().any(|field| !copy.split(' ').any(|copied_field| copied_field == field))
+        };
+        let mut mirrors =
+            state.mirrors.iter().filter(|(_, mirror)| mirror.is_ready && mirror.dropped_at.is_none());
+        mirrors.find(|(_, mirror)| lacks_restore(mirror)).map(|(address, _)| address.clone())
+    };
+    let find_address = find_outdated_address.clone();
+    let _ = timeout(RESTORE_RECORD_TIMEOUT, set.state.wait_until(move |state| find_address(state).is_none()))
+        .await;
+    let Some(address) = find_outdated_address(&set.state.lock()) else { return Ok(()) };
+    fail!(
+        Unreachable,
+        "{address} has not stored the record within {RESTORE_RECORD_TIMEOUT:?}; it does once it has caught up"
+    )
 }
 
 /// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.

@@ -43,7 +43,10 @@ pub use append_connection::{AppendServer, ConnectionKind};
 pub use backup::{
     BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_store,
 };
-pub use cut_restore::{StoreCut, detach_from_cut, read_restored_cut, record_earlier_restores, restore_cut};
+pub use cut_restore::{
+    StoreCut, detach_from_cut, read_restored_cut, record_earlier_restores, restore_cut,
+    wait_for_restore_record_copies,
+};
 pub use error::MirrorError;
 pub use mirror::Mirror;
 pub use node::MirroredNode;

@@ -118,7 +118,11 @@ impl Admin for AdminService {
         call: Request<RecordRestoresRequest>,
     ) -> Result<Response<NodeStatus>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
-        let result = xalog_mirror::record_earlier_restores(&engine, call.into_inner().restores).await;
+        let result = async {
+            xalog_mirror::record_earlier_restores(&engine, call.into_inner().restores).await?;
+            xalog_mirror::wait_for_restore_record_copies(&self.0.mirroring).await
+        };
+        let result = result.await;
         result.map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;
         Ok(self.collect_status().await)
     }

@@ -7,6 +7,7 @@ use xalog_log::{LogTip, Manifest, SegmentPin};
 
 use super::Session;
 use crate::{
+    cut_restore::EARLIER_RESTORES_PROPERTY,
     error::{MirrorError, Result, fail},
     protocol::Link,
     snapshot::Snapshot,
@@ -51,6 +52,8 @@ impl Session<'_> {
     }
 
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
+        let earlier_restores = installed_manifest.properties.get(EARLIER_RESTORES_PROPERTY).cloned();
+        self.update(|mirror| mirror.earlier_restores = earlier_restores);
         let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
         self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
         Ok(())

@@ -95,9 +95,7 @@ async fn every_member_of_a_restored_group_reports_the_first_vote() {
     assert!(first_vote_time.is_some());
 }
 
-/// An open bug: see `journal/bugs/failover-keeps-outdated-restore-record.md`.
 #[tokio::test]
-#[should_panic(expected = "only the leader has the restore")]
 async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
     let (group, store_id) = start_restored_group().await;
     let leader = &group.members[group.wait_for_leader().await];
@@ -106,7 +104,11 @@ async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
     for restore_time_unix_ms in 1..=20 {
         let restore =
             xalog_proto::StoreRestore { store_id: hex::decode(&store_id).unwrap(), restore_time_unix_ms };
-        client.record_restores(vec![restore.clone()]).await.unwrap();
+        // On a slow disk the call can time out, which promises nothing.
+        wait_until("the restore is recorded", async || {
+            client.record_restores(vec![restore.clone()]).await.is_ok()
+        })
+        .await;
         let members = group.members.iter().filter(|member| {
             let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
             let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
@@ -115,6 +117,23 @@ async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
         });
         assert!(members.count() >= 2, "only the leader has the restore");
     }
+}
+
+/// An open bug: see `journal/bugs/failover-keeps-outdated-restore-record.md`.
+#[tokio::test]
+#[should_panic(expected = "a repeated check would pass without a warning")]
+async fn a_restore_that_a_stopped_member_lacks_is_not_reported_as_recorded() {
+    let (mut group, store_id) = start_restored_group().await;
+    let leader_index = group.wait_for_leader().await;
+    let client =
+        AdminClient::new(&group.members[leader_index].get_endpoint(), build_client_options()).unwrap();
+    group.members[(leader_index + 1) % 3].kill().unwrap();
+    let restore =
+        xalog_proto::StoreRestore { store_id: hex::decode(&store_id).unwrap(), restore_time_unix_ms: 1 };
+    let error = client.record_restores(vec![restore]).await.unwrap_err();
+    assert!(error.to_string().contains("has not stored the record"), "{error}");
+    let cut = client.get_status().await.unwrap().restored_cut.unwrap();
+    assert!(cut.earlier_restores.is_empty(), "a repeated check would pass without a warning");
 }
 
 #[tokio::test]

@@ -66,3 +66,4 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `XalogAutoConfigurationTest`: the router's key is `xa` instead of null, and `createParentContext` builds the parent (c714f84) | As strict: in the old test that key has no target, so the router still falls back to the XA pool. The assertions and the parent's bean are the same |
 | The starter's tests run without `TimeoutCheck`, because DBCP is on their class path (2aa9919) | No assertion changes, and none of the older tests waits for a JTA timeout. Coverage is weaker: only the client's tests, such as `DatabaseBranchTest`, install the check now. The new expected failure shows a [split that is open again](bugs/narayana-timeout-commits-database-half.md), which the README lists |
 | `knownBugDbcpConnectionInARollbackOnlyTransactionCommits` became `dbcpConnectionInARollbackOnlyTransactionIsRefused` | Stricter, by its author's reading: [the bug](bugs/dbcp-rollback-only-commits-database-half.md) is fixed, so it requires that no table exists and no connection leaks |
+| `a_majority_of_a_group_has_a_restore_once_it_is_recorded` is no longer an expected failure, and repeats a call that fails | The same assertion follows every successful call. The call now [waits for the followers](bugs/failover-keeps-outdated-restore-record.md), and can time out on a slow disk |

@@ -67,3 +67,4 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | The starter's tests run without `TimeoutCheck`, because DBCP is on their class path (2aa9919) | No assertion changes, and none of the older tests waits for a JTA timeout. Coverage is weaker: only the client's tests, such as `DatabaseBranchTest`, install the check now. The new expected failure shows a [split that is open again](bugs/narayana-timeout-commits-database-half.md), which the README lists |
 | `knownBugDbcpConnectionInARollbackOnlyTransactionCommits` became `dbcpConnectionInARollbackOnlyTransactionIsRefused` | Stricter, by its author's reading: [the bug](bugs/dbcp-rollback-only-commits-database-half.md) is fixed, so it requires that no table exists and no connection leaks |
 | `a_majority_of_a_group_has_a_restore_once_it_is_recorded` is no longer an expected failure, and repeats a call that fails | The same assertion follows every successful call. The call now [waits for the followers](bugs/failover-keeps-outdated-restore-record.md), and can time out on a slow disk |
+| `counter_threads` ends a process after 1,500 commits and one cleaned segment, without waiting for the first `clean_log` to return | The same assertions and minimum work. With 256-byte tables, the clients added files faster than that call finished, so 40 seeds had not ended after 107 minutes; they now take 11 on a loaded machine |

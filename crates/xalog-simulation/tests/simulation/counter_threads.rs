@@ -146,12 +146,18 @@ async fn run_process(world: &World, mut clients: Vec<Client>, process_index: u8)
     };
     let mut tasks = futures::future::try_join_all(clients.into_iter().map(spawn_client));
     let clean_continuously = async {
-        while engine.get_status().cleaned_segment_count == 0 {
-            engine.clean_log().await?;
-        }
+        // Waiting for `clean_log` to return would not bound the run: the clients add files meanwhile, and
+        // each file slows its remaining steps.
+        let mut workload = std::pin::pin!(async {
+            commits.acquire_many(COMMITS_PER_PROCESS).await?.forget();
+            while engine.get_status().cleaned_segment_count == 0 {
+                commits.acquire().await?.forget();
+            }
+            anyhow::Ok(())
+        });
         loop {
             tokio::select! {
-                _ = commits.acquire_many(COMMITS_PER_PROCESS) => return anyhow::Ok(()),
+                result = &mut workload => return result,
                 result = engine.clean_log() => result?,
             }
         }

@@ -73,6 +73,20 @@
       <artifactId>tomcat-dbcp</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.atomikos</groupId>
+      <artifactId>transactions-jdbc</artifactId>
+      <version>6.0.0</version>
+      <classifier>jakarta</classifier>
+      <scope>test</scope>
+      <!-- It would add the javax variant. -->
+      <exclusions>
+        <exclusion>
+          <groupId>com.atomikos</groupId>
+          <artifactId>transactions-jta</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- For the import of Narayana's journal. -->
     <dependency>
       <groupId>org.apache.activemq</groupId>

@@ -10,20 +10,21 @@ import com.atomikos.recovery.TxState;
 import io.xalog.client.DbcpCalls;
 
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
-record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener)
+record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck)
         implements CompositeTransactionManager {
 
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
     static void installListener(Runnable listener) {
-        CompositeTransactionManager observed =
-                new ObservedTransactionManager(Configuration.getCompositeTransactionManager(), listener);
+        CompositeTransactionManager observed = new ObservedTransactionManager(
+                Configuration.getCompositeTransactionManager(), listener, ShutdownCheck.installCheck());
         Configuration.installCompositeTransactionManager(observed);
         TransactionManagerImp.installTransactionManager(observed);
     }
 
     @Override
     public CompositeTransaction createCompositeTransaction(long timeout) {
-        CompositeTransaction transaction = manager.createCompositeTransaction(timeout);
+        CompositeTransaction transaction =
+                shutdownCheck.createTransaction(() -> manager.createCompositeTransaction(timeout));
         transaction.addSubTxAwareParticipant(new OnePhaseCheck());
         listener.run();
         return transaction;
@@ -31,7 +32,8 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
 
     @Override
     public CompositeTransaction recreateCompositeTransaction(Propagation propagation) {
-        CompositeTransaction transaction = manager.recreateCompositeTransaction(propagation);
+        CompositeTransaction transaction =
+                shutdownCheck.createTransaction(() -> manager.recreateCompositeTransaction(propagation));
         listener.run();
         return transaction;
     }

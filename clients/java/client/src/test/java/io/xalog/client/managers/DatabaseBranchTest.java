@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** PostgreSQL's branch ends while the application still uses it. The default manager is Narayana. */
 class DatabaseBranchTest extends ParticipantsFixture {
@@ -68,6 +69,22 @@ class DatabaseBranchTest extends ParticipantsFixture {
     @EnumSource
     void otherCallerGetsRollbackExceptionFromARollbackOnlyTransaction(Manager manager) throws Exception {
         assertContains(ROLLBACK, runSteps(manager, "begin set-rollback-only enlist-database", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"try-force-shutdown", "suspend try-force-shutdown resume"})
+    void statementAfterAtomikosShutdownDoesNotCommit(String shutdownSteps) throws Exception {
+        String result = runSteps(Manager.ATOMIKOS,
+                "begin write-node " + shutdownSteps + " borrow-from-atomikos insert-pooled commit", "");
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertContains("Error in prepare", result);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "rollback", "try-force-shutdown rollback-after-shutdown"})
+    void atomikosShutsDownOnceItsTransactionIsComplete(String completionSteps) throws Exception {
+        assertEquals("ok", runSteps(
+                Manager.ATOMIKOS, "begin write-node " + completionSteps + " force-shutdown assert-uninstalled", ""));
     }
 
     @Test

@@ -4,12 +4,15 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransaction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.jdbc.AtomikosDataSourceBean;
 import io.xalog.client.DbcpCalls;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
@@ -17,6 +20,7 @@ import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
+import jakarta.transaction.SystemException;
 import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionManager;
 import java.io.Serializable;
@@ -87,7 +91,7 @@ final class DatabaseProcess {
         Runtime.getRuntime().halt(0);
     }
 
-    /** "try-A+B" runs the steps A and B, and ignores the client's refusal of DBCP. */
+    /** "try-A+B" runs the steps A and B, and ignores the client's refusal of DBCP or of a shutdown. */
     private void runStep(String step) throws Exception {
         if (step.startsWith("try-")) {
             tryStep(step.substring("try-".length()));
@@ -120,6 +124,10 @@ final class DatabaseProcess {
                     runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
             case "insert" -> statement.executeUpdate(INSERT_SQL);
             case "borrow" -> pooledConnection = pool.getConnection();
+            case "borrow-from-atomikos" -> pooledConnection = createAtomikosPool().getConnection();
+            case "force-shutdown" -> Configuration.shutdown(true);
+            case "rollback-after-shutdown" -> assertThrows(SystemException.class, manager::rollback);
+            case "assert-uninstalled" -> assertNull(Configuration.getCompositeTransactionManager());
             case "insert-pooled" -> pooledConnection.createStatement().executeUpdate(INSERT_SQL);
             case "close-pooled" -> pooledConnection.close();
             case "assert-pool-idle" -> assertEquals(0, pool.getNumActive());
@@ -138,6 +146,13 @@ final class DatabaseProcess {
         }
     }
 
+    private AtomikosDataSourceBean createAtomikosPool() {
+        AtomikosDataSourceBean atomikosPool = new AtomikosDataSourceBean();
+        atomikosPool.setUniqueResourceName("pool");
+        atomikosPool.setXaDataSource(source);
+        return atomikosPool;
+    }
+
     private void rollBackTransaction() throws Exception {
         if (transaction instanceof SubordinateTransaction imported) {
             manager.suspend();
@@ -154,7 +169,8 @@ final class DatabaseProcess {
             }
         } catch (SQLException | IllegalStateException exception) {
             if (Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
-                    .noneMatch(cause -> DbcpCalls.REFUSAL_MESSAGE.equals(cause.getMessage()))) {
+                    .noneMatch(cause -> DbcpCalls.REFUSAL_MESSAGE.equals(cause.getMessage())
+                            || cause.toString().contains("1 open transactions would commit alone"))) {
                 throw exception;
             }
         }

@@ -258,6 +258,31 @@ async fn a_conditional_delete_commits_after_deletes_of_a_locked_row_have_timed_o
     assert_eq!(node.read_value("unlocked").await, None);
 }
 
+/// `STORAGE_FULL` is correct for any failure of a dry run only if the request has no effect, and a request that has
+/// committed never gets it.
+#[tokio::test(start_paused = true)]
+async fn a_failed_dry_run_names_its_cause_and_does_not_hide_a_commit() {
+    let node = create_node(8 << 20);
+    node.start("rows", vec![put("first", "value"), put("second", "value")], Commit).await.unwrap();
+    fill_with_rows(&node).await;
+    let delete_if_equal = async |node: &TestNode, name: &str, value: &str, key: &str| {
+        let check = Kind::Check(Check { key: "first".into(), expected_value: Some(value.into()) });
+        node.start(name, vec![Operation { kind: Some(check) }, delete(key)], Commit).await
+    };
+    send_until_refused(&node, async |node, name| {
+        delete_if_equal(node, name, "other", "first").await.unwrap_err().state() == BranchState::RolledBack
+    })
+    .await;
+    let error = delete_if_equal(&node, "delete", "other", "first").await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::StorageFull, "{error:?}");
+    assert!(error.message.contains("would fail now") && error.message.contains("first"), "{error:?}");
+    assert_eq!(node.read_value("first").await.unwrap(), b"value");
+    delete_if_equal(&node, "delete", "value", "first").await.unwrap();
+    // The duplicate's check fails because the original has committed.
+    let error = delete_if_equal(&node, "delete", "value", "second").await.unwrap_err();
+    assert_eq!((error.code(), error.state()), (ErrorCode::DuplicateXid, BranchState::Committed));
+}
+
 #[tokio::test(start_paused = true)]
 async fn read_only_branches_leave_the_reserve_for_deletes() {
     check_deletes_after_outcomes(async |node, name| {

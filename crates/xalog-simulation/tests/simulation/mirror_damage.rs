@@ -14,7 +14,10 @@ use xalog_platform::{
     simulated_scheduler::build_runtime,
 };
 use xalog_proto::{Completion, Response, Xid};
-use xalog_simulation::requests::{build_execute, build_get, build_put, build_read};
+use xalog_simulation::{
+    DATA_DIRECTORY,
+    requests::{build_execute, build_get, build_put, build_read},
+};
 
 use crate::mirror_setup::{CAPACITY, Setup, add_mirror, start_idle_store};
 
@@ -275,6 +278,63 @@ fn a_mirror_that_has_never_caught_up_does_not_keep_the_cleaner_from_a_dead_damag
         let cleaning = setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]);
         assert_eq!(setup.wait_for("the cleaning", cleaning).await.unwrap(), []);
         setup.wait_for_mirror().await;
+        setup.audit_mirror().await;
+    });
+}
+
+/// Flips a bit at each of `value_offsets` from the start of row 0's value, on the node and on its mirror.
+fn check_cleaning_after_damage_to_every_copy(value_offsets: &[i64]) {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows(0..20, Some(7)).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let segment = SegmentId::from_head_number(0);
+        let path = setup.get_engine().get_log().get_segment_path(segment);
+        for disk in [&setup.node_disk, &setup.mirror_disks[0]] {
+            let start = disk.read_file(&path).windows(100).position(|bytes| bytes == [7; 100]).unwrap();
+            value_offsets.iter().for_each(|offset| disk.flip_bit(&path, (start as i64 + offset) as u64, 0));
+        }
+        let clean_segment = async |setup: &Setup| {
+            setup.wait_for("the cleaning", setup.get_engine().clean_segments(vec![segment])).await.unwrap()
+        };
+        assert_eq!(clean_segment(&setup).await, [segment], "a damaged live value was dropped or copied");
+        setup.write_rows([0], Some(1)).await;
+        assert_eq!(clean_segment(&setup).await, [], "the segment remains");
+        let is_removed = || !setup.mirror_disks[0].list_files(DATA_DIRECTORY).contains(&path);
+        setup.wait_until("the removal on the mirror", is_removed).await;
+        setup.audit_rows(setup.get_engine()).await;
+        setup.audit_mirror().await;
+    });
+}
+
+#[test]
+fn a_dead_value_that_is_damaged_on_every_copy_is_cleaned() {
+    check_cleaning_after_damage_to_every_copy(&[0]);
+    check_cleaning_after_damage_to_every_copy(&[-1]);
+}
+
+/// An open bug: see `journal/bugs/damaged-value-on-every-copy-blocks-backups.md`.
+#[test]
+#[should_panic(expected = "the segment remains")]
+fn a_dead_value_that_is_damaged_together_with_its_checksum_on_every_copy_is_cleaned() {
+    check_cleaning_after_damage_to_every_copy(&[-1, 0]);
+}
+
+#[test]
+fn the_cleaner_repairs_a_damaged_live_value_from_a_mirror() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows(0..20, Some(7)).await;
+        damage_first_value(&setup);
+        // The first pass ends with the repair.
+        for _ in 0..2 {
+            let cleaning = setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]);
+            setup.wait_for("the cleaning", cleaning).await.unwrap();
+        }
+        assert!(!setup.get_engine().get_log().list_segments().contains(&SegmentId::from_head_number(0)));
+        setup.wait_for_mirror().await;
+        setup.audit_rows(setup.get_engine()).await;
         setup.audit_mirror().await;
     });
 }

@@ -340,7 +340,16 @@ impl Checkpointer {
         store.environment.yield_at("checkpoint.after_flush").await;
 
         store.log.persist_incarnations()?;
-        let newest_output = identify_newest_output(store.log, &segments)?;
+        let newest_output = loop {
+            match identify_newest_output(store.log, &segments) {
+                // Unlike an open for writing, one for reading does not wait for a file descriptor.
+                Err(error) if error.is_resource_exhausted() => {
+                    tracing::warn!(%error, "the checkpoint will repeat a read");
+                    sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
         let index_pin = state.index.pin_state();
         let checkpoint = Checkpoint {
             store_id: store.log.get_store_id(),

@@ -119,6 +119,8 @@ pub struct LogDirectory {
     /// Grows when a listed segment gets another file, while `manifest` is write-locked.
     replacement_count: AtomicU64,
     pub(crate) recyclable_files: Mutex<RecyclableFiles>,
+    /// Their files are deleted after their removal, instead of being recycled.
+    unrecyclable_segments: Mutex<BTreeSet<SegmentId>>,
     /// Segment files that the manifest did not list at startup.
     unlisted_files: Mutex<Vec<SegmentId>>,
     pub(crate) pins: Mutex<Pins>,
@@ -202,6 +204,7 @@ impl LogDirectory {
             removal_count: AtomicU64::new(0),
             replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
+            unrecyclable_segments: Mutex::default(),
             unlisted_files: Mutex::default(),
             pins: Mutex::default(),
         }
@@ -393,13 +396,23 @@ impl LogDirectory {
         self.release_files(removed_files)
     }
 
+    /// A recycled file becomes a head segment unchanged, so an unreadable block or a missing end would fail a start.
+    pub fn exclude_from_recycling(&self, segment: SegmentId) {
+        self.unrecyclable_segments.lock().insert(segment);
+    }
+
     /// Recycles or deletes the files of removed segments, as soon as no pin keeps them.
     pub(crate) fn release_files(&self, removed_files: Vec<(SegmentId, u32)>) -> Result<(), LogError> {
         for (segment, length) in self.take_unpinned_files(removed_files)? {
             self.open_segments.remove(&segment);
             self.first_seeds.write().remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
-            self.recyclable_files.lock().add_file((segment, length));
+            if self.unrecyclable_segments.lock().remove(&segment) {
+                // A failure must not abandon the remaining files, and the next start deletes this one.
+                self.discard_file(segment);
+            } else {
+                self.recyclable_files.lock().add_file((segment, length));
+            }
         }
         self.delete_excess_files()
     }

@@ -193,10 +193,11 @@ impl FollowerLog {
         Ok(RecoveringLog::new(self.get_directory().transfer_ownership(environment), options, followed_tip))
     }
 
-    /// Cuts off a torn tail and deletes unlisted files, once.
+    /// Cuts off a torn tail, deletes unlisted files and extends truncated spare segments, once.
     pub fn clean_up(&mut self) -> Result<(), LogError> {
         let Some(torn_tail) = self.cleanup else { return Ok(()) };
         self.get_directory().delete_unused_files()?;
+        self.tip.map_or(Ok(()), |tip| self.get_directory().extend_spare_segments(tip.next_batch.segment))?;
         torn_tail.map_or(Ok(()), |torn_tail| self.get_directory().cut_torn_tail(torn_tail))?;
         // A failed read does not end the process, so the next append must try again.
         self.cleanup = None;

@@ -293,6 +293,7 @@ impl RecoveringLog {
         // A follower has done so, and its files that wait to be recycled are still of use.
         if self.followed_tip.is_none() {
             self.directory.delete_unused_files()?;
+            self.directory.extend_spare_segments(end.next_batch.segment)?;
         }
         if let Some(torn_tail) = end.torn_tail {
             self.directory.cut_torn_tail(torn_tail)?;
@@ -308,6 +309,23 @@ impl LogDirectory {
         tracing::warn!(path = %path.display(), offset, "restoring a torn or damaged batch at the end of the log from its copy");
         file.write_at(bytes, offset.into()).with_path(IoAction::Write, &path)?;
         file.sync().with_path(IoAction::Sync, &path)
+    }
+
+    /// Gives the head segments after `open_segment`, in which a replay has ended, their listed lengths. They have no
+    /// batch, but once one has, a replay takes a shorter file for a loss of records.
+    pub(crate) fn extend_spare_segments(&self, open_segment: SegmentId) -> Result<(), LogError> {
+        let manifest = self.get_manifest();
+        for segment in list_later_heads(&manifest, open_segment) {
+            let (length, listed_length) =
+                (self.open_reader(segment)?.get_file_length(), manifest.segments[&segment]);
+            if length < listed_length as usize {
+                let (path, file) = (self.get_segment_path(segment), self.open_head_for_writing(segment)?);
+                tracing::warn!(path = %path.display(), length, listed_length, "extending a truncated spare segment");
+                file.allocate(listed_length.into()).with_path(IoAction::Allocate, &path)?;
+                file.sync().with_path(IoAction::Sync, &path)?;
+            }
+        }
+        Ok(())
     }
 
     /// The bytes are saved because media damage to the very last batch looks the same.

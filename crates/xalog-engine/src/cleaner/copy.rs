@@ -122,7 +122,17 @@ impl<'a> Copier<'a> {
         let (path, salt) = (self.store.log.get_segment_path(victim), self.store.log.get_identity().salt);
         let file = Arc::new(SalvagedFile::new(self.store.log.open_segment_file(victim).map_err(damaged)?));
         let reader = SegmentReader::new(file.clone(), path.clone(), victim, salt).map_err(damaged)?;
-        match (self.copy_batches(victim, reader).await, file.first_failure.get()) {
+        let listed_length = self.store.log.get_manifest().segments.get(&victim).copied();
+        let is_truncated = listed_length.is_some_and(|length| reader.get_file_length() < length as usize);
+        let result = self.copy_batches(victim, reader).await;
+        if is_truncated || file.first_failure.get().is_some() {
+            self.store.log.exclude_from_recycling(victim);
+        }
+        match (result, file.first_failure.get()) {
+            (Ok(()), Some((offset, cause))) => {
+                tracing::warn!(path = %path.display(), offset, %cause, "the cleaner has skipped an unreadable block without live data; check the device");
+                Ok(())
+            }
             // The block may be intact, and only a failed read is retried.
             (Err(CopyError::DamagedVictim(..)), Some((offset, cause))) => {
                 let cause = Arc::new(io::Error::other(format!("{cause} at offset {offset}")));

@@ -124,3 +124,15 @@ async fn a_repeated_swap_does_not_revert_writes_to_the_rows_that_its_first_attem
         assert_eq!(node.read_value(key).await, expected_value.map(Vec::from), "key {key}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_waits_until_it_can_read_the_newest_sealed_segment() {
+    let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+    node.start("row", vec![put("key", "value")], Commit).await.unwrap();
+    node.overwrite_other_keys(0, 200_000).await;
+    assert_eq!(node.engine.clean_segments(vec![SegmentId::from_head_number(0)]).await.unwrap(), []);
+    (0..3).for_each(|_| exhaust_next_read(&node, "sealed"));
+    node.engine.write_checkpoint().await.unwrap();
+    assert_eq!(node.disk.take_injected_faults().len(), 3);
+    assert_eq!(node.lose_power().await.read_value("key").await.unwrap(), b"value");
+}

@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, StoreError};
 use xalog_log::{LogError, SegmentId};
 use xalog_platform::{
-    simulated_disk::{Fault, FaultEffect, IoKind},
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };
 use xalog_proto::Completion::{Commit, Prepare};
@@ -173,6 +173,19 @@ async fn the_cleaner_loses_nothing_at_an_unreadable_block() {
     assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
 }
 
+/// A start reads the whole last head segment, and compares its length with the manifest.
+async fn check_restarts_while_files_are_recycled(mut node: TestNode) {
+    for round in 0..40 {
+        node.start(&format!("round {round}"), vec![put("row", "v".repeat(10_000))], Commit).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let disk = node.disk.fork(round);
+        disk.lose_power();
+        TestNode::open(disk.into(), get_small_options()).engine.close().await;
+    }
+    node = node.lose_power().await;
+    assert_eq!(node.read_value("key").await.unwrap(), b"value");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned() {
     let node = create_used_node().await;
@@ -182,6 +195,39 @@ async fn a_segment_with_a_bad_sector_in_a_dead_value_is_cleaned() {
     let block_index = node.disk.read_file(&path).chunks(2048).step_by(2).position(is_in_value).unwrap();
     node.disk.make_block_unreadable(path, block_index as u64 * 4096);
     assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), [], "the segment remains");
+}
+
+/// Cleans the first segment, which holds two large dead values, after `damage_file`.
+async fn check_damaged_file_is_not_recycled(damage_file: impl Fn(&SimulatedDisk, &Path)) {
+    let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+    node.start("key", vec![put("key", "value")], Commit).await.unwrap();
+    let (log, segment) = (node.engine.get_log(), SegmentId::from_head_number(0));
+    let value = "v".repeat(log.get_manifest().segments[&segment] as usize / 3);
+    for name in ["first", "second", "third"] {
+        node.start(name, vec![put("row", &*value)], Commit).await.unwrap();
+    }
+    damage_file(&node.disk, &log.get_segment_path(segment));
+    assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), []);
+    check_restarts_while_files_are_recycled(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_victim_with_a_bad_sector_is_not_recycled() {
+    check_damaged_file_is_not_recycled(|disk, path| {
+        let is_in_value = |block: &[u8]| block == [b'v'; 4096];
+        let block_index = disk.read_file(path).chunks(4096).rposition(is_in_value).unwrap();
+        disk.make_block_unreadable(path, block_index as u64 * 4096);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_victim_that_is_truncated_after_its_last_batch_is_not_recycled() {
+    check_damaged_file_is_not_recycled(|disk, path| {
+        let bytes = disk.read_file(path);
+        disk.write_file(path, &bytes[..bytes.len() - 4096]);
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,6 +101,18 @@ async fn a_spare_segment_is_created_again_after_the_volume_was_full() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_follower_reopens_after_it_has_written_to_a_truncated_spare_segment() {
+    let (source, disk) = create_source_and_old_copy().await;
+    disk.write_file(Path::new(DIRECTORY).join("head-000000000001.segment"), &[]);
+    let mut follower = open_follower(&disk).unwrap();
+    while follower.get_tip().unwrap().last_batch.segment.get_number() == 0 {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+    disk.lose_power();
+    assert_eq!(open_follower(&disk).unwrap().get_tip(), follower.get_tip());
+}
+
 /// Writes two batches at once. Returns the tip before them.
 async fn append_group(source: &Log, follower: &mut FollowerLog) -> LogTip {
     while follower.get_tip().unwrap().next_batch.offset > 0 {

@@ -200,6 +200,24 @@ async fn the_very_last_batch_is_restored_from_its_copy_after_a_power_loss() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_log_restarts_after_it_has_written_to_a_truncated_spare_segment() {
+    for (spare_number, length) in [(1, 0), (1, 5000), (2, MIN_SEGMENT_SIZE as usize)] {
+        let (disk, spare) = (create_disk(1), SegmentId::from_head_number(spare_number));
+        let (log, ..) = open_log(&disk, None).unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        disk.lose_power();
+        drop(log);
+        disk.write_file(get_segment_path(spare), &disk.read_file(get_segment_path(spare))[..length]);
+        let ((log, ..), mut record_count) = (open_log(&disk, None).unwrap(), 1);
+        while append_durably(&log, record_count - 1).await.location.segment != spare {
+            record_count += 1;
+        }
+        disk.lose_power();
+        assert_eq!(open_log(&disk, None).unwrap().1, Vec::from_iter(0..record_count));
+    }
+}
+
 /// The batches take every position in their segments, so some leave no room for a copy. The power fails either
 /// after the last reply, or in the write of one more batch.
 #[tokio::test(start_paused = true)]

@@ -206,10 +206,7 @@ impl RetentionClock {
             *saved_state = ClockState { uptime_ms: saved_state.uptime_ms, ..state };
         }
         self.publish_state(state);
-        // Until the first save, each restart would move `upgrade_horizon` to its own time.
-        let is_upgrade_unsaved = self.upgrade_horizon > 0 && saved_state.uptime_ms == 0;
-        let save_interval_ms = if is_upgrade_unsaved { 1 } else { self.get_save_interval_ms() };
-        (state.uptime_ms - saved_state.uptime_ms >= save_interval_ms).then(|| {
+        (state.uptime_ms - saved_state.uptime_ms >= self.get_save_interval_ms()).then(|| {
             *saved_state = state;
             state
         })

@@ -12,7 +12,7 @@ use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
     mirroring::REPLICA_FILE_NAME,
     offline::OfflineStore,
-    ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
+    ownership::{LOST_AND_FOUND_NAME, REPLICA_COPY_FILE_NAME, check_entries, find_entry},
 };
 use xalog_log::{IDENTITY_FILE_NAME, LogTip, StoreId};
 use xalog_platform::Environment;
@@ -54,15 +54,16 @@ fn open_destination(environment: &Environment, directory: &Path, role: Role) -> 
     let (log_directory, index_directory) =
         (directory.join(LOG_DIRECTORY_NAME), directory.join(INDEX_DIRECTORY_NAME));
     let file_system = &*environment.file_system;
-    let is_store_file = |name: &str| [REPLICA_FILE_NAME, IDENTITY_FILE_NAME].contains(&name);
+    let is_replica_file = |name: &str| [REPLICA_FILE_NAME, REPLICA_COPY_FILE_NAME].contains(&name);
+    let is_store_file = |name: &str| name == IDENTITY_FILE_NAME || is_replica_file(name);
     if find_entry(file_system, &log_directory, is_store_file)?.is_none() {
         check_entries(file_system, directory, |name| {
             ![LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME, LOST_AND_FOUND_NAME].contains(&name)
         })?;
         check_entries(file_system, &index_directory, |name| name != LOST_AND_FOUND_NAME)?;
-        // An interrupted first run may have left the temporary file.
+        // An interrupted first run may have left the temporary files.
         check_entries(file_system, &log_directory, |name| {
-            name != LOST_AND_FOUND_NAME && name.strip_suffix(".tmp") != Some(REPLICA_FILE_NAME)
+            name != LOST_AND_FOUND_NAME && !name.strip_suffix(".tmp").is_some_and(is_replica_file)
         })?;
     }
     Ok(open_in_role(environment, directory, role)?.0)

@@ -99,15 +99,12 @@ impl ReplicaState {
             )
         };
         replace_file(REPLICA_FILE_NAME)?;
-        // A backup has promised nothing.
-        if self.role != Role::Backup {
-            match replace_file(REPLICA_COPY_FILE_NAME) {
-                // An outdated copy would be worse than none.
-                Err(error) if error.is_storage_full() => {
-                    delete_durably(environment, data_directory, REPLICA_COPY_FILE_NAME)?
-                }
-                result => result?,
+        match replace_file(REPLICA_COPY_FILE_NAME) {
+            // An outdated copy would be worse than none.
+            Err(error) if error.is_storage_full() => {
+                delete_durably(environment, data_directory, REPLICA_COPY_FILE_NAME)?
             }
+            result => result?,
         }
         // One sync for both names, because each vote waits for this.
         sync_log_directory(environment, data_directory)?;
@@ -122,7 +119,7 @@ impl ReplicaState {
     pub fn repair_files(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
         let read_file = |name| Self::read_file(environment, &get_path(data_directory, name)).ok().flatten();
         let [state, copy] = [REPLICA_FILE_NAME, REPLICA_COPY_FILE_NAME].map(read_file);
-        if self.role == Role::Backup || (state.is_some() && state == copy) {
+        if state.is_some() && state == copy {
             return Ok(());
         }
         match self.write(environment, data_directory) {

@@ -115,9 +115,25 @@ async fn a_damaged_backup_restores_its_intact_rows_with_the_status_that_verify_p
 }
 
 #[tokio::test]
+async fn a_backup_with_a_damaged_role_file_is_restored_and_repaired() {
+    let mut fixture = Fixture::start_with_backup().await;
+    let path = fixture.backup_directory.join("log/replica");
+    let intact_bytes = fs::read(&path).unwrap();
+    flip_bits((path.clone(), 20), &[1]);
+    fixture.verify_backup().assert_success();
+    fixture.back_up().assert_success();
+    assert_eq!(fs::read(&path).unwrap(), intact_bytes);
+    flip_bits((path, 20), &[1]);
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    let client = fixture.node.crash_and_restart();
+    assert_eq!(try_get(&client, "a-slot").await.unwrap().as_deref(), Some("live-value"));
+}
+
+#[tokio::test]
 async fn verify_and_restore_both_refuse_a_backup_without_an_intact_role() {
     let mut fixture = Fixture::start_with_backup().await;
     let path = fixture.backup_directory.join("log/replica");
+    fs::remove_file(path.with_extension("copy")).unwrap();
     flip_bits((path.clone(), 20), &[1]);
     fixture.verify_backup().assert_failure(8, "log/replica");
     fixture.restore("restored", &[]).assert_failure(8, "log/replica");

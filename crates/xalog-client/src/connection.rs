@@ -38,6 +38,7 @@ use crate::{
 };
 
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
+const OLD_RELEASE_REASON: &str = "it runs xalog 0.2.0; upgrade nodes before clients and coordinators";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
 
 pub(crate) enum Phase {
@@ -177,7 +178,9 @@ impl Connection {
                     }
                     Err(error) => {
                         self.members.record_leader_hint(&error);
-                        if error.is_retryable() && self.members.is_group() {
+                        // Every member runs that release, and a failover would hide the reason.
+                        let is_old_release = matches!(&error, ClientError::NotSent { reason, .. } if **reason == *OLD_RELEASE_REASON);
+                        if error.is_retryable() && self.members.is_group() && !is_old_release {
                             self.start_failover(HANDSHAKE_FAILURE, None);
                         } else {
                             self.mark_down(error, HANDSHAKE_FAILURE);
@@ -312,6 +315,10 @@ impl Connection {
             // a committed transaction's branch despite `RollbackRequest::condition`.
             Some(Ok(Response::GetStoreInfo(response))) if !response.has_rollback_conditions => Err(self
                 .create_not_sent_error("it runs xalog 0.1.0; upgrade nodes before clients and coordinators")),
+            // Its answer for an expired commit would pass for the proof of a rollback.
+            Some(Ok(Response::GetStoreInfo(response))) if !response.reports_expired_outcomes => {
+                Err(self.create_not_sent_error(OLD_RELEASE_REASON))
+            }
             Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {
                 point: Some(point),
                 member_addresses,

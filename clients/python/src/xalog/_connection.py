@@ -180,6 +180,10 @@ class _Worker:
                 # It ignores the fields that it does not know, so a reverse scan would return ascending rows.
                 response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
                 response.error.message = "it runs xalog 0.1.0; upgrade nodes before clients"
+            elif response.HasField("get_store_info") and not response.get_store_info.reports_expired_outcomes:
+                # Its answer for an expired commit would pass for the proof of a rollback.
+                response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
+                response.error.message = "it runs xalog 0.2.0; upgrade nodes before clients"
             if not response.HasField("error"):
                 members.reported_addresses = response.get_store_info.member_addresses
                 connection.store_id = response.get_store_info.point.store_id

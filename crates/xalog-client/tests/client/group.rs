@@ -46,6 +46,7 @@ fn create_store_info(point: HistoryPoint, members: &[&ScriptedNode]) -> Response
         point: Some(point),
         member_addresses,
         has_rollback_conditions: true,
+        reports_expired_outcomes: true,
     })
 }
 

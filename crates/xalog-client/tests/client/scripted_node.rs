@@ -69,6 +69,7 @@ impl ScriptedStream {
         self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse {
             point,
             has_rollback_conditions: true,
+            reports_expired_outcomes: true,
             ..Default::default()
         }))
         .await

@@ -173,6 +173,7 @@ impl Node {
             Response::GetStoreInfo(GetStoreInfoResponse {
                 point: Some(point),
                 has_rollback_conditions: true,
+                reports_expired_outcomes: true,
                 member_addresses: Vec::new(),
             }),
             0,

@@ -163,6 +163,10 @@ final class StreamOpener {
         if (!info.getHasRollbackConditions()) {
             throw XalogException.createInvalidArgument("it runs xalog 0.1.0; upgrade nodes before clients");
         }
+        // Its answer for an expired commit would pass for the proof of a rollback.
+        if (!info.getReportsExpiredOutcomes()) {
+            throw XalogException.createInvalidArgument("it runs xalog 0.2.0; upgrade nodes before clients");
+        }
         StoreMemory currentMemory = memory;
         if (currentMemory != checkedMemory) {
             checkMemory(currentMemory, stream, info.getPoint().getStoreId(), timeout);

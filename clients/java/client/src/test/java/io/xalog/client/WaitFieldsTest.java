@@ -22,6 +22,7 @@ class WaitFieldsTest {
     private static final class RecordingNode extends ResourceManagerGrpc.ResourceManagerImplBase {
         private final List<ExecuteRequest> requests = new CopyOnWriteArrayList<>();
         private volatile boolean isUpgraded;
+        private volatile boolean reportsExpiredOutcomes;
 
         @Override
         public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
@@ -32,7 +33,8 @@ class WaitFieldsTest {
                         requests.add(request.getExecute());
                     }
                     MultiplexResponse.Builder response = MultiplexResponse.newBuilder();
-                    response.getGetStoreInfoBuilder().setHasRollbackConditions(isUpgraded);
+                    response.getGetStoreInfoBuilder().setHasRollbackConditions(isUpgraded)
+                            .setReportsExpiredOutcomes(reportsExpiredOutcomes);
                     responses.onNext(response.setRequestId(request.getRequestId()).build());
                 }
 
@@ -63,6 +65,10 @@ class WaitFieldsTest {
             String message = assertThrows(XalogException.class, deleteKey::run).getMessage();
             assertTrue(message.contains("upgrade nodes before clients"), message);
             node.isUpgraded = true;
+            // Release 0.2.0 would report an expired commit as a rollback.
+            message = assertThrows(XalogException.class, deleteKey::run).getMessage();
+            assertTrue(message.contains("runs xalog 0.2.0"), message);
+            node.reportsExpiredOutcomes = true;
             deleteKey.run();
             Retries.runTransaction(Duration.ofMinutes(1), deleteKey::run);
         } finally {

@@ -68,3 +68,5 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `knownBugDbcpConnectionInARollbackOnlyTransactionCommits` became `dbcpConnectionInARollbackOnlyTransactionIsRefused` | Stricter, by its author's reading: [the bug](bugs/dbcp-rollback-only-commits-database-half.md) is fixed, so it requires that no table exists and no connection leaks |
 | `a_majority_of_a_group_has_a_restore_once_it_is_recorded` is no longer an expected failure, and repeats a call that fails | The same assertion follows every successful call. The call now [waits for the followers](bugs/failover-keeps-outdated-restore-record.md), and can time out on a slow disk |
 | `counter_threads` ends a process after 1,500 commits and one cleaned segment, without waiting for the first `clean_log` to return | The same assertions and minimum work. With 256-byte tables, the clients added files faster than that call finished, so 40 seeds had not ended after 107 minutes; they now take 11 on a loaded machine |
+| `verify_and_restore_both_refuse_a_backup_without_an_intact_role` first deletes `log/replica.copy` | As strict: the same assertions on the same files as before backups had [that copy](bugs/damaged-role-file-blocks-restore.md) |
+| The mock nodes of the three clients set `reports_expired_outcomes` | No assertion changes. Without it they are [refused as 0.2.0](bugs/import-into-0.2.0-overwrites-updates.md) |

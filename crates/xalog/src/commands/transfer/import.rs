@@ -374,34 +374,43 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
     let (mut progress_file, saved_progress) =
         ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
-    let content_hash = check_rows(&arguments.input, path, metadata.len())?;
-    let mut progress = match saved_progress {
-        Some(progress) if progress.content_hash != content_hash => {
+    let is_first_run = saved_progress.is_none();
+    // The content hash binds only a run that may have written.
+    let mut progress =
+        saved_progress.filter(|progress| progress.writing_epoch > 0).unwrap_or_else(|| Progress {
+            import_id: rand::random(),
+            epoch: 0,
+            content_hash: ContentHash::default(),
+            point,
+            writing_epoch: 0,
+            connections: vec![ConnectionProgress::default(); transfer.connections.into()],
+        });
+    let save_context = "cannot record the progress, whose path --progress-file chooses";
+    // A run learns of a takeover only through a file that it holds. A complete run leaves none, so without this
+    // save, one could start and end unnoticed during the check.
+    if is_first_run {
+        progress_file.save(&progress).context(save_context)?;
+    }
+    let content_hash = check_rows(&arguments.input, path, metadata.len()).inspect_err(|_| {
+        if is_first_run {
+            // The next run ignores a file that remains.
+            let _ = progress_file.delete();
+        }
+    })?;
+    if progress.writing_epoch > 0 {
+        if progress.content_hash != content_hash {
             return refuse(format!(
                 "{path:?} has changed, or is not the file whose import {progress_path:?} records, or that import \
                  began with other flags; delete the progress file to start from the first row"
             ));
         }
-        Some(progress) => {
-            eprintln!(
-                "note: resuming after {} rows; delete {progress_path:?} to start from the first",
-                progress.get_position().row_count
-            );
-            progress
-        }
-        None => Progress {
-            import_id: rand::random(),
-            epoch: 0,
-            content_hash,
-            point,
-            writing_epoch: 0,
-            connections: vec![ConnectionProgress::default(); transfer.connections.into()],
-        },
-    };
-    progress.epoch += 1;
-    progress_file
-        .save(&progress)
-        .context("cannot record the progress, whose path --progress-file chooses")?;
+        eprintln!(
+            "note: resuming after {} rows; delete {progress_path:?} to start from the first",
+            progress.get_position().row_count
+        );
+    }
+    (progress.content_hash, progress.epoch) = (content_hash, progress.epoch + 1);
+    progress_file.save(&progress).context(save_context)?;
 
     let session = Session { owner_id: progress.import_id.into(), epoch: progress.epoch };
     let options = ClientOptions {

@@ -175,11 +175,13 @@ async fn a_superseded_import_that_reconnects_writes_nothing() {
 /// Starts an import that gets `signal` during the save of its progress that precedes its first row: at `fdatasync`
 /// before the rename, or at `fsync` after it. Its standard error has the trace.
 fn spawn_import_with_signal(node: &TestNode, input: &str, system_call: &str, signal: &str) -> Child {
+    // The first run also saves before its check.
+    let save_number = if Path::new(&find_progress_path(input, node)).exists() { 2 } else { 3 };
     let mut command = Command::new("strace");
     command.args([
         "--daemonize",
         "--trace=fsync,fdatasync",
-        &format!("--inject={system_call}:signal={signal}:when=2"),
+        &format!("--inject={system_call}:signal={signal}:when={save_number}"),
     ]);
     command.args([EXECUTABLE, "import", input, "--endpoint", &node.process.get_endpoint()]);
     command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
@@ -226,6 +228,37 @@ async fn an_import_resumes_after_runs_that_are_killed_between_their_release_and_
     let updated_count = update_rows(&node).await;
     node.run_command(&["import", &input]).assert_success();
     assert_updates_kept(&node, updated_count);
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn an_import_that_is_suspended_during_its_check_writes_nothing_after_another_has_completed() {
+    use std::io::{BufRead, BufReader};
+
+    let node = TestNode::start();
+    let (client, input) = (node.create_client(), write_input(&node, "key,value\nkey,imported\n"));
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let mut command = Command::new("strace");
+    command.args(["--daemonize", "--trace-path", &input, "--trace=read", "--inject=read:signal=STOP:when=1"]);
+    command.args([EXECUTABLE, "import", &input, "--endpoint", &node.process.get_endpoint()]);
+    let mut first_run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut trace = BufReader::new(first_run.stderr.as_mut().unwrap()).lines();
+    assert!(trace.any(|line| line.unwrap().contains("stopped by SIGSTOP")));
+    node.run_command(&["import", &input]).assert_success();
+    try_put(&client, "key", "updated").await.unwrap();
+    kill_process(Pid::from_child(&first_run), Signal::CONT).unwrap();
+    let result = CommandResult::from(first_run.wait_with_output().unwrap());
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("updated"));
+    result.assert_failure(4, "has taken over");
+    assert!(!Path::new(&find_progress_path(&input, &node)).exists());
+}
+
+#[test]
+fn an_import_of_invalid_rows_leaves_no_progress_file() {
+    let node = TestNode::start();
+    let input = write_input(&node, "key,value\nk\n");
+    node.run_command(&["import", &input]).assert_failure(2, "nothing was imported");
+    assert!(!Path::new(&find_progress_path(&input, &node)).exists());
 }
 
 #[test]

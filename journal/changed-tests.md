@@ -70,3 +70,4 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `counter_threads` ends a process after 1,500 commits and one cleaned segment, without waiting for the first `clean_log` to return | The same assertions and minimum work. With 256-byte tables, the clients added files faster than that call finished, so 40 seeds had not ended after 107 minutes; they now take 11 on a loaded machine |
 | `verify_and_restore_both_refuse_a_backup_without_an_intact_role` first deletes `log/replica.copy` | As strict: the same assertions on the same files as before backups had [that copy](bugs/damaged-role-file-blocks-restore.md) |
 | The mock nodes of the three clients set `reports_expired_outcomes` | No assertion changes. Without it they are [refused as 0.2.0](bugs/import-into-0.2.0-overwrites-updates.md) |
+| `spawn_import_with_signal` signals a first run at its third save | As strict: that is the same save, because a first run now [also saves before its check](bugs/import-suspended-during-check-overwrites-updates.md) |

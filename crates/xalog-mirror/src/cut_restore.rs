@@ -9,12 +9,12 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use xalog_engine::{
     Engine, EngineOptions, Failure, RecoveryProgress, mirroring::FIRST_VOTE_TIME_PROPERTY,
-    offline::OfflineStore,
+    offline::OfflineStore, use_reserve,
 };
-use xalog_log::{Incarnation, Manifest, StoreId};
+use xalog_log::{Incarnation, Log, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response, RestoredCut, StoreRestore};
 
@@ -28,7 +28,7 @@ use crate::{
     set_state::{MirrorState, SetState},
     state::{ReplicaState, Role},
     transfer::TransferProgress,
-    tuning::{CONCURRENT_DECISION_COUNT, RESTORE_RECORD_TIMEOUT},
+    tuning::{CONCURRENT_DECISION_COUNT, RESTORE_RECORD_TIMEOUT, RESTORE_SPACE_TIMEOUT},
 };
 
 /// Manifest properties that name a cut, once it is copied and once its branches are decided.
@@ -144,7 +144,7 @@ pub async fn wait_for_restore_record_copies(node: &MirroredNode) -> Result<()> {
 
 /// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.
 fn record_restore(environment: &Environment, data_directory: &Path, fields: &str) -> Result<()> {
-    let replica = Replica::open(environment, data_directory)?;
+    let replica = Replica::open(&use_reserve(environment, data_directory), data_directory)?;
     let (directory, _) = replica.require_log()?;
     directory.set_property(EARLIER_RESTORES_PROPERTY, None)?;
     directory
@@ -193,6 +193,17 @@ async fn apply_decisions(engine: &Engine, decisions: Vec<Request>) -> Result<()>
     }
 }
 
+/// The writer waits for a head segment without a timeout. A log that lacks only spare segments still syncs batches.
+async fn wait_until_blocked_by_space(log: &Log) {
+    loop {
+        let (was_out_of_space, synced_end) = (log.is_out_of_space(), log.get_synced_end());
+        sleep(RESTORE_SPACE_TIMEOUT).await;
+        if was_out_of_space && log.is_out_of_space() && log.get_synced_end() == synced_end {
+            return;
+        }
+    }
+}
+
 async fn decide_branches(
     environment: &Environment,
     data_directory: &Path,
@@ -206,13 +217,20 @@ async fn decide_branches(
     let open_engine =
         move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
     let engine = run_blocking(environment, open_engine).await?;
-    let result = async {
+    let write_decisions = async {
         apply_decisions(&engine, decisions).await?;
         // With a record of its own, this history has left the one that mirrors and members may still have. No
         // startup then mistakes the cut for an old disk, and catches up with the commits that it discards.
         Ok::<_, MirrorError>(engine.get_log().wait_until_durable(engine.request_batch()).await?)
-    }
-    .await;
+    };
+    let result = tokio::select! {
+        biased;
+        result = write_decisions => result,
+        () = wait_until_blocked_by_space(engine.get_log()) => Err(MirrorError::Refused(format!(
+            "the volume of {data_directory:?} has no space for the log's next segment; free some space, and run \
+             `xalog restore` again"
+        ))),
+    };
     engine.close().await;
     result
 }
@@ -290,7 +308,7 @@ pub async fn restore_cut(
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
     let finish_restore = move || {
         record_restore(&job_environment, &path, &fields)?;
-        Replica::open(&job_environment, &path)?
+        Replica::open(&use_reserve(&job_environment, &path), &path)?
             .require_log()?
             .0
             .set_property(RESOLVED_CUT_PROPERTY, Some(&resolution_name))?;

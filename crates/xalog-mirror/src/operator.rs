@@ -112,7 +112,7 @@ pub fn drop_mirrors_offline(
 /// Its incarnations continue from the clock, above those of the lost history. A client that
 /// remembers a lost point is refused by itself, and no longer marks the store stale.
 pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Result<(StoreId, u64)> {
-    let replica = Replica::open(environment, data_directory)?;
+    let replica = Replica::open(&use_reserve(environment, data_directory), data_directory)?;
     let state = ReplicaState::read(environment, data_directory)?;
     if state.as_ref().is_some_and(|state| state.role == Role::Backup) {
         fail!(Refused, "{data_directory:?} holds a backup; `xalog restore` makes a data directory from it");

@@ -430,3 +430,35 @@ async fn a_repeated_restore_replaces_a_block_that_has_become_readable() {
         assert!(damage.is_empty(), "the repeated restore keeps the damage: {damage:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_accepted_on_a_full_volume_that_has_its_reserve() {
+    let (disk, path) = (create_source(1).await, Path::new(DATA_DIRECTORY));
+    disk.write_file("/data/reserve", &vec![1; 1 << 20]);
+    disk.set_capacity(disk.get_used_bytes());
+    crate::accept_data_loss(&create_environment(&disk), path).unwrap();
+    disk.set_capacity(disk.get_used_bytes());
+    crate::detach_from_cut(&create_environment(&disk), path).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_restore_on_a_nearly_full_volume_succeeds_or_fails_and_resumes() {
+    let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
+    for free_bytes in [128 << 10, 2 << 20, 5 << 20, 10 << 20, 14 << 20, 20 << 20] {
+        let disk = initial_disk.fork(1);
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+        let result = timeout(Duration::from_secs(600), restore_fleet_store(&disk)).await;
+        let result = result.unwrap_or_else(|_| panic!("the restore hangs with {free_bytes} free bytes"));
+        if free_bytes < 4 << 20 {
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains("no space for the log's next segment"), "{free_bytes}: {message}");
+            disk.crash_process();
+            disk.set_capacity(1 << 40);
+            restore_fleet_store(&disk).await.unwrap();
+        } else {
+            result.unwrap_or_else(|error| panic!("the restore fails with {free_bytes} free bytes: {error}"));
+        }
+        let store = OfflineStore::open(&create_environment(&disk), Path::new(DATA_DIRECTORY)).unwrap();
+        assert_eq!(store.list_in_doubt_xids().unwrap(), [], "{free_bytes}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
-use xalog_engine::{Engine, RESERVED_INODE_COUNT};
+use xalog_engine::{Engine, RESERVED_INODE_COUNT, use_reserve};
 use xalog_mirror::{drop_mirrors_offline, protocol::MirrorPhase};
 use xalog_platform::{
     simulated_disk::{Fault, SimulatedDisk},
@@ -375,6 +375,41 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
     });
 }
 
+/// Another process fills the only mirror `fill_delay` after the last write. Snapshots are slow until then.
+fn check_deletes_after_fill_during_late_snapshot(cleans_log: bool, fill_delay: Duration) {
+    build_runtime().block_on(async {
+        let (mut setup, row_count) = (Setup::start(1, 100 * CAPACITY).await, count_rows(60));
+        setup.write_rows(0..row_count, Some(1)).await;
+        setup.write_rows((0..row_count).step_by(4), None).await;
+        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        if cleans_log {
+            let engine = setup.get_engine().clone();
+            tokio::spawn(async move { engine.clean_log().await });
+        }
+        sleep(fill_delay).await;
+        setup.mirror_disks[0].take_free_space();
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        for key in (0..row_count).filter(|key| key % 4 != 0) {
+            let delete = build_delete(&key.to_be_bytes());
+            commit_when_admitted(setup.get_engine(), &format!("delete{key}"), delete).await;
+        }
+    });
+}
+
+/// An open bug: see `journal/bugs/filled-mirror-cannot-take-cleaner-output.md`.
+#[test]
+#[should_panic(expected = "a commit hangs")]
+fn rows_can_be_deleted_after_the_only_mirror_is_filled_while_the_cleaner_is_ahead() {
+    check_deletes_after_fill_during_late_snapshot(true, Duration::from_millis(1600));
+}
+
+/// The second case of that bug.
+#[test]
+#[should_panic(expected = "is refused")]
+fn rows_can_be_deleted_after_the_only_mirror_is_filled_directly_after_writes() {
+    check_deletes_after_fill_during_late_snapshot(false, Duration::from_millis(100));
+}
+
 /// Writes rows as fast as the store admits them, until it has refused them for 3 s. Returns their number.
 async fn fill_with_rows(engine: &Engine, value_length: usize) -> u64 {
     let (mut row_count, mut last_success_time) = (0u64, Instant::now());
@@ -705,5 +740,31 @@ fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
         };
         setup.wait_for("the admission", wait_for_admission).await;
         setup.write_rows([1], Some(1)).await;
+    });
+}
+
+/// XFS frees an unlinked inode in the background. Open handles stand for that delay, and nothing stands for the loss
+/// of the freed inodes. See `journal/bugs/xfs-loses-inode-reserve.md`.
+#[test]
+#[should_panic(expected = "one new file has consumed the reserved inodes")]
+fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {
+    build_runtime().block_on(async {
+        let setup = Setup::start(1, CAPACITY).await;
+        let (disk, data_directory) = (&setup.mirror_disks[0], Path::new(DATA_DIRECTORY));
+        setup.stop_mirror(0);
+        disk.set_max_file_count(10_000);
+        setup.start_mirror(0);
+        sleep(Duration::from_secs(60)).await;
+        setup.network.state.lock().mirrors.clear();
+        let list_reserved_files = || disk.list_files(data_directory.join("reserve.inodes"));
+        let file_system = disk.get_file_system();
+        let handles = Vec::from_iter(
+            list_reserved_files().iter().map(|path| file_system.open_for_reading(path).unwrap()),
+        );
+        assert_eq!(handles.len() as u64, RESERVED_INODE_COUNT);
+        disk.set_max_file_count(disk.list_files("/").len() as u64);
+        let environment = use_reserve(&setup.create_environment(disk), data_directory);
+        drop(environment.file_system.create_file(&data_directory.join("log/new")));
+        assert!(!list_reserved_files().is_empty(), "one new file has consumed the reserved inodes");
     });
 }

@@ -156,7 +156,17 @@ impl RetentionClock {
 
     /// [`Self::get_outcome_horizon`], which also covers earlier retention periods and releases.
     pub fn get_highest_horizon(&self, manifest: &Manifest) -> u32 {
-        self.get_outcome_horizon().max(read_lookup_horizon(manifest))
+        self.get_outcome_horizon().max(read_lookup_horizon(manifest)).max(self.get_uptime_horizon(manifest))
+    }
+
+    /// The recorded time of an upgrade is too early if the wall clock was slow then. Only the time for which later
+    /// releases have run the store proves how long ago release 0.1.0 stopped.
+    fn get_uptime_horizon(&self, manifest: &Manifest) -> u32 {
+        if manifest.properties.contains_key(CREATION_VERSION_PROPERTY) {
+            return 0;
+        }
+        let running_time_ms = self.start_uptime_ms + self.start_time.elapsed().as_millis() as u64;
+        self.get_timestamp().saturating_sub(to_timestamp(running_time_ms))
     }
 
     /// The age below which no outcome has expired. `None` if no outcome of any age has.

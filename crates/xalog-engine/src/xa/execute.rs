@@ -36,6 +36,8 @@ use crate::{
     xa::update::Update,
 };
 
+const MAX_DRY_RUN_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Runs its action when dropped, so that a request whose future is dropped leaves nothing behind.
 struct DropGuard<F: FnOnce()>(Option<F>);
 
@@ -166,6 +168,14 @@ impl Node {
         reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
     }
 
+    fn get_branch_timeout(&self, request: &ExecuteRequest) -> Duration {
+        let timeout_ms = request
+            .branch_timeout_ms
+            .filter(|timeout_ms| *timeout_ms > 0)
+            .unwrap_or(DEFAULT_BRANCH_TIMEOUT_MS);
+        Duration::from_millis(timeout_ms.into()).min(self.options.limits.max_branch_timeout)
+    }
+
     fn start_branch(
         &self,
         shard: &mut BranchShard,
@@ -185,13 +195,8 @@ impl Node {
         // Refused before it starts, so that the refusal itself takes no space in the log.
         let is_one_phase = request.completion() == Completion::Commit;
         self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
-        let timeout_ms = request
-            .branch_timeout_ms
-            .filter(|timeout_ms| *timeout_ms > 0)
-            .unwrap_or(DEFAULT_BRANCH_TIMEOUT_MS);
         let start_time = Instant::now();
-        let deadline =
-            start_time + Duration::from_millis(timeout_ms.into()).min(self.options.limits.max_branch_timeout);
+        let deadline = start_time + self.get_branch_timeout(request);
         let branch = Arc::new(ActiveBranch {
             id: id.clone(),
             client: client.clone(),
@@ -416,13 +421,11 @@ impl Node {
         let workspace = Mutex::<Workspace>::default();
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
         let own_priority = std::mem::replace(priority, ReadPriority::Admitted);
-        let mut executor = OperationExecutor::new(
-            self,
-            &owner,
-            &workspace,
-            WaitParameters::for_execute(request),
-            own_priority,
-        );
+        // No branch owns its locks, so no timeout or rollback releases them while it waits for another.
+        let mut wait_parameters = WaitParameters::for_execute(request);
+        wait_parameters.lock_timeout =
+            wait_parameters.lock_timeout.min(self.get_branch_timeout(request)).min(MAX_DRY_RUN_LOCK_TIMEOUT);
+        let mut executor = OperationExecutor::new(self, &owner, &workspace, wait_parameters, own_priority);
         let result = executor.run_operations(request.operations.clone()).await;
         *priority = executor.read_priority;
         result.map(drop)

@@ -181,7 +181,7 @@ impl Node {
             self.environment.run_blocking(job).await.ok_or_else(|| self.lifetime.refuse_stopped())?;
         let mut response =
             result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
-        let current_horizon = self.retention_clock.get_outcome_horizon().into();
+        let current_horizon = self.retention_clock.get_highest_horizon(&self.log.get_manifest()).into();
         response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
         response.time_unix_ms = Some(self.environment.scheduler.get_unix_time_ms());
         Ok(response)

@@ -296,7 +296,7 @@ async fn lookup_doubts_missing_outcomes_of_version_1_after_an_upgrade_through_ve
 async fn a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_1_through_version_2() {
     let node = open_fixture(1);
     let upgrade_time_unix_ms = node.scheduler.get_unix_time_ms();
-    let clock = format!("600000 {upgrade_time_unix_ms} 0 0");
+    let clock = format!("3600000 {upgrade_time_unix_ms} 0 0");
     node.engine.get_log().set_property("retention-clock", Some(&clock)).unwrap();
     node.engine.get_log().set_property("outcome-horizon", None).unwrap();
     let node = node.restart_with_clock_step(3_600_000).await;
@@ -304,6 +304,22 @@ async fn a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_
     assert!(response.proves_rollback(Duration::from_secs(3500)), "{response:?}");
     assert!(!response.proves_rollback(Duration::from_secs(3700)), "{response:?}");
     assert!(node.commit("expired").await.unwrap_err().has_unproven_rollback);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_at_an_upgrade_does_not_prove_the_rollback_of_an_earlier_branch() {
+    const DAY_MS: i64 = 86_400_000;
+    let node = open_fixture(1);
+    let upgrade_time_unix_ms = node.scheduler.get_unix_time_ms();
+    let node = node.restart_with_clock_step(-DAY_MS).await;
+    // The clock's state is saved after 600 s.
+    tokio::time::sleep(Duration::from_secs(700)).await;
+    let node = node.restart_with_clock_step(DAY_MS).await;
+    let lookup = node.engine.get_transaction(to_xid("expired")).await.unwrap();
+    let response = node.roll_back("expired", None).await.unwrap();
+    assert!(response.proves_rollback(Duration::from_secs(500)), "{response:?}");
+    assert!(!response.proves_rollback(Duration::from_secs(710)), "{response:?}");
+    assert!(lookup.outcome_horizon_unix_s * 1000 > upgrade_time_unix_ms, "{lookup:?}");
 }
 
 /// An open bug: see `journal/bugs/young-upgraded-group-leaves-orphans.md`.

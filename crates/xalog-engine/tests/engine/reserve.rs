@@ -258,6 +258,38 @@ async fn a_conditional_delete_commits_after_deletes_of_a_locked_row_have_timed_o
     assert_eq!(node.read_value("unlocked").await, None);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_dry_run_releases_its_locks_long_before_its_lock_timeout() {
+    let node = create_node(8 << 20);
+    node.start("rows", vec![put("locked", "value"), put("unlocked", "value")], Commit).await.unwrap();
+    node.start("holder", vec![put("locked", "other")], Prepare).await.unwrap();
+    fill_with_rows(&node).await;
+    let delete_rows = async |name: &str, lock_timeout_ms, branch_timeout_ms| {
+        let (xid, operations) = (to_xid(name), vec![delete("unlocked"), delete("locked")]);
+        let request = ExecuteRequest {
+            xid,
+            operations,
+            completion: Commit.into(),
+            lock_timeout_ms: Some(lock_timeout_ms),
+            branch_timeout_ms,
+            ..Default::default()
+        };
+        node.execute(request).await.unwrap_err()
+    };
+    send_until_refused(&node, async |_, name| {
+        delete_rows(name, 1, None).await.state() == BranchState::RolledBack
+    })
+    .await;
+    // In simulated time.
+    for (branch_timeout_ms, max_wait_ms) in [(Some(100), 200), (None, 1100)] {
+        let start_time = Instant::now();
+        let error = delete_rows("waiter", 600_000, branch_timeout_ms).await;
+        assert!(error.message.contains("would fail now"), "{error:?}");
+        assert!(start_time.elapsed() < Duration::from_millis(max_wait_ms), "{:?}", start_time.elapsed());
+        assert_eq!(node.read_value("unlocked").await.unwrap(), b"value");
+    }
+}
+
 /// `STORAGE_FULL` is correct for any failure of a dry run only if the request has no effect, and a request that has
 /// committed never gets it.
 #[tokio::test(start_paused = true)]

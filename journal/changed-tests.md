@@ -26,6 +26,7 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `recordcheck` has no `-strict`, unlike the checker that it came from | Three of the four tolerated deviations are now always anomalies. A [first `Execute` that repeats after a restart](bugs/k65-duplicate-first-execute.md) is only counted, as by that checker's default. Its faults, limits and workload are kept |
 | For Atomikos, `ApplicationFixture.runRecoveryScan` logs a finished transaction instead of an empty `tmlog` (a9798da) | An empty log no longer claims orphans, which is the [cost of the fix](bugs/atomikos-other-managers-tmlog-claims-branches.md). The scan must still roll back its orphan, and `LogImportTest` requires that an empty log claims nothing |
 | `membership.pml` stops counting a replaced directory before it asks the witness (f143c31) | Fewer schedules, as in `handshake.rs`. No invariant changes. Its four runs with pending drops had left `model/check` with f21de63. They are restored, and pass |
+| `a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_1_through_version_2` saves an uptime of an hour instead of ten minutes | Same assertions. It required a proof from a step of the wall clock alone, which is [a wrong answer](bugs/slow-clock-at-upgrade-proves-rollback.md) after a slow clock. By its author's reading |
 
 ## As strict or stricter
 

@@ -27,4 +27,4 @@ The `--mirrored` simulation accepts this wait, and two more: for an only mirror 
 
 Every disk is as it was at t in both, and A is an ordinary restart, which must serve. Only a client's history point can tell. No fix is left to try. `a_start_is_refused_if_every_copy_of_a_record_is_rolled_back` in `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs` shows B, and is expected to fail.
 
-The same holds if N's disk is lost instead of rolled back: the images look like the mirrors of a node that was lost at t. A dropped mirror can show the difference, and [the start then waits](dropped-mirror-has-later-records.md). It shows nothing if it has no more than the image, or never learnt of its drop. A start that lists it in `--mirror` adopts its log without a wait, and lacks the records after the drop.
+The same holds if N's disk is lost instead of rolled back: the images look like the mirrors of a node that was lost at t. A dropped mirror can show the difference, and [the start then waits](dropped-mirror-has-later-records.md). It shows nothing if it has no more than the image, or never learnt of its drop.

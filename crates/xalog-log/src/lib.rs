@@ -40,7 +40,7 @@ pub use large_payload::LargePayload;
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
 pub use manifest::{
     CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
-    StoreId, get_epoch_counter,
+    REPLICATED_PROPERTY, StoreId, get_epoch_counter,
 };
 pub use pin::SegmentPin;
 pub use queue::Appended;

@@ -12,6 +12,8 @@ use crate::{
 /// The format version with which the log was created. Versions 1 and 2 did not record it; see
 /// [`crate::LogDirectory::infer_creation_version`].
 pub const CREATION_VERSION_PROPERTY: &str = "creation-version";
+/// The store has had mirrors, so each of its copies has a state file, unless that is lost.
+pub const REPLICATED_PROPERTY: &str = "replicated";
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const MANIFEST_FILE_NAME: &str = "manifest";
 
@@ -110,6 +112,15 @@ impl Manifest {
 }
 
 impl LogDirectory {
+    /// Sets [`REPLICATED_PROPERTY`] for the next write of the manifest, and for the next snapshot. Returns whether it is new.
+    pub fn mark_replicated(&self) -> bool {
+        let is_new = !self.get_manifest().properties.contains_key(REPLICATED_PROPERTY);
+        if is_new {
+            self.set_volatile_property(REPLICATED_PROPERTY.into(), String::new());
+        }
+        is_new
+    }
+
     /// Notes for the next write of the manifest that format version 2 created the log, if its identity says so.
     /// Only for a directory that was never a mirror or a backup: those encode the identity afresh.
     pub fn infer_creation_version(&self) -> Result<(), LogError> {

@@ -225,7 +225,7 @@ inline ask_mirror(m) {
 
 /* Bit 2 of `answers`: mirror 1 is asked only because an earlier membership lists it, and reports its own removal.
  * The start uses its membership, but not its log. */
-inline ask_removed_mirror() {
+inline ask_removed_mirror(n) {
   awaits_removed_mirror = 0;
   if
   :: (answers & 4) && copy[1].id > 0 && copy[base].members[1] == copy[1].id && copy[1].members[1] != copy[1].id &&
@@ -233,6 +233,12 @@ inline ask_removed_mirror() {
      base = 1;
 #ifndef WITHOUT_REMOVED_MIRROR_CHECK
      awaits_removed_mirror = IS_LATER(1, latest) && LENGTH(copy[1].records) > LENGTH(copy[latest].records)
+#endif
+  /* --mirror lists it. */
+#ifndef WITHOUT_REMOVED_MIRROR_CHECK
+  :: HAS_ANSWERED(1) && latest == 1 && copy[base].members[1] != copy[1].id &&
+     !(HAS_ANSWERED(0) && LENGTH(copy[0].records) >= LENGTH(copy[1].records)) ->
+     awaits_removed_mirror = LENGTH(copy[1].records) > LENGTH(copy[n].records)
 #endif
   :: else
   fi;
@@ -277,7 +283,7 @@ inline list_mirror(n, m) {
 
 inline start_node(n, answering_addresses) {
   answers = answering_addresses; base = n; latest = n;
-  ask_mirror(0); ask_mirror(1); ask_removed_mirror();
+  ask_mirror(0); ask_mirror(1); ask_removed_mirror(n);
   base_members[0] = copy[base].members[0]; base_members[1] = copy[base].members[1];
   add_promised_member(0); add_promised_member(1);
   keeps_drops = KEEPS_DROPS(n);
@@ -285,8 +291,9 @@ inline start_node(n, answering_addresses) {
   :: (copy[n].epochs > 0 || (HAS_ANSWERED(0) && IS_ADMITTED(0)) || (HAS_ANSWERED(1) && IS_ADMITTED(1))) &&
      (base == n || base_members[0] + base_members[1] > 0) &&
      PERMITS_START(n, 0) && PERMITS_START(n, 1) ->
-     /* Without a rollback, that wait would be a needless outage. */
-     assert(!awaits_removed_mirror || is_rolled_back);
+     /* That wait would be a needless outage without a rollback, if no other node may have gone on. */
+     assert(!awaits_removed_mirror || is_rolled_back ||
+            (latest == 1 && (is_risk_accepted || copy[base].version < copy[2].version || copy[base].version < copy[3].version)));
      if
      :: MAY_OVERWRITE_NODE(n) && !awaits_removed_mirror &&
         (REPLACES_NODE(n) -> MAY_REPLACE_NODE : CAN_FENCE_SUCCESSOR(n)) ->

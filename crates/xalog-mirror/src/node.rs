@@ -14,8 +14,8 @@ use xalog_engine::{
     Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError, use_reserve,
 };
 use xalog_log::{
-    IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, Manifest, StoreId, get_epoch_counter,
-    metadata_file,
+    IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, Manifest, REPLICATED_PROPERTY,
+    StoreId, get_epoch_counter, metadata_file,
 };
 use xalog_platform::Environment;
 
@@ -193,6 +193,7 @@ impl MirroredNode {
         let files = StoreFiles::new(&self.environment, &self.data_directory);
         let store = OpenStore::new(engine.clone(), files, state);
         if !store.state.membership.members.is_empty() {
+            self.spawn_task(engine, store.mark_replicated());
             self.start_mirror_set(&store, &statuses);
         }
         *self.store.lock() = Some(store);
@@ -249,6 +250,22 @@ impl MirroredNode {
         Ok(())
     }
 
+    /// For a directory without state files. Opening the store reports a manifest that is missing or damaged. Blocks.
+    fn check_unreplicated(&self) -> Result<()> {
+        let directory = &self.data_directory;
+        let path = directory.join(LOG_DIRECTORY_NAME).join(MANIFEST_FILE_NAME);
+        match metadata_file::read::<Manifest>(&*self.environment.file_system, &path) {
+            Err(error @ LogError::Io { .. }) => Err(error.into()),
+            Ok(Some(manifest)) if manifest.properties.contains_key(REPLICATED_PROPERTY) => fail!(
+                Refused,
+                "{directory:?} is a copy of a replicated store, and has lost log/replica and log/replica.copy, so \
+                 another copy may have later records; empty it if it was a mirror or a group's member, pass --mirror \
+                 if it was the node, or run `xalog accept-data-loss` if no other copy exists"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     /// Also returns the tip that was compared with the mirrors. Returns `None` for a store that has never had one.
     async fn prepare_directory(
         self: &Arc<Self>,
@@ -260,7 +277,7 @@ impl MirroredNode {
         let job = move || {
             node.check_store_id()?;
             let state = match ReplicaState::read(&environment, &directory) {
-                Ok(None) if !has_addresses => return Ok(None),
+                Ok(None) if !has_addresses => return node.check_unreplicated().map(|()| None),
                 // The mirrors know the membership too, so the store is fetched like a damaged one.
                 Err(error @ LogError::Corrupted { .. }) if has_addresses => Err(error),
                 result => Ok(result?),

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use xalog_engine::mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, STALE_PROPERTY};
 use xalog_engine::use_reserve;
-use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId, get_epoch_counter};
+use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, REPLICATED_PROPERTY, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
 
 use crate::{
@@ -140,6 +140,8 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
         leave_membership(&mut state);
         state.role = Role::Node;
         state.write(&use_reserve(environment, data_directory), data_directory)?;
+    } else {
+        directory.set_property(REPLICATED_PROPERTY, None)?;
     }
     Ok((directory.get_identity().store_id, tip.sequence))
 }

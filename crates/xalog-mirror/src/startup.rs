@@ -141,7 +141,7 @@ impl Startup<'_> {
     }
 
     /// Asks the configured mirrors, and the members of the latest membership that anyone has. The last result has the
-    /// replies of the mirrors that only an earlier membership lists.
+    /// replies of the mirrors that it does not list, configured or not.
     async fn collect_statuses(&self) -> Result<(Membership, Statuses, Statuses)> {
         let mut replies: BTreeMap<String, Result<ReplicaStatus>> = BTreeMap::new();
         loop {
@@ -178,7 +178,7 @@ impl Startup<'_> {
             if unasked.is_empty() {
                 let removed_statuses = answers
                     .iter()
-                    .filter(|(address, status)| !required.contains(address) && !base.contains_id(status.id))
+                    .filter(|(_, status)| !base.contains_id(status.id))
                     .map(|(address, status)| ((*address).clone(), (*status).clone()))
                     .collect();
                 let mut statuses = Statuses::new();
@@ -384,13 +384,14 @@ impl Startup<'_> {
         statuses: &Statuses,
         removed_statuses: &Statuses,
     ) -> Result<()> {
-        let tips = statuses.values().map(|status| status.reached_tip).chain([self.replica.get_tip()]);
+        let members = statuses.values().filter(|status| base.contains_id(status.id));
+        let tips = members.map(|status| status.reached_tip).chain([self.replica.get_tip()]);
         let latest_tip = tips.max().flatten();
         let has_later_record =
             |tip: LogTip| latest_tip.is_none_or(|latest| tip > latest && tip.sequence > latest.sequence);
         let reason = "it was dropped, but has records that this directory and the remaining mirrors lack, so their \
-                      disks may be old; start the latest node's directory instead, or restart with this mirror in \
-                      --mirror to keep the records up to its drop, or give up those too with \
+                      disks may be old; start the latest node's directory instead, or keep the records up to the \
+                      drop with `xalog accept-data-loss` on that mirror's directory, or give up those too with \
                       `xalog drop-mirror --accept-split-brain-risk`";
         let reasons = removed_statuses
             .iter()

@@ -4,7 +4,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
-use xalog_mirror::{MirroredNode, drop_mirrors_offline, promote_mirror, protocol::MirrorPhase};
+use xalog_mirror::{
+    MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror, protocol::MirrorPhase,
+};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_simulation::DATA_DIRECTORY;
 
@@ -293,6 +295,33 @@ fn a_missing_or_damaged_state_file_is_restored_from_its_copy() {
 }
 
 #[test]
+fn a_copy_that_has_lost_both_state_files_serves_alone_only_after_an_accepted_loss() {
+    for (is_added_later, is_mirror) in [(false, false), (false, true), (true, false), (true, true)] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(usize::from(!is_added_later)).await;
+            if is_added_later {
+                setup.mirror_disks.push(SimulatedDisk::new(3));
+                setup.start_mirror(0);
+                add_mirror(setup.get_node(), 0).await;
+            }
+            setup.write_rows([1], Some(1)).await;
+            sleep(START_TIMEOUT).await;
+            setup.crash_node();
+            setup.stop_mirror(0);
+            let disk = if is_mirror { &setup.mirror_disks[0] } else { &setup.node_disk };
+            setup.node_disk = copy_files(disk, |path| !path.contains("/replica"));
+
+            let result = try_start(&setup.create_node_with_mirrors(0..0)).await.unwrap();
+            let error = result.expect_err("the copy serves alone").to_string();
+            assert!(error.contains("has lost log/replica"), "{error}");
+
+            accept_data_loss(&setup.create_environment(&setup.node_disk), Path::new(DATA_DIRECTORY)).unwrap();
+            try_start(&setup.create_node_with_mirrors(0..0)).await.unwrap().unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_replacement_waits_for_a_mirror_that_lacks_the_promise_of_the_latest_log() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(2).await;
@@ -383,7 +412,11 @@ fn a_promoted_mirror_restarts_without_a_decision_while_the_other_catches_up() {
 
 #[test]
 fn a_start_on_a_rolled_back_mirror_waits_if_a_dropped_mirror_has_later_records() {
-    for (is_promoted, has_later_record) in [(true, true), (false, true), (true, false), (false, false)] {
+    // `None` promotes the image. Otherwise an empty directory starts with that many mirrors in `--mirror`.
+    let listed_counts = [None, Some(1), Some(2)];
+    for (listed_count, has_later_record) in
+        listed_counts.into_iter().flat_map(|count| [(count, true), (count, false)])
+    {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(2).await;
             let image = setup.mirror_disks[0].fork(1);
@@ -395,17 +428,17 @@ fn a_start_on_a_rolled_back_mirror_waits_if_a_dropped_mirror_has_later_records()
             setup.wait_until("the removal", || !setup.get_mirror_status(1).has_joined()).await;
             setup.crash_node();
 
-            let node = if is_promoted {
+            let node = if let Some(listed_count) = listed_count {
+                setup.restart_mirror_on(0, image);
+                setup.node_disk = SimulatedDisk::new(3);
+                setup.create_node_with_mirrors(0..listed_count)
+            } else {
                 setup.stop_mirror(0);
                 image.crash_process();
                 promote_mirror(&setup.create_environment(&image), Path::new(DATA_DIRECTORY), &[], false)
                     .unwrap();
                 setup.node_disk = image;
                 setup.create_node_with_mirrors(0..0)
-            } else {
-                setup.restart_mirror_on(0, image);
-                setup.node_disk = SimulatedDisk::new(3);
-                setup.create_node_with_mirrors(0..1)
             };
             let accept_loss = async {
                 if has_later_record {

@@ -72,3 +72,4 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `verify_and_restore_both_refuse_a_backup_without_an_intact_role` first deletes `log/replica.copy` | As strict: the same assertions on the same files as before backups had [that copy](bugs/damaged-role-file-blocks-restore.md) |
 | The mock nodes of the three clients set `reports_expired_outcomes` | No assertion changes. Without it they are [refused as 0.2.0](bugs/import-into-0.2.0-overwrites-updates.md) |
 | `spawn_import_with_signal` signals a first run at its third save | As strict: that is the same save, because a first run now [also saves before its check](bugs/import-suspended-during-check-overwrites-updates.md) |
+| `clients_that_stop_reading_their_scans_…` opens further stalled streams until the pool is full | The same precondition, timeout and assertions. The pool once stayed below 128 MiB at a load average of 220. The cause is not established: pauses of the client or the node, and seven runs on one core, did not reproduce it. My first guess, eviction at 128 MiB, was wrong; that begins at 256 MiB |

@@ -275,7 +275,12 @@ async fn clients_that_stop_reading_their_scans_leave_another_client_its_group_co
     let mut writer = create_branch(&client, "writer").with_lock_timeout(LONG_TIMEOUT);
     writer.execute_and_commit(vec![put("large", vec![7; 512 << 10])]).await.unwrap();
     wait_until("unread responses fill their pool", async || {
-        get_metric("unsent_response_bytes").await >= 128 << 20
+        let is_full = get_metric("unsent_response_bytes").await >= 128 << 20;
+        // An overloaded node may refuse a scan or close a stalled connection, which then holds no response.
+        if !is_full {
+            stalled_streams.push(open_stream(&node, requests.clone()).await);
+        }
+        is_full
     })
     .await;
 

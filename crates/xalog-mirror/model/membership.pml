@@ -225,7 +225,7 @@ inline ask_mirror(m) {
 
 /* Bit 2 of `answers`: mirror 1 is asked only because an earlier membership lists it, and reports its own removal.
  * The start uses its membership, but not its log. */
-inline ask_removed_mirror(n) {
+inline ask_removed_mirror() {
   awaits_removed_mirror = 0;
   if
   :: (answers & 4) && copy[1].id > 0 && copy[base].members[1] == copy[1].id && copy[1].members[1] != copy[1].id &&
@@ -233,12 +233,6 @@ inline ask_removed_mirror(n) {
      base = 1;
 #ifndef WITHOUT_REMOVED_MIRROR_CHECK
      awaits_removed_mirror = IS_LATER(1, latest) && LENGTH(copy[1].records) > LENGTH(copy[latest].records)
-#endif
-  /* --mirror lists it. */
-#ifndef WITHOUT_REMOVED_MIRROR_CHECK
-  :: HAS_ANSWERED(1) && latest == 1 && copy[base].members[1] != copy[1].id &&
-     !(HAS_ANSWERED(0) && LENGTH(copy[0].records) >= LENGTH(copy[1].records)) ->
-     awaits_removed_mirror = LENGTH(copy[1].records) > LENGTH(copy[n].records)
 #endif
   :: else
   fi;
@@ -283,9 +277,15 @@ inline list_mirror(n, m) {
 
 inline start_node(n, answering_addresses) {
   answers = answering_addresses; base = n; latest = n;
-  ask_mirror(0); ask_mirror(1); ask_removed_mirror(n);
+  ask_mirror(0); ask_mirror(1); ask_removed_mirror();
   base_members[0] = copy[base].members[0]; base_members[1] = copy[base].members[1];
   add_promised_member(0); add_promised_member(1);
+#ifndef WITHOUT_REMOVED_MIRROR_CHECK
+  /* The same if --mirror lists the removed mirror. */
+  awaits_removed_mirror = awaits_removed_mirror ||
+    (latest == 1 && base_members[1] != copy[1].id && LENGTH(copy[1].records) > LENGTH(copy[n].records) &&
+     !(HAS_ANSWERED(0) && LENGTH(copy[0].records) >= LENGTH(copy[1].records)));
+#endif
   keeps_drops = KEEPS_DROPS(n);
   if
   :: (copy[n].epochs > 0 || (HAS_ANSWERED(0) && IS_ADMITTED(0)) || (HAS_ANSWERED(1) && IS_ADMITTED(1))) &&

@@ -108,15 +108,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Open
 
+- [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
-- [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
-- [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
+- [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
-- [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
+- [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md) (open, in part)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md) (open, in part)
+- [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
-- [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (open, in part)
@@ -141,10 +141,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
-- [A silent node delays Narayana's recovery of the others](bugs/narayana-silent-node-delays-recovery.md)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
+- [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
+- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
@@ -152,20 +153,23 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
-- [The runbook's first option for a stale group never serves](bugs/stale-group-runbook-never-serves.md)
-- [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md)
+- [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
+- [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md)
+- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)
 
 ### Closed
 
 - [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
+- [`accept-data-loss` fails on a full volume, although the reserve is intact](bugs/accept-data-loss-ignores-reserve.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
+- [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
@@ -178,6 +182,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An interrupt blocks Atomikos's commit for ever, or makes a known outcome unknown](bugs/atomikos-interrupt-hangs-commit.md)
 - [Atomikos deletes a commit while a database's pool is not registered](bugs/atomikos-late-pool-splits-booking.md)
 - [Atomikos's nested transactions split bookings and backups, and leave branches in doubt](bugs/atomikos-nested-transactions.md)
+- [Atomikos reports a commit that PostgreSQL has rolled back after a caught SQL error](bugs/atomikos-one-phase-commit-hides-rollback.md)
 - [Another Atomikos application in the log directory keeps a JVM from restarting](bugs/atomikos-other-jvm-blocks-restart.md)
 - [Under Atomikos, another manager's log claims the transactions of a lost log](bugs/atomikos-other-managers-tmlog-claims-branches.md)
 - [Atomikos's recovery rolls back branches of a running transaction, which then commits elsewhere](bugs/atomikos-recovery-rolls-back-live-transaction.md)
@@ -185,6 +190,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md)
 - [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
 - [An Atomikos JVM cannot restart after another in its directory has registered a further node](bugs/atomikos-shared-directory-blocks-restart.md)
+- [After Atomikos's shutdown, a running booking commits its PostgreSQL half alone](bugs/atomikos-shutdown-commits-database-half.md)
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
@@ -196,12 +202,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
 - [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
+- [A checkpoint ends the node if no file descriptor is free for a moment](bugs/checkpoint-exits-without-descriptors.md)
 - [Checkpoints of many in-doubt branches exceeded the memory bound, also after a restart](bugs/checkpoint-of-in-doubt-branches-memory.md)
 - [One failed read of an intact checkpoint deleted it](bugs/checkpoint-read-error-deletes-index.md)
 - [One failed read of the cleaner's output stopped the node](bugs/cleaner-read-error-stops-node.md)
+- [The cleaner recycles a segment with a bad sector, and the node then cannot restart](bugs/cleaner-recycles-bad-sector.md)
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
+- [`RecordRestores` could replace the manifest of a closed log](bugs/closed-log-records-restores.md)
 - [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
@@ -218,9 +227,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One damaged bit in the leader's checkpoint deleted the index of both followers](bugs/damaged-checkpoint-deletes-every-index.md)
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
+- [One damaged bit in a backup's `log/replica` makes `restore` copy nothing](bugs/damaged-role-file-blocks-restore.md)
 - [A segment with a damaged live value keeps every later tombstone](bugs/damaged-value-pins-tombstones.md)
 - [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
+- [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [After a timeout under Narayana, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-timeout-commits-database-half.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
 - [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
@@ -230,10 +241,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
+- [A store served without rows that a dropped mirror still had](bugs/dropped-mirror-has-later-records.md)
 - [A node started alone on the word of a mirror that it was dropping](bugs/dropping-witness-hides-promotion.md)
+- [The dry run of a delete holds locks beyond every branch timeout](bugs/dry-run-ignores-branch-timeout.md)
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
+- [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
@@ -245,6 +259,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
+- [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
@@ -260,10 +275,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
+- [`import` silently drops a CSV row whose key and value are whitespace](bugs/import-drops-whitespace-rows.md)
 - [A superseded import recreated its progress file, and every later import failed](bugs/import-fenced-run-blocks-file.md)
+- [A client takes an expired commit on a node of 0.2.0 for a rollback](bugs/import-into-0.2.0-overwrites-updates.md)
 - [The upgrade rolls back a logged commit whose record is damaged or deleted](bugs/import-omits-damaged-record.md)
 - [Import dropped rows and altered values when text followed a closing quote](bugs/import-stray-quote.md)
+- [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
+- [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
@@ -295,8 +314,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
+- [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
+- [A start adopted a dropped mirror's log if `--mirror` listed it](bugs/listed-dropped-mirror-skips-the-wait.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
 - [Key locks took twice the memory that they were charged](bugs/lock-memory-undercharged.md)
 - [A write with a long `--lock-timeout` reports a final refusal](bugs/long-lock-timeout-exit-status.md)
@@ -304,6 +325,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [An inline sync wrote the manifest, so a lack of file descriptors blocked a request thread](bugs/manifest-write-blocks-request-thread.md)
+- [A copy that had lost both state files served alone](bugs/member-without-both-replica-files.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [A catch-up from an old mirror erases an accepted loss, and recovery then splits commits](bugs/mirror-erases-accepted-loss.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
@@ -325,6 +347,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
 - [Narayana throws `RollbackException` for a transaction that then commits](bugs/narayana-reports-rollback-of-commit.md)
 - [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
+- [A silent node delays Narayana's recovery of the others](bugs/narayana-silent-node-delays-recovery.md)
 - [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
@@ -341,7 +364,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
 - [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
-- [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
 - [Another manager's old log makes a new log claim the transactions of a lost one](bugs/other-managers-old-log-claims-lost-log.md)
@@ -368,6 +390,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
 - [A segment that the cleaner once found damaged was never cleaned again](bugs/repaired-segment-is-never-cleaned.md)
 - [A follower listed an incarnation twice, and the store then contradicted its own history](bugs/repeated-incarnation-marks-store-stale.md)
+- [`replace-member` and `add-mirror` never returned while the new copy kept failing](bugs/replace-member-never-returns.md)
 - [A replaced leader answers from its stale state](bugs/replaced-leader-answers-writes.md)
 - [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
 - [A mirrored or restored node read its whole log before it used the copy of its checkpoint](bugs/replica-ignores-checkpoint-copy.md)
@@ -394,7 +417,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
 - [An upgraded JVM fails to start while a JVM of 0.2.0 books in the same directory](bugs/shared-directory-import-fails-under-load.md)
 - [A short catch-up from a mirror drops an accepted loss](bugs/short-catch-up-drops-accepted-loss.md)
+- [`restore` copies nothing if a short segment has lost only unused bytes](bugs/short-padding-restores-nothing.md)
+- [A node writes into a truncated spare segment, and then never starts again](bugs/short-spare-segment-blocks-restart.md)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
+- [A slow clock at an upgrade makes an expired commit look rolled back](bugs/slow-clock-at-upgrade-proves-rollback.md)
 - [An old decision log that has run with a slow clock splits a commit of a lost run](bugs/slow-clock-hides-lost-run.md)
 - [After `accept-data-loss` with an unset clock, one old client marks the store stale again](bugs/slow-clock-lets-client-undo-accepted-loss.md)
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
@@ -404,6 +430,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
+- [The runbook's first option for a stale group never served](bugs/stale-group-runbook-never-serves.md)
 - [The leader hint of an earlier search gives a pinned client a final `STALE_STORE` from a healthy group](bugs/stale-leader-hint-ends-search.md)
 - [The procedures for a stale disk and an accepted loss leave out the other copies](bugs/stale-replicated-store-procedure.md)
 - [A follower whose disk stalled during its catch-up filled the leader's volume](bugs/stalled-catch-up-fills-leader.md)
@@ -428,6 +455,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
+- [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
 - [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
 - [A fleet restore that is killed twice does not resume](bugs/twice-interrupted-fleet-restore-is-refused.md)
 - [An image from a mirror's first copy passed the test for a rollback](bugs/unadmitted-mirror-image-hides-successor.md)
@@ -450,4 +478,3 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
 - [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)
-- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)

@@ -2,7 +2,7 @@
 
 mod snapshots;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -127,7 +127,7 @@ impl Session<'_> {
 
     async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
         let (set, link) = (self.set, self.set.connect(self.address)?);
-        let status = set.obtain_promise(self.address, &link).await?;
+        let status = self.report_if_slow("handshake", set.obtain_promise(self.address, &link)).await?;
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
         let pin = SegmentPin::new(set.engine.get_log().get_directory());
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
@@ -141,7 +141,8 @@ impl Session<'_> {
         let job = move || Ok(status.tip.filter(is_near).filter(is_prefix));
         let (tip, pin) = match run_blocking(&set.node.environment, job).await?.zip(Some(pin)) {
             Some(tip_and_pin) => {
-                self.refresh_space_report(&link).await;
+                self.report_if_slow("space report", self.refresh_space_report(&link)).await;
+                self.update(|mirror| mirror.session_error = None);
                 tip_and_pin
             }
             None => {
@@ -162,6 +163,19 @@ impl Session<'_> {
             result = self.publish_membership(&link) => result,
             result = self.send_checkpoints(&link) => result,
         }
+    }
+
+    /// For a step that no heartbeat accompanies. Sets `session_error` if it outlasts [`HEARTBEAT_TIMEOUT`], so that a
+    /// command stops waiting. The step continues: a slow disk would never finish one that starts again after each timeout.
+    async fn report_if_slow<T>(&self, step_name: &str, step: impl Future<Output = T>) -> T {
+        let mut step = pin!(step);
+        if let Ok(result) = timeout(HEARTBEAT_TIMEOUT, &mut step).await {
+            return result;
+        }
+        let error = format!("its {step_name} has not finished within {HEARTBEAT_TIMEOUT:?}");
+        tracing::warn!(address = self.address, error, "still waiting for a mirror");
+        self.update(|mirror| mirror.session_error = Some(error));
+        step.await
     }
 
     /// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.

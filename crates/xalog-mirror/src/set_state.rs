@@ -39,7 +39,7 @@ pub struct MirrorState {
     pub confirmed_round: u64,
     /// Set while a session streams batches.
     pub sender: Weak<Mutex<AppendSender>>,
-    /// Why the latest session ended, until the next has begun.
+    /// Why the latest session ended, until the next has begun, or which of its first steps is overdue.
     pub session_error: Option<String>,
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,

@@ -1,13 +1,14 @@
-//! One of two mirrors confirms batches, but its snapshots are late.
+//! One of two mirrors is slow to begin a session, or confirms batches while its snapshots are late.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xalog_platform::simulated_scheduler::build_runtime;
+use xalog_mirror::protocol::MirrorPhase;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
 use xalog_simulation::requests::{build_execute, build_put};
 
-use crate::mirror_setup::{CAPACITY, Setup, count_rows};
+use crate::mirror_setup::{CAPACITY, Setup, add_mirror, count_rows, start_idle_store};
 use crate::mirror_space::commit_when_admitted;
 
 #[test]
@@ -93,5 +94,42 @@ fn values_are_accepted_while_a_mirror_stalls_within_its_cleaning_budget() {
         let setup = start_on_equal_volumes().await;
         setup.network.state.lock().stalled_write_index = Some(0);
         overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+/// `xalog add-mirror` and `xalog replace-member` wait for as long as no mirror has an error.
+fn assert_mirror_is_unreachable(setup: &Setup, index: usize, expected_text: &str) {
+    let mirror = setup.get_node().list_mirrors().remove(index);
+    assert_eq!(mirror.phase, MirrorPhase::Unreachable, "{mirror:?}");
+    assert!(mirror.last_error.as_ref().unwrap().contains(expected_text), "{mirror:?}");
+}
+
+#[test]
+fn a_new_mirror_has_an_error_during_a_slow_promise_and_then_joins() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.mirror_disks.push(SimulatedDisk::new(1));
+        setup.start_mirror(1);
+        setup.network.state.lock().promise_delay = Duration::from_secs(60);
+        add_mirror(setup.get_node(), 1).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_mirror_is_unreachable(&setup, 1, "handshake");
+        let is_counting = || {
+            let mirror = setup.get_node().list_mirrors().remove(1);
+            (mirror.phase, mirror.last_error) == (MirrorPhase::Counting, None)
+        };
+        setup.wait_until("the admission", is_counting).await;
+    });
+}
+
+#[test]
+fn a_mirror_has_an_error_while_the_first_space_report_of_its_session_stalls() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.crash_node();
+        setup.network.state.lock().stalled_report_index = Some(0);
+        setup.start_node().await;
+        sleep(Duration::from_secs(10)).await;
+        assert_mirror_is_unreachable(&setup, 0, "space report");
     });
 }

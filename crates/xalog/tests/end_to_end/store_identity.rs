@@ -83,6 +83,55 @@ async fn a_recently_restored_group_refuses_only_the_client_of_a_restored_copy() 
     assert_ne!(error_code, Some(ErrorCode::StaleStore), "the group is marked as stale");
 }
 
+/// Serves an image of the disk of `node` for one start, and then the current disk again. Returns the point of a client
+/// that has written nothing to the image.
+async fn get_point_of_reverted_disk(node: &mut TestNode) -> HistoryPoint {
+    let data_directory = node.process.data_directory.clone();
+    let [image, current_disk] = ["image", "current"].map(|name| node.directory.path().join(name));
+    node.process.kill().unwrap();
+    copy_directory(&data_directory, &image);
+    node.process.start().unwrap();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.kill().unwrap();
+    std::fs::rename(&data_directory, &current_disk).unwrap();
+    std::fs::rename(&image, &data_directory).unwrap();
+    node.process.start().unwrap();
+    let point = get_point(&node.create_client()).await;
+    node.process.kill().unwrap();
+    std::fs::rename(&data_directory, &image).unwrap();
+    std::fs::rename(&current_disk, &data_directory).unwrap();
+    node.process.start().unwrap();
+    point
+}
+
+/// An open bug: see `journal/bugs/client-of-reverted-disk-stops-current-disk.md`.
+#[tokio::test]
+#[should_panic(expected = "the current disk is marked as stale")]
+async fn the_current_disk_serves_after_a_reader_of_the_reverted_disk_reconnects() {
+    let mut node = TestNode::start();
+    let known_point = Some(get_point_of_reverted_disk(&mut node).await);
+    let client = node.create_client();
+    let _ = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    let error_code = try_get(&client, "key").await.err().and_then(|error| error.get_code());
+    assert_ne!(error_code, Some(ErrorCode::StaleStore), "the current disk is marked as stale");
+}
+
+/// "A stale or lost disk" in `docs/runbook.md`.
+#[tokio::test]
+async fn after_an_accepted_loss_the_current_disk_refuses_only_the_client_of_the_reverted_disk() {
+    let mut node = TestNode::start();
+    let known_point = Some(get_point_of_reverted_disk(&mut node).await);
+    let request = GetStoreInfoRequest { known_point, ..Default::default() };
+    assert_refused(node.create_client().get_store_info(request.clone()).await, ErrorCode::StaleStore);
+    node.process.kill().unwrap();
+    let data_directory = node.process.data_directory.to_str().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", data_directory]).assert_success();
+    node.process.start().unwrap();
+    let result = node.create_client().get_store_info(request).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
+    assert_eq!(node.run_command(&["get", "key"]).stdout.trim(), "value");
+}
+
 #[tokio::test]
 async fn a_refused_session_fences_no_stream() {
     let node = TestNode::start();

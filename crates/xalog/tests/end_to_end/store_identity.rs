@@ -1,6 +1,6 @@
 //! Clients that meet another store, or that have used a copy of the right one.
 
-use std::time::Duration;
+use std::{process::Command, time::Duration};
 
 use xalog_client::{Client, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
@@ -89,7 +89,7 @@ async fn get_point_of_reverted_disk(node: &mut TestNode) -> HistoryPoint {
     let data_directory = node.process.data_directory.clone();
     let [image, current_disk] = ["image", "current"].map(|name| node.directory.path().join(name));
     node.process.kill().unwrap();
-    copy_directory(&data_directory, &image);
+    assert!(Command::new("cp").arg("-a").args([&data_directory, &image]).status().unwrap().success());
     node.process.start().unwrap();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     node.process.kill().unwrap();

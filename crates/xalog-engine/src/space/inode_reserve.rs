@@ -7,6 +7,8 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    thread,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -18,6 +20,9 @@ pub const INODE_RESERVE_DIRECTORY_NAME: &str = "reserve.inodes";
 pub const RESERVED_INODE_COUNT: u64 = 64;
 /// The second half.
 pub const BACKGROUND_INODE_COUNT: u64 = RESERVED_INODE_COUNT / 2;
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// For a whole operation, because another process may take each released inode.
+const MAX_RELEASE_POLL_COUNT: u32 = 100;
 
 pub struct InodeReserve {
     file_system: Arc<dyn FileSystem>,
@@ -124,6 +129,7 @@ impl InodeReserve {
             return result;
         }
         let (_guard, mut result) = (self.change_lock.lock(), operation());
+        let mut remaining_poll_count = MAX_RELEASE_POLL_COUNT;
         while is_refused(&result)
             && self.get_missing_count() < RESERVED_INODE_COUNT
             && self.count_free_inodes()? == Some(0)
@@ -134,8 +140,48 @@ impl InodeReserve {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             }
-            result = operation();
+            // XFS frees an unlinked inode in the background. Without this wait, one operation deletes many files.
+            loop {
+                let is_released = self.count_free_inodes()? != Some(0);
+                result = operation();
+                if !is_refused(&result) || is_released || remaining_poll_count == 0 {
+                    break;
+                }
+                remaining_poll_count -= 1;
+                thread::sleep(RELEASE_POLL_INTERVAL);
+            }
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use xalog_platform::simulated_disk::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn an_operation_deletes_one_file_if_its_inode_is_released_late() {
+        let disk = SimulatedDisk::new(1);
+        let (file_system, directory) = (disk.get_file_system(), Path::new("/data"));
+        file_system.create_directory(directory).unwrap();
+        disk.set_max_file_count(RESERVED_INODE_COUNT);
+        let reserve = InodeReserve::new(file_system.clone(), directory);
+        reserve.load().and_then(|()| reserve.refill()).unwrap();
+        // An open handle keeps the inode of an unlinked file allocated.
+        let open_file = |number| file_system.open_for_reading(&reserve.get_path(number)).unwrap();
+        let handles = RefCell::new(Vec::from_iter((0..RESERVED_INODE_COUNT).map(open_file)));
+        let attempt_count = Cell::new(0);
+        let create_file = || {
+            if attempt_count.replace(attempt_count.get() + 1) == 10 {
+                handles.borrow_mut().clear();
+            }
+            file_system.create_file(&directory.join("new"))
+        };
+        reserve.run_with_inode(create_file).unwrap();
+        assert_eq!(reserve.get_missing_count(), 1);
     }
 }

@@ -743,8 +743,8 @@ fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
     });
 }
 
-/// XFS frees an unlinked inode in the background. Open handles stand for that delay, and nothing stands for the loss
-/// of the freed inodes. See `journal/bugs/xfs-loses-inode-reserve.md`.
+/// XFS frees an unlinked inode in the background. Open handles stand for a delay that exceeds the reserve's wait.
+/// See `journal/bugs/xfs-loses-inode-reserve.md`.
 #[test]
 #[should_panic(expected = "one new file has consumed the reserved inodes")]
 fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {

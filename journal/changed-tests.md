@@ -26,7 +26,6 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `recordcheck` has no `-strict`, unlike the checker that it came from | Three of the four tolerated deviations are now always anomalies. A [first `Execute` that repeats after a restart](bugs/k65-duplicate-first-execute.md) is only counted, as by that checker's default. Its faults, limits and workload are kept |
 | For Atomikos, `ApplicationFixture.runRecoveryScan` logs a finished transaction instead of an empty `tmlog` (a9798da) | An empty log no longer claims orphans, which is the [cost of the fix](bugs/atomikos-other-managers-tmlog-claims-branches.md). The scan must still roll back its orphan, and `LogImportTest` requires that an empty log claims nothing |
 | `membership.pml` stops counting a replaced directory before it asks the witness (f143c31) | Fewer schedules, as in `handshake.rs`. No invariant changes. Its four runs with pending drops had left `model/check` with f21de63. They are restored, and pass |
-| `a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_1_through_version_2` saves an uptime of an hour instead of ten minutes | Same assertions. It required a proof from a step of the wall clock alone, which is [a wrong answer](bugs/slow-clock-at-upgrade-proves-rollback.md) after a slow clock. By its author's reading |
 
 ## As strict or stricter
 
@@ -60,16 +59,30 @@ A failing fault test calls for a fix of the system. A test that is itself wrong 
 | `FullNodeTest` uses `MockNode`, and the planted bug `repair-reads-old-state` is refreshed | The same assertions and the same fault. Neither was run for this review |
 | The tests of replacements, `failover.pml` and the group simulation (f21de63) | As before: that commit [was undone](bugs/elected-version-lets-new-member-join.md), so `removed_member_that_has_restarted_is_no_witness` has its strict form again |
 | `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver` asks the node whether it refuses rollbacks (aef6671) | As strict: only the setup changes, and no timeout or assertion does. The old wait required an unknown outcome, which a retried rollback can avoid. Without the fix, the last 200 bookings would still have unknown outcomes. Neither case was run for this review |
-| `proven_rollback_of_a_vote_of_release_0_1_…` is an expected failure (5ebb4dc) | The same assertion, for an [outage that is open again](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) because its fix [split a transaction](bugs/expired-0.1.0-commit-is-rolled-back.md). Coverage is weaker: no passing test needs `is_verified` now. A case whose sibling has a recorded rollback would cover it |
+| `proven_rollback_of_a_vote_of_release_0_1_…` is an expected failure (5ebb4dc) | The same assertion, for an [outage that is open again](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) because its fix [split a transaction](bugs/expired-0.1.0-commit-is-rolled-back.md). `restored_vote_of_release_0_1_follows_the_rollback_of_its_sibling` has since restored the coverage of `is_verified` |
 | The test of a clock behind an earlier loss calls `restore_twice_after_accepted_loss` (cb2d036) | As strict: the same clock offsets and assertions. A second restore after 10 minutes is a new expected failure, for an [open bug](bugs/slow-clock-step-blocks-second-restore.md) |
 | `OrphanResolverTest`: the manager can throw once from `lacksRecord` (05cc63f) | As strict: only the new test enables the exception, and each test has its own instance |
-| `DatabaseBranchTest` and `DatabaseProcess` take a manager (20783f8) | Stricter: Narayana keeps its steps, setup and assertions. Atomikos adds the `autosave` case and two expected failures of an [open bug](bugs/caught-sql-error-splits-booking.md). No passing case became an expected failure. None was run for this review |
+| `DatabaseBranchTest` and `DatabaseProcess` take a manager (20783f8) | Stricter: Narayana keeps its steps, setup and assertions. Atomikos adds the `autosave` case and two expected failures of a [bug that has since been fixed](bugs/caught-sql-error-splits-booking.md). No passing case became an expected failure. None was run for this review |
 | `XalogAutoConfigurationTest`: the router's key is `xa` instead of null, and `createParentContext` builds the parent (c714f84) | As strict: in the old test that key has no target, so the router still falls back to the XA pool. The assertions and the parent's bean are the same |
-| The starter's tests run without `TimeoutCheck`, because DBCP is on their class path (2aa9919) | No assertion changes, and none of the older tests waits for a JTA timeout. Coverage is weaker: only the client's tests, such as `DatabaseBranchTest`, install the check now. The new expected failure shows a [split that is open again](bugs/narayana-timeout-commits-database-half.md), which the README lists |
-| `knownBugDbcpConnectionInARollbackOnlyTransactionCommits` became `dbcpConnectionInARollbackOnlyTransactionIsRefused` | Stricter, by its author's reading: [the bug](bugs/dbcp-rollback-only-commits-database-half.md) is fixed, so it requires that no table exists and no connection leaks |
-| `a_majority_of_a_group_has_a_restore_once_it_is_recorded` is no longer an expected failure, and repeats a call that fails | The same assertion follows every successful call. The call now [waits for the followers](bugs/failover-keeps-outdated-restore-record.md), and can time out on a slow disk |
-| `counter_threads` ends a process after 1,500 commits and one cleaned segment, without waiting for the first `clean_log` to return | The same assertions and minimum work. With 256-byte tables, the clients added files faster than that call finished, so 40 seeds had not ended after 107 minutes; they now take 11 on a loaded machine |
+| The starter's tests run without `TimeoutCheck`, because DBCP is on their class path (2aa9919) | No assertion changes, and none of the older tests waits for a JTA timeout. Coverage was weaker until [the split was fixed](bugs/narayana-timeout-commits-database-half.md); the check is now installed with DBCP too |
+
+## Changes after 233d2dc
+
+A model that wrote none of these changes checked each one in `233d2dc..6b5c5110`, by reading unless a row names a run. No seed, timeout or limit has changed. The first four rows accept more than before.
+
+| Change | Verdict |
+|---|---|
+| `counter_threads` ends a process after 1,500 commits and one cleaned segment, instead of a whole `clean_log` and at least 1,500 commits (592733b9) | The same assertions, but a smaller guaranteed workload: a `clean_log` that never returns under load now passes. With 256-byte tables, the clients added files faster than that call finished, and the author's 40 seeds had not ended after 107 minutes. In one run of the two default seeds, all 14 processes still completed a `clean_log`. The planted bug `threads-counter-unlocked-before-insert` still fails seed 0 |
+| `clients_that_stop_reading_their_scans_…` opens further stalled streams until the pool is full (3fa3a0e4) | The same threshold, timeout and assertions on group commit. It no longer fails if the first 140 streams lose their responses, which no promise excludes. The pool once stayed below 128 MiB at a load average of 220, and **the cause is not established**: pauses of the client or the node, and seven runs on one core, did not reproduce it. Eviction begins only at 256 MiB |
+| `a_rollback_of_an_unknown_xid_is_unproven_after_an_upgrade_from_version_1_through_version_2` saves an uptime of an hour instead of ten minutes (6d4b23ba) | The same assertions, and weaker for availability. It required a proof from a step of the wall clock alone, which is [a wrong answer](bugs/slow-clock-at-upgrade-proves-rollback.md) after a slow clock. A new test requires that such a step proves nothing |
+| `a_majority_of_a_group_has_a_restore_once_it_is_recorded` is no longer an expected failure, and repeats a call that fails (cb6c8f2e) | The same assertion follows every successful call. The call now [waits for the followers](bugs/failover-keeps-outdated-restore-record.md), and can time out on a slow disk, so an occasional failure of it passes |
+| `knownBugDbcpConnectionInARollbackOnlyTransactionCommits` became `dbcpConnectionInARollbackOnlyTransactionIsRefused` | Stricter: [the bug](bugs/dbcp-rollback-only-commits-database-half.md) is fixed, so it requires that no table exists and no connection leaks |
+| `dbcpRefusesAConnectionAfterTheTimeout` became `dbcpConnectionFromAfterTheTimeoutRollsBack` | As strict: a timed-out transaction now [stays active](bugs/narayana-timeout-commits-database-half.md), so DBCP enlists the connection. The test still requires that none leaks, and also that the commit fails and no table exists |
+| The Java tests wait for a timeout in Narayana's reaper, instead of the transaction's status | As strict: the status no longer shows a timeout. A wait that ended early would let the commit succeed, which fails the tests that commit |
+| The expected failures for a caught SQL error, a suspended transaction's timeout, DBCP's earlier statement, a bad sector in a dead value, failed deletes of existing rows, two read errors in a restore, a segment missing before the checkpoint, fast writes without inodes, and a new mirror with room became normal tests | Each keeps its assertion or a stronger one. The missing segment's test has 200 rows instead of 100, adds a short segment, and reads every row |
+| `membership.pml` has the wait for a removed mirror, and a variant with a lost node | As strict: the modelled protocol changes, and no earlier invariant, bound or run does. A new assertion limits the wait, and the variant without it must fail |
 | `verify_and_restore_both_refuse_a_backup_without_an_intact_role` first deletes `log/replica.copy` | As strict: the same assertions on the same files as before backups had [that copy](bugs/damaged-role-file-blocks-restore.md) |
-| The mock nodes of the three clients set `reports_expired_outcomes` | No assertion changes. Without it they are [refused as 0.2.0](bugs/import-into-0.2.0-overwrites-updates.md) |
+| The mock nodes of the three clients set `reports_expired_outcomes` | As strict: no assertion changes. Without it they are [refused as 0.2.0](bugs/import-into-0.2.0-overwrites-updates.md), which each client now tests |
 | `spawn_import_with_signal` signals a first run at its third save | As strict: that is the same save, because a first run now [also saves before its check](bugs/import-suspended-during-check-overwrites-updates.md) |
-| `clients_that_stop_reading_their_scans_…` opens further stalled streams until the pool is full | The same precondition, timeout and assertions. The pool once stayed below 128 MiB at a load average of 220. The cause is not established: pauses of the client or the node, and seven runs on one core, did not reproduce it. My first guess, eviction at 128 MiB, was wrong; that begins at 256 MiB |
+| `tolerate_full_mirrors` has no allowance after a start, and `check-upgrade` requires the refusal of 0.2.0 | Stricter |
+| The simulated network has `is_call_lost`, and the planted bug `directed-retained-log-not-awaited` is refreshed | As strict: the filter is off by default and draws no random number, and the patch plants the same fault. Every patch applies |

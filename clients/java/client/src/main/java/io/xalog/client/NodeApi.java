@@ -162,16 +162,26 @@ final class NodeApi {
         }
     }
 
+    /** One fast failure proves nothing, because the scan may have joined a connection attempt that was expiring. */
     private void probeScan() {
+        if (!tryScan()) {
+            tryScan();
+        }
+        slowScanFailure.set(null);
+    }
+
+    /** Returns false after a fast failure, and throws a slow one. */
+    private boolean tryScan() {
         long startNanos = System.nanoTime();
         try {
             recover();
+            return true;
         } catch (XalogException exception) {
             if (isSlowScan(startNanos)) {
                 throw exception;
             }
+            return false;
         }
-        slowScanFailure.set(null);
     }
 
     private static boolean isSlowScan(long startNanos) {

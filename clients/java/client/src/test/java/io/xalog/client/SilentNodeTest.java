@@ -36,4 +36,27 @@ class SilentNodeTest extends NodeFixture {
             }
         });
     }
+
+    /** The scan starts a connection attempt, which expires just after the scan and fails the probe at once. */
+    @Test
+    void scansKeepFailingWithoutARequestAfterAConnectionAttemptExpires() throws Exception {
+        node.getProcess().sendSignal("STOP");
+        try {
+            useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofSeconds(2)));
+            XAResource recoveryResource = new XalogXaResource(client, (listedXid, context) -> true);
+            // Ends the attempt that the new client has started. This resource starts no probe.
+            assertXaError(XAException.XAER_RMFAIL, () -> recoverXids(client.createSession().getXAResource()));
+            // A scan that joins an expiring attempt fails fast and starts no probe either, so it takes up to two.
+            for (int index = 0; index < 2; index++) {
+                assertXaError(XAException.XAER_RMFAIL, () -> recoverXids(recoveryResource));
+            }
+            for (int index = 0; index < 20; index++) {
+                Thread.sleep(50);
+                String message = assertThrows(XAException.class, () -> recoverXids(recoveryResource)).getMessage();
+                assertTrue(message.contains("has answered no scan since"), message);
+            }
+        } finally {
+            node.getProcess().sendSignal("CONT");
+        }
+    }
 }

@@ -8,6 +8,6 @@ Scripts: none
 - **Cause:** DBCP ignores the `RollbackException` that JTA requires from an enlistment in that status.
 - **Fix:** Under Narayana, the first lookup of a transaction replaces it by the subclass `GuardedTransaction`. If DBCP is on the stack, that turns the `RollbackException` into an `IllegalStateException`, after which DBCP discards the connection and throws `SQLException`. Other callers see no change, and an enlisted connection stays usable. Atomikos's transactions and Narayana's imported ones cannot be subclassed, so there DBCP's lookup of a rollback-only transaction fails.
 - **Cost:** Under Atomikos and in an imported transaction, an enlisted DBCP connection also creates no statement after `setRollbackOnly`. The client recognizes DBCP by its package name.
-- **Not covered:** If DBCP has a `TransactionSynchronizationRegistry`, Narayana refuses its listener first. On real processes nothing commits, but DBCP leaks that connection. The client takes no part in those calls.
+- **Not covered:** If DBCP has a `TransactionSynchronizationRegistry`, Narayana refuses its listener before the enlistment. [A later fix](dbcp-registry-commits-after-refusal.md) therefore refuses in the lookup.
 - **Options that lost:** Keeping the transaction active, as [after a timeout](narayana-timeout-commits-database-half.md), would hide the application's own mark from `getStatus()`, which Spring reads. Refusing DBCP in the starter misses plain Narayana. Failing the lookup in every transaction would also fail the cleanup calls of a framework on an enlisted connection.
 - **Test:** `DatabaseBranchTest.dbcpCommitsNothingInARollbackOnlyTransaction` and `XalogAutoConfigurationTest.dbcpConnectionInARollbackOnlyTransactionIsRefused`.

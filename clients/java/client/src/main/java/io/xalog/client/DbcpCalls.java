@@ -12,9 +12,19 @@ public final class DbcpCalls {
     private DbcpCalls() {
     }
 
-    /** Walks the stack, so call it only in a rollback-only transaction. The name also matches Tomcat's copy. */
+    /** Walks the stack, so call it only in a rollback-only transaction. */
     public static boolean isCalledByDbcp() {
-        return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().contains(".dbcp2.managed.")));
+        return StackWalker.getInstance().walk(frames -> frames.anyMatch(DbcpCalls::isDbcpFrame));
+    }
+
+    /** Like {@link #isCalledByDbcp}, for one of DBCP's methods. */
+    public static boolean isCalledByDbcpMethod(String methodName) {
+        return StackWalker.getInstance().walk(
+                frames -> frames.anyMatch(frame -> isDbcpFrame(frame) && frame.getMethodName().equals(methodName)));
+    }
+
+    /** The package name also matches Tomcat's copy. */
+    private static boolean isDbcpFrame(StackWalker.StackFrame frame) {
+        return frame.getClassName().contains(".dbcp2.managed.");
     }
 }

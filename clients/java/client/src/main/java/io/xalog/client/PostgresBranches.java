@@ -39,45 +39,57 @@ public final class PostgresBranches {
      * after the last statement of xid's transaction and before its first prepare.
      */
     public static void checkNotAborted(XAResource resource, Xid xid) {
+        if (listTransactionStates(resource, xid).contains("FAILED")) {
+            throw new IllegalStateException("an SQL error has aborted the transaction's PostgreSQL branch; to"
+                    + " continue after an error, roll back to a savepoint or set autosave=always in the JDBC URL");
+        }
+    }
+
+    /** Whether resource, which has started xid, is or wraps one of pgjdbc. */
+    public static boolean isPostgresBranch(XAResource resource, Xid xid) {
+        return !listTransactionStates(resource, xid).isEmpty();
+    }
+
+    /** One element for each connection of the driver that it finds. */
+    private static List<String> listTransactionStates(XAResource resource, Xid xid) {
+        List<String> states = new ArrayList<>();
         if (resource instanceof XalogXaResource) {
-            return;
+            return states;
         }
         try {
-            if (!checkDelegates(resource, createIdentitySet())) {
-                checkReachableBranches(resource, xid);
+            addDelegateStates(resource, createIdentitySet(), states);
+            if (states.isEmpty()) {
+                addReachableStates(resource, xid, states);
             }
+            return states;
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException(
                     "cannot read PostgreSQL's transaction state from " + resource + ": " + exception, exception);
         }
     }
 
-    /** Returns whether it has found a connection of the driver. */
-    private static boolean checkDelegates(Object resource, Set<Object> visited) throws ReflectiveOperationException {
+    private static void addDelegateStates(Object resource, Set<Object> visited, List<String> states)
+            throws ReflectiveOperationException {
         if (!(resource instanceof XAResource || resource instanceof XAConnection) || !visited.add(resource)) {
-            return false;
+            return;
         }
-        boolean hasConnection = false;
         Object owner = getFieldOwner(resource);
         for (Field field : DELEGATE_FIELDS.get(owner.getClass())) {
             Object value = field.get(owner);
             if (value == null || !isDriverConnection(field.getType())) {
-                hasConnection |= checkDelegates(value, visited);
-            } else if (field.getType().getMethod("getTransactionState").invoke(value).toString().equals("FAILED")) {
-                throw new IllegalStateException("an SQL error has aborted the transaction's PostgreSQL branch; to"
-                        + " continue after an error, roll back to a savepoint or set autosave=always in the JDBC URL");
+                addDelegateStates(value, visited, states);
             } else {
-                hasConnection = true;
+                states.add(field.getType().getMethod("getTransactionState").invoke(value).toString());
             }
         }
-        return hasConnection;
     }
 
     /**
      * A breadth-first search through objects of any type, such as those of an AOP proxy. It can reach the connections
-     * of other transactions, so it checks only a resource that holds an XID of this one, as the driver's does.
+     * of other transactions, so it reads only a resource that holds an XID of this one, as the driver's does.
      */
-    private static void checkReachableBranches(XAResource resource, Xid xid) throws ReflectiveOperationException {
+    private static void addReachableStates(XAResource resource, Xid xid, List<String> states)
+            throws ReflectiveOperationException {
         Set<Object> visited = createIdentitySet();
         Queue<Object> pending = new ArrayDeque<>(List.of(resource));
         while (!pending.isEmpty() && visited.size() < MAX_SEARCHED_OBJECT_COUNT) {
@@ -88,7 +100,7 @@ public final class PostgresBranches {
             for (Object value : listReferences(object)) {
                 if (object instanceof XAResource && value instanceof Xid other
                         && Arrays.equals(other.getGlobalTransactionId(), xid.getGlobalTransactionId())) {
-                    checkDelegates(object, createIdentitySet());
+                    addDelegateStates(object, createIdentitySet(), states);
                 } else if (value != null) {
                     pending.add(value);
                 }

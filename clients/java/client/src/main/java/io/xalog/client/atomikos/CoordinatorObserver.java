@@ -14,9 +14,8 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.transaction.xa.XAResource;
-import javax.transaction.xa.Xid;
 
 /** Records each transaction in the log before its first prepare, and rolls it back if its decision is not written. */
 final class CoordinatorObserver implements FSMEnterListener {
@@ -24,19 +23,19 @@ final class CoordinatorObserver implements FSMEnterListener {
 
     private final AtomikosLog log;
     /** By ID. Atomikos's own lookup blocks during its shutdown, which in turn waits for these transactions. */
-    private final Map<String, CoordinatorImp> coordinators = new ConcurrentHashMap<>();
+    private final Map<String, BranchResources> coordinators = new ConcurrentHashMap<>();
 
     CoordinatorObserver(AtomikosLog log) {
         this.log = log;
     }
 
     void observeCoordinator(CoordinatorImp coordinator) {
-        if (coordinators.putIfAbsent(coordinator.getCoordinatorId(), coordinator) != null) {
+        if (coordinators.putIfAbsent(coordinator.getCoordinatorId(), new BranchResources(coordinator)) != null) {
             return;
         }
         log.addTransaction(coordinator.getCoordinatorId());
         for (TxState state : TxState.values()) {
-            if (state == TxState.PREPARING || state.isFinalStateForOltp()) {
+            if (state.isOneOf(TxState.PREPARING, TxState.ABORTING) || state.isFinalStateForOltp()) {
                 coordinator.addFSMEnterListener(this, state);
             }
         }
@@ -46,12 +45,18 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
     }
 
+    /** Returns an empty Optional unless the transaction is running. */
+    Optional<BranchResources> findResources(String transactionId) {
+        return Optional.ofNullable(coordinators.get(transactionId));
+    }
+
     /** After an exception, Atomikos rolls back instead of preparing. */
     @Override
     public void preEnter(FSMEnterEvent event) {
+        CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
+        findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
         try {
             if (event.getState() == TxState.PREPARING) {
-                CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
                 List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
                 log.syncTransaction(coordinator.getCoordinatorId());
             }
@@ -62,10 +67,8 @@ final class CoordinatorObserver implements FSMEnterListener {
 
     /** Throws IllegalStateException if participant must not commit. */
     static void checkParticipant(Participant participant) {
-        if (participant instanceof XAResourceTransaction) {
-            PostgresBranches.checkNotAborted(
-                    (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", participant),
-                    (Xid) PrivateFields.getField(XAResourceTransaction.class, "xid", participant));
+        if (participant instanceof XAResourceTransaction branch) {
+            PostgresBranches.checkNotAborted(BranchResources.getResource(branch), BranchResources.getXid(branch));
         }
     }
 
@@ -78,7 +81,7 @@ final class CoordinatorObserver implements FSMEnterListener {
 
     /** The names of the transaction's XA resources, or null unless it is running. */
     List<String> findResourceNames(String transactionId) {
-        CoordinatorImp coordinator = coordinators.get(transactionId);
+        CoordinatorImp coordinator = findResources(transactionId).map(BranchResources::coordinator).orElse(null);
         return coordinator == null ? null : List.copyOf(coordinator.getParticipants()).stream()
                 .filter(XAResourceTransaction.class::isInstance)
                 .map(Participant::getResourceName)
@@ -91,7 +94,7 @@ final class CoordinatorObserver implements FSMEnterListener {
      * not been notified yet, so no pool has lent a participant's connection to another transaction.
      */
     void rollBackParticipants(String transactionId) {
-        CoordinatorImp coordinator = coordinators.get(transactionId);
+        CoordinatorImp coordinator = findResources(transactionId).map(BranchResources::coordinator).orElse(null);
         if (coordinator == null) {
             return;
         }

@@ -10,13 +10,13 @@ import com.atomikos.recovery.TxState;
 import io.xalog.client.DbcpCalls;
 
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
-record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck)
-        implements CompositeTransactionManager {
+record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
+        CoordinatorObserver observer) implements CompositeTransactionManager {
 
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
-    static void installListener(Runnable listener) {
+    static void installListener(CoordinatorObserver observer, Runnable listener) {
         CompositeTransactionManager observed = new ObservedTransactionManager(
-                Configuration.getCompositeTransactionManager(), listener, ShutdownCheck.installCheck());
+                Configuration.getCompositeTransactionManager(), listener, ShutdownCheck.installCheck(), observer);
         Configuration.installCompositeTransactionManager(observed);
         TransactionManagerImp.installTransactionManager(observed);
     }
@@ -25,7 +25,7 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     public CompositeTransaction createCompositeTransaction(long timeout) {
         CompositeTransaction transaction =
                 shutdownCheck.createTransaction(() -> manager.createCompositeTransaction(timeout));
-        transaction.addSubTxAwareParticipant(new OnePhaseCheck());
+        transaction.addSubTxAwareParticipant(new OnePhaseCheck(observer));
         listener.run();
         return transaction;
     }
@@ -55,6 +55,10 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
         CompositeTransaction transaction = manager.getCompositeTransaction();
         if (transaction != null && transaction.getState() == TxState.MARKED_ABORT && DbcpCalls.isCalledByDbcp()) {
             throw new SysException(DbcpCalls.REFUSAL_MESSAGE);
+        }
+        if (transaction != null) {
+            observer.findResources(transaction.getCompositeCoordinator().getCoordinatorId())
+                    .ifPresent(BranchResources::recordResources);
         }
         return transaction;
     }

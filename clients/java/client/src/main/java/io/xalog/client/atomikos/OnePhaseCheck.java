@@ -7,7 +7,7 @@ import com.atomikos.icatch.imp.CoordinatorImp;
 import java.util.List;
 
 /** A single participant is not prepared, so {@link CoordinatorObserver} would not check it. */
-final class OnePhaseCheck implements SubTxAwareParticipant {
+record OnePhaseCheck(CoordinatorObserver observer) implements SubTxAwareParticipant {
     /**
      * Runs after the synchronizations and before the commit, and must not throw. setRollbackOnly adds a participant,
      * so Atomikos then prepares, and the observer's check gives the caller the reason.
@@ -18,6 +18,7 @@ final class OnePhaseCheck implements SubTxAwareParticipant {
             List<Participant> participants = List.copyOf(coordinator.getParticipants());
             try {
                 if (participants.size() == 1) {
+                    observer.findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
                     CoordinatorObserver.checkParticipant(participants.get(0));
                 }
             } catch (IllegalStateException exception) {

@@ -6,13 +6,16 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.DbcpCalls;
 import jakarta.transaction.RollbackException;
+import jakarta.transaction.Status;
 import jakarta.transaction.SystemException;
 import javax.transaction.xa.XAResource;
 
-/** Fails DBCP's enlistment in a rollback-only transaction with an exception that DBCP does not ignore. */
+/** Keeps DBCP's connections from joining a rollback-only transaction, with exceptions that DBCP does not ignore. */
 final class GuardedTransaction extends TransactionImple {
     /** The latest transaction that the thread has begun since {@link #installListener}. */
     private static final ThreadLocal<Uid> NEW_TRANSACTION = new ThreadLocal<>();
+    /** Set from {@link #getStatus} until the lookup that follows it. */
+    private static final ThreadLocal<Uid> JOINED_TRANSACTION = new ThreadLocal<>();
 
     private GuardedTransaction(BasicAction action) {
         super(action);
@@ -38,14 +41,47 @@ final class GuardedTransaction extends TransactionImple {
         return replacement;
     }
 
-    /** In a transaction that was not replaced, this fails DBCP's lookup, also for a connection that is enlisted. */
+    /**
+     * Fails DBCP's lookup of a rollback-only transaction, unless the connection has already joined it. After the
+     * lookup, DBCP borrows a connection and records it as joined, even if it cannot register its completion listener.
+     * In a transaction that was not replaced, the lookup also fails for a connection that has joined.
+     */
     static void checkLookup(BasicAction action) {
-        if (action.status() == ActionStatus.ABORT_ONLY
-                && !(getTransaction(action.get_uid()) instanceof GuardedTransaction) && DbcpCalls.isCalledByDbcp()) {
-            throw new IllegalStateException(DbcpCalls.REFUSAL_MESSAGE);
+        if (action.status() != ActionStatus.ABORT_ONLY || !isDbcpLookup()) {
+            return;
+        }
+        boolean hasJoined = action.get_uid().equals(JOINED_TRANSACTION.get());
+        JOINED_TRANSACTION.remove();
+        if (!hasJoined) {
+            // TransactionManager.getTransaction declares this exception, and DBCP converts it to SQLException.
+            throwUnchecked(new SystemException(DbcpCalls.REFUSAL_MESSAGE));
         }
     }
 
+    /** False in a lookup that the client nests in DBCP's, so that each of DBCP's is checked once. */
+    private static boolean isDbcpLookup() {
+        return DbcpCalls.isCalledByDbcpMethod("getActiveTransactionContext") && StackWalker.getInstance().walk(frames ->
+                frames.filter(frame -> frame.getClassName().equals(BasicAction.class.getName())
+                        && frame.getMethodName().equals("Current")).count()) == 1;
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Exception> void throwUnchecked(Exception exception) throws E {
+        throw (E) exception;
+    }
+
+    /** Only for a connection that has joined a transaction, DBCP reads its status right before the lookup. */
+    @Override
+    public int getStatus() throws SystemException {
+        int status = super.getStatus();
+        if (status == Status.STATUS_MARKED_ROLLBACK && DbcpCalls.isCalledByDbcpMethod("isActive")
+                && !DbcpCalls.isCalledByDbcpMethod("addTransactionContextListener") && getTransaction() == this) {
+            JOINED_TRANSACTION.set(get_uid());
+        }
+        return status;
+    }
+
+    /** Another thread can call setRollbackOnly after {@link #checkLookup}. */
     @Override
     public boolean enlistResource(XAResource resource, Object[] parameters) throws RollbackException, SystemException {
         try {

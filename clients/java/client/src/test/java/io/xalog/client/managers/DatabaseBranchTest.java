@@ -56,6 +56,11 @@ class DatabaseBranchTest extends ParticipantsFixture {
         "NARAYANA,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
         "NARAYANA,borrow begin write-node set-rollback-only try-insert-pooled close-pooled",
         "NARAYANA,begin write-node borrow set-rollback-only insert-pooled close-pooled",
+        "NARAYANA,begin write-node borrow set-rollback-only insert-pooled-in-retries insert-pooled close-pooled",
+        "NARAYANA,set-registry begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
+        "NARAYANA,set-registry borrow begin write-node set-rollback-only try-insert-pooled try-insert-pooled"
+                + " close-pooled",
+        "NARAYANA,set-registry begin write-node borrow set-rollback-only insert-pooled close-pooled",
         "NARAYANA,import write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
         "ATOMIKOS,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
         "ATOMIKOS,borrow begin write-node set-rollback-only try-insert-pooled close-pooled"})
@@ -63,6 +68,22 @@ class DatabaseBranchTest extends ParticipantsFixture {
         String result = runSteps(manager, steps + " rollback assert-pool-idle", "");
         assertEquals(List.of(0L, 0L), readCounters());
         assertEquals("ok", result);
+    }
+
+    /** The last insert is in auto-commit mode, while the first transaction's physical connection is in another one. */
+    @Test
+    void heldDbcpConnectionDoesNotKeepTheConnectionOfARollbackOnlyTransaction() throws Exception {
+        assertEquals("ok", runSteps("borrow begin enlist-other-pooled set-rollback-only try-insert-pooled rollback"
+                + " begin enlist-other-pooled suspend insert-pooled resume rollback"));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @Test
+    void knownBugConcurrentSetRollbackOnlyLetsDbcpWithARegistryCommit() throws Exception {
+        assertEquals("ok", runSteps("set-registry set-rollback-only-after-lookup borrow begin write-node"
+                + " catch-pooled-error try-insert-pooled rollback"));
+        List<Long> counters = readCounters();
+        expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(List.of(0L, 0L), counters));
     }
 
     @ParameterizedTest
@@ -85,6 +106,15 @@ class DatabaseBranchTest extends ParticipantsFixture {
     void atomikosShutsDownOnceItsTransactionIsComplete(String completionSteps) throws Exception {
         assertEquals("ok", runSteps(
                 Manager.ATOMIKOS, "begin write-node " + completionSteps + " force-shutdown assert-uninstalled", ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"begin write-node fail-join rollback,0,0", "begin write-node fail-join commit,1,1",
+        "begin fail-join commit,0,1"})
+    void branchCompletesOnItsOwnConnectionAfterAFailedJoin(String steps, long nodeCounter, long rowCount)
+            throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS, steps + " assert-no-open-branch", ""));
+        assertEquals(List.of(nodeCounter, rowCount), readCounters());
     }
 
     @Test

@@ -4,17 +4,21 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransaction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
+import com.atomikos.datasource.ResourceException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.jdbc.AtomikosDataSourceBean;
 import io.xalog.client.DbcpCalls;
 import io.xalog.client.NodeFixture;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
@@ -32,6 +36,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,6 +70,7 @@ final class DatabaseProcess {
 
     private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
         source.setUrl(jdbcUrl);
+        source.setApplicationName("process-" + ProcessHandle.current().pid());
         connection = source.getXAConnection();
         statement = connection.getConnection().createStatement();
         client = XalogClient.newBuilder(endpoint).build();
@@ -123,14 +129,25 @@ final class DatabaseProcess {
             case "catch-sql-error-in-last-synchronization" ->
                     runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
             case "insert" -> statement.executeUpdate(INSERT_SQL);
+            case "set-registry" ->
+                    pool.setTransactionSynchronizationRegistry(new TransactionSynchronizationRegistryImple());
+            case "set-rollback-only-after-lookup" -> setRollbackOnlyAfterLookup();
+            case "enlist-other-pooled" -> pool.getConnection().close();
             case "borrow" -> pooledConnection = pool.getConnection();
             case "borrow-from-atomikos" -> pooledConnection = createAtomikosPool().getConnection();
+            case "fail-join" -> failJoin();
             case "force-shutdown" -> Configuration.shutdown(true);
             case "rollback-after-shutdown" -> assertThrows(SystemException.class, manager::rollback);
             case "assert-uninstalled" -> assertNull(Configuration.getCompositeTransactionManager());
             case "insert-pooled" -> pooledConnection.createStatement().executeUpdate(INSERT_SQL);
+            case "insert-pooled-in-retries" ->
+                    Retries.runTransaction(Duration.ofMinutes(1), () -> runStep("insert-pooled"));
+            case "catch-pooled-error" -> assertThrows(SQLException.class, pooledConnection::createStatement);
             case "close-pooled" -> pooledConnection.close();
             case "assert-pool-idle" -> assertEquals(0, pool.getNumActive());
+            case "assert-no-open-branch" -> assertFalse(statement.executeQuery("SELECT 1 FROM pg_stat_activity"
+                    + " WHERE state = 'idle in transaction' AND application_name = '" + source.getApplicationName()
+                    + "'").next());
             case "set-rollback-only" -> manager.setRollbackOnly();
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
@@ -146,11 +163,37 @@ final class DatabaseProcess {
         }
     }
 
+    /** Simulates another thread's setRollbackOnly right after DBCP's first lookup of a transaction. */
+    private void setRollbackOnlyAfterLookup() {
+        pool.setTransactionManager(new TransactionManagerImple() {
+            @Override
+            public Transaction getTransaction() throws SystemException {
+                Transaction current = super.getTransaction();
+                if (current != null) {
+                    current.setRollbackOnly();
+                }
+                return current;
+            }
+        });
+    }
+
     private AtomikosDataSourceBean createAtomikosPool() {
         AtomikosDataSourceBean atomikosPool = new AtomikosDataSourceBean();
         atomikosPool.setUniqueResourceName("pool");
         atomikosPool.setXaDataSource(source);
         return atomikosPool;
+    }
+
+    /** Atomikos joins the ended branch on the idle connection, which the driver refuses. */
+    private void failJoin() throws SQLException {
+        AtomikosDataSourceBean atomikosPool = createAtomikosPool();
+        atomikosPool.setMaxPoolSize(2);
+        try (Connection idleConnection = atomikosPool.getConnection()) {
+            try (Connection branchConnection = atomikosPool.getConnection()) {
+                branchConnection.createStatement().executeUpdate(INSERT_SQL);
+            }
+            assertThrows(ResourceException.class, idleConnection::createStatement);
+        }
     }
 
     private void rollBackTransaction() throws Exception {

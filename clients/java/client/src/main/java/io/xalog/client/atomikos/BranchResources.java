@@ -1,0 +1,52 @@
+package io.xalog.client.atomikos;
+
+import com.atomikos.datasource.xa.XAResourceTransaction;
+import com.atomikos.icatch.Participant;
+import com.atomikos.icatch.imp.CoordinatorImp;
+import com.atomikos.recovery.TxState;
+import io.xalog.client.PostgresBranches;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/**
+ * The XAResource that started each branch of coordinator. Atomikos joins any ended branch on any connection of its
+ * pool, and leaves the branch with that connection although pgjdbc refuses the join. The branch's own connection would
+ * then stay in its transaction, and in pgjdbc 42.7.11 the misdirected rollback commits the other connection's branch.
+ */
+record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XAResource> firstResources) {
+    BranchResources(CoordinatorImp coordinator) {
+        this(coordinator, new ConcurrentHashMap<>());
+    }
+
+    /** May return null. */
+    static XAResource getResource(XAResourceTransaction branch) {
+        return (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", branch);
+    }
+
+    static Xid getXid(XAResourceTransaction branch) {
+        return (Xid) PrivateFields.getField(XAResourceTransaction.class, "xid", branch);
+    }
+
+    /** Must run in each lookup of the transaction, one of which precedes each of the pool's enlistments. */
+    void recordResources() {
+        for (Participant participant : List.copyOf(coordinator.getParticipants())) {
+            if (participant instanceof XAResourceTransaction branch) {
+                firstResources.computeIfAbsent(branch, BranchResources::getResource);
+            }
+        }
+    }
+
+    /** Must run before a branch is checked, prepared, committed in one phase or rolled back. */
+    void restoreResources() {
+        firstResources.forEach((branch, resource) -> {
+            // Another database may accept the join, after which the application may close the first connection.
+            if (branch.getState() == TxState.LOCALLY_DONE && getResource(branch) != resource
+                    && PostgresBranches.isPostgresBranch(resource, getXid(branch))) {
+                branch.setXAResource(resource);
+            }
+        });
+    }
+}

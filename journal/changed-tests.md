@@ -86,3 +86,4 @@ A model that wrote none of these changes checked each one in `233d2dc..6b5c5110`
 | `spawn_import_with_signal` signals a first run at its third save | As strict: that is the same save, because a first run now [also saves before its check](bugs/import-suspended-during-check-overwrites-updates.md) |
 | `tolerate_full_mirrors` has no allowance after a start, and `check-upgrade` requires the refusal of 0.2.0 | Stricter |
 | The simulated network has `is_call_lost`, and the planted bug `directed-retained-log-not-awaited` is refreshed | As strict: the filter is off by default and draws no random number, and the patch plants the same fault. Every patch applies |
+| `values_are_refused_before_the_only_mirror_has_used_its_last_inode` uses 64 KiB segments from the first start, instead of after a restart | The setup was wrong. The old rows were in the first start's large spare segments, so deleting them freed no inode, and 2 of 24 runs ended with 62 of the 64 reserved inodes and rightly refused values. A new assertion requires over 50 files. The timeout, the workload and the other assertions are the same; 36 of 36 runs pass |

@@ -276,7 +276,7 @@ async fn clients_that_stop_reading_their_scans_leave_another_client_its_group_co
     writer.execute_and_commit(vec![put("large", vec![7; 512 << 10])]).await.unwrap();
     wait_until("unread responses fill their pool", async || {
         let is_full = get_metric("unsent_response_bytes").await >= 128 << 20;
-        // An overloaded node may refuse a scan or close a stalled connection, which then holds no response.
+        // A scan that is refused or times out holds no response.
         if !is_full {
             stalled_streams.push(open_stream(&node, requests.clone()).await);
         }

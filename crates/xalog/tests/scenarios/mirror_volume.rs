@@ -65,6 +65,10 @@ struct Setup {
 
 impl Setup {
     async fn start(mirror_count: usize) -> Self {
+        Self::start_with(mirror_count, &[]).await
+    }
+
+    async fn start_with(mirror_count: usize, serve_arguments: &[&str]) -> Self {
         let directory = create_directory();
         let volumes = ["node", "mirror"]
             .map(|name| PowerLossVolume::create(&directory.path().join(name), VOLUME_SIZE as u64).unwrap());
@@ -82,6 +86,7 @@ impl Setup {
         mirror_addresses[0] = start_slow_link(mirror_addresses[0].clone()).await;
         process.serve_arguments =
             mirror_addresses.iter().map(|address| format!("--mirror={address}")).collect();
+        process.serve_arguments.extend(serve_arguments.iter().map(ToString::to_string));
         process.start().unwrap();
         let setup = Self { node, volumes, _directory: directory, mirror_addresses };
         setup.wait_for_mirrors().await;
@@ -267,9 +272,9 @@ async fn the_only_mirror_follows_a_full_node_that_recovers_through_deletes() {
 #[tokio::test]
 #[ignore = "needs root"]
 async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
-    let mut setup = Setup::start(1).await;
-    setup.node.process.serve_arguments.push("--segment-size=64KiB".into());
-    let client = setup.node.crash_and_restart();
+    // From the first start, or the old rows would be in its large spare segments, and deleting them would free no inode.
+    let setup = Setup::start_with(1, &["--segment-size=64KiB"]).await;
+    let client = setup.node.create_client();
     const OLD_ROW_COUNT: usize = 400;
     for number in 0..OLD_ROW_COUNT {
         try_put(&client, &format!("old{number}"), "v".repeat(VALUE_LENGTH)).await.unwrap();
@@ -278,6 +283,8 @@ async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
     let count_inodes =
         || std::fs::read_dir(volume_directory.join("data/reserve.inodes")).map_or(0, Iterator::count);
     wait_until("the mirror has reserved its inodes", async || count_inodes() > 0).await;
+    let file_count = std::fs::read_dir(volume_directory.join("data/log")).unwrap().count();
+    assert!(file_count > OLD_ROW_COUNT / 8, "the old rows are in only {file_count} files");
     (0u64..).find(|number| std::fs::File::create(volume_directory.join(number.to_string())).is_err());
     let write_until_refused = async {
         for number in 0u64.. {

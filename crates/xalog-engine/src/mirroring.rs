@@ -6,8 +6,8 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
-    IoAction, Log, LogError, LogPosition, Manifest, RecordBuffer, ReplicaSpace, SegmentId, SegmentPin,
-    StoreId, metadata_file,
+    IoAction, Log, LogError, LogPosition, Manifest, REPLICATED_PROPERTY, RecordBuffer, ReplicaSpace,
+    SegmentId, SegmentPin, StoreId, metadata_file,
 };
 use xalog_proto::Bytes;
 
@@ -137,6 +137,18 @@ impl StoreView<'_> {
 impl Engine {
     pub fn get_log(&self) -> &Log {
         &self.get_node().log
+    }
+
+    /// Snapshots have the mark at once, and the result saves it. The replica's state file must be durable, because the
+    /// mark without it prevents a start.
+    pub fn mark_replicated(&self) -> impl Future<Output = ()> + use<> {
+        let node = self.get_node().clone();
+        let is_new = node.log.mark_replicated();
+        async move {
+            if is_new {
+                node.save_property(REPLICATED_PROPERTY, String::new()).await;
+            }
+        }
     }
 
     /// Makes the writer write a batch, and returns a sequence number that is durable after it.

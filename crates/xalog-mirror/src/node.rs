@@ -193,7 +193,7 @@ impl MirroredNode {
         let files = StoreFiles::new(&self.environment, &self.data_directory);
         let store = OpenStore::new(engine.clone(), files, state);
         if !store.state.membership.members.is_empty() {
-            self.spawn_task(engine, store.mark_replicated());
+            self.spawn_task(engine, engine.mark_replicated());
             self.start_mirror_set(&store, &statuses);
         }
         *self.store.lock() = Some(store);

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
-use xalog_log::{LogError, LogTip, REPLICATED_PROPERTY};
+use xalog_log::{LogError, LogTip};
 
 use crate::{
     error::{MirrorError, Result, fail},
@@ -65,21 +65,8 @@ impl OpenStore {
             false => Ok(state.write(store.engine.get_environment(), &store.files.data_directory)?),
         };
         run_blocking(&self.files.environment, job).await?;
-        self.mark_replicated().await;
+        self.engine.mark_replicated().await;
         Ok(())
-    }
-
-    /// Snapshots have the mark at once, and the result saves it. The state file must be durable, because the mark
-    /// without it prevents a start.
-    pub fn mark_replicated(&self) -> impl Future<Output = ()> + use<> {
-        let is_new = self.engine.get_log().mark_replicated();
-        let (environment, engine) = (self.files.environment.clone(), self.engine.clone());
-        async move {
-            let job = move || Ok(engine.get_log().set_property(REPLICATED_PROPERTY, Some(""))?);
-            if is_new && let Err(error) = run_blocking(&environment, job).await {
-                tracing::warn!(%error, "the next write of the manifest will mark the store as replicated");
-            }
-        }
     }
 
     /// Reads the store's files. The caller pins them.

@@ -2,12 +2,15 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
 use xalog_mirror::{
     MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror, protocol::MirrorPhase,
 };
-use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_platform::{
+    simulated_disk::{Fault, IoKind, SimulatedDisk},
+    simulated_scheduler::build_runtime,
+};
 use xalog_simulation::DATA_DIRECTORY;
 
 use crate::mirror_setup::{
@@ -319,6 +322,20 @@ fn a_copy_that_has_lost_both_state_files_serves_alone_only_after_an_accepted_los
             try_start(&setup.create_node_with_mirrors(0..0)).await.unwrap().unwrap();
         });
     }
+}
+
+#[test]
+fn a_failed_sync_of_the_replicated_mark_stops_the_node() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(0).await;
+        setup.mirror_disks.push(SimulatedDisk::new(3));
+        setup.start_mirror(0);
+        setup.node_disk.schedule_fault(Fault::fail_next(IoKind::Sync, "manifest"));
+        add_mirror(setup.get_node(), 0).await;
+        let failure = timeout(START_TIMEOUT, setup.get_engine().wait_for_failure()).await;
+        assert_eq!(setup.node_disk.take_injected_faults().len(), 1);
+        assert!(failure.is_ok(), "the node serves after a failed sync");
+    });
 }
 
 #[test]

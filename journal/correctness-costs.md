@@ -111,3 +111,18 @@ No other booking failed.
 ## Later fixes, on one node
 
 41da740 against 827764c, which adds a few atomic loads to each request. `single-node.toml` as above, but for 30 s, alternately on a 32-core AMD EPYC VM with ext4; the sync latency was not kept. 41da740 made 185,245, 223,772 and 207,916 bookings a second, and 827764c made 193,080, 200,002 and 221,437. Every audit passed. The median is 3.8% lower and the runs spread over 19%, so they establish no cost. Groups and JTA were not measured again.
+
+## The guards of Narayana's transactions
+
+233d2dc and 92796922 alternated three times on a 32-core AMD EPYC VM with ext4, built without LTO, with syncs of 317 to 397 µs. 92796922 adds the timeout's check, the guard against DBCP and the check of PostgreSQL branches. The workload has only xalog branches, so it does not time the search through other vendors' resources. Atomikos was not measured.
+
+```sh
+WORKLOADS=skewed BACKENDS=xalog ROUND_COUNT=1 DURATION_SECONDS=40 WARMUP_SECONDS=15 benchmarks/jta/run DIRECTORY
+```
+
+| Figure | 233d2dc | 92796922 |
+|---|---|---|
+| Bookings/s | 12,117, 12,322, 12,787 | 12,091, 12,700, 12,667 |
+| p99, ms | 342, 340, 324 | 332, 328, 324 |
+
+The median is 2.8% higher and inside the old range, so the runs establish no cost.

@@ -17,7 +17,7 @@ use xalog_mirror::{
     protocol::{Link, Peer, ReplicaStatus, Request},
 };
 use xalog_platform::{
-    simulated_disk::SimulatedDisk,
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::{Delays, build_runtime},
 };
 use xalog_proto::{Completion, Response, Xid};
@@ -327,6 +327,24 @@ fn group_recovers_from_an_empty_member_and_a_restart() {
         fixture.restart_process(RETAINED_INDEX);
         let admission = timeout(Duration::from_secs(30), fixture.wait_for_admission(RETAINED_INDEX)).await;
         assert!(admission.is_ok(), "the restarted member is not admitted");
+    });
+}
+
+/// An open bug: `journal/bugs/leader-exits-at-step-down-without-descriptors.md`.
+#[test]
+#[should_panic(expected = "the former leader has exited")]
+fn leader_that_steps_down_waits_for_a_file_descriptor() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(5)).await;
+        let process = &fixture.processes[LEADER_INDEX];
+        let fault =
+            Fault { effect: FaultEffect::Exhaustion, ..Fault::fail_next(IoKind::Open, "log/replica") };
+        (0..4).for_each(|_| process.host.disk.schedule_fault(fault.clone()));
+        fixture.isolate_member(LEADER_INDEX);
+        process.member.wait_until_not_leader().await;
+        sleep(Duration::from_secs(5)).await;
+        let exit_reason = process.exit_reason.lock().clone();
+        assert!(exit_reason.is_none(), "the former leader has exited: {exit_reason:?}");
     });
 }
 

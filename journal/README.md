@@ -110,7 +110,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 - [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
+- [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
+- [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md) (open, in part)
@@ -140,6 +142,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
+- [A leader exits if it steps down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
@@ -159,7 +162,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
-- [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md)
+- [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md) (open, in part)
 - [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)
 
 ### Closed
@@ -168,6 +171,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [`accept-data-loss` fails on a full volume, although the reserve is intact](bugs/accept-data-loss-ignores-reserve.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
+- [`add-mirror` and `replace-member` never returned if the new copy's disk had stalled](bugs/add-mirror-hangs-on-stalled-disk.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
 - [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
@@ -180,6 +184,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
 - [An upgraded Atomikos JVM rolls back the committed branches of a JVM with a longer name](bugs/atomikos-imported-id-claims-longer-name.md)
 - [An interrupt blocks Atomikos's commit for ever, or makes a known outcome unknown](bugs/atomikos-interrupt-hangs-commit.md)
+- [Under Atomikos with pgjdbc 42.7.11, a rollback commits a PostgreSQL branch](bugs/atomikos-join-commits-database-half.md)
 - [Atomikos deletes a commit while a database's pool is not registered](bugs/atomikos-late-pool-splits-booking.md)
 - [Atomikos's nested transactions split bookings and backups, and leave branches in doubt](bugs/atomikos-nested-transactions.md)
 - [Atomikos reports a commit that PostgreSQL has rolled back after a caught SQL error](bugs/atomikos-one-phase-commit-hides-rollback.md)
@@ -257,6 +262,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
+- [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)

@@ -218,7 +218,12 @@ impl<'a> StoreBackup<'a> {
         }
         let summary = snapshot.summarize();
         transfer.install_snapshot(snapshot).await?;
-        replica.require_log().map(|_| CopyReport { summary, damage, truncation: None })
+        replica.require_log()?;
+        let (environment, directory) = (&replica.files.environment, &replica.files.data_directory);
+        if let Some(state) = ReplicaState::read(environment, directory)? {
+            state.repair_files(environment, directory)?;
+        }
+        Ok(CopyReport { summary, damage, truncation: None })
     }
 
     async fn close_snapshot(&mut self) {

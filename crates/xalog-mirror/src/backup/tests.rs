@@ -114,6 +114,25 @@ async fn a_backup_that_is_killed_at_any_step_passes_verification_unchanged() {
     assert!(unfinished_count > 0);
 }
 
+/// A backup of release 0.2.0 has no `replica.copy`, and that release cannot read a rewritten `replica`.
+#[tokio::test(start_paused = true)]
+async fn a_backup_gets_the_copy_of_its_role_file_only_after_a_snapshot_is_installed() {
+    let (source_disk, disk) = (create_source(10).await, SimulatedDisk::new(2));
+    let old_source = open_source(&source_disk.fork(3));
+    write_rows(&source_disk, "second", 10).await;
+    let source = open_source(&source_disk);
+    back_up_to_disk(&source, &disk).await.unwrap();
+    let copy_path = Path::new("/backup/log/replica.copy");
+    let expected_copy = disk.read_file(copy_path);
+    disk.delete_file(copy_path);
+    let expected_files = read_backup_files(&disk);
+
+    back_up_to_disk(&old_source, &disk).await.unwrap_err();
+    assert!(read_backup_files(&disk) == expected_files, "a refused run has changed the backup");
+    back_up_to_disk(&source, &disk).await.unwrap();
+    assert_eq!(disk.read_file(copy_path), expected_copy);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_backup_that_fails_for_lack_of_space_keeps_the_previous_index() {
     let (source_disk, initial_disk) = (create_source(10_000).await, SimulatedDisk::new(2));

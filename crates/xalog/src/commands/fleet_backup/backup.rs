@@ -16,7 +16,7 @@ use xalog_mirror::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTra
 use super::{
     check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
-    in_doubt::assess_in_doubt_transactions,
+    in_doubt::{StoreClock, assess_in_doubt_transactions},
 };
 use crate::{
     commands::backup::{open_indexed_snapshot, print_backup_warnings, run_with_progress_bar},
@@ -85,15 +85,18 @@ async fn run_on_stores<T, E: Into<anyhow::Error>>(
 }
 
 /// Fails for a fleet that is restored in part, whose cut would replace the one that can complete the restore.
-/// Returns the time on each store's clock.
-async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<Vec<Option<i64>>> {
+async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<Vec<StoreClock>> {
     let query_store = async |store: &SourceStore<'_>| {
         describe_store(&AdminClient::new(&store.leader_address, options.clone())?).await
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
     let nodes = stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status));
     check_restored_cuts(nodes, options).await?;
-    Ok(responses.iter().map(|(_, response)| response.time_unix_ms).collect())
+    let clocks = responses.iter().map(|(_, response)| StoreClock {
+        time_unix_ms: response.time_unix_ms,
+        outcome_horizon_unix_s: response.outcome_horizon_unix_s,
+    });
+    Ok(clocks.collect())
 }
 
 /// Returns the longest time for which a node held commits.
@@ -150,7 +153,7 @@ pub async fn back_up_fleet(
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
         // A node that is replaced after this check loses its snapshot, which fails the cut.
-        let clock_times = inspect_fleet(&stores, &transport.0).await?;
+        let clocks = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
@@ -160,13 +163,13 @@ pub async fn back_up_fleet(
         anyhow::Ok((
             pause,
             cut_time,
-            clock_times,
+            clocks,
             run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?,
         ))
     }
     .await;
     join_all(backups.into_iter().map(StoreBackup::close)).await;
-    let (pause, cut_time, clock_times, reports) = result?;
+    let (pause, cut_time, clocks, reports) = result?;
     paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
     let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
@@ -177,7 +180,7 @@ pub async fn back_up_fleet(
         last_record: summary.last_sequence,
     });
     let stores: Vec<_> = entries.collect();
-    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &clock_times).await?;
+    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &clocks).await?;
     let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();

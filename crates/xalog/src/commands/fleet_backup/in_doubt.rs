@@ -15,6 +15,13 @@ use super::directory::{BranchEntry, InDoubtTransaction, StoreEntry};
 /// Each open store holds its log's tail in memory, and may take a quarter of the file descriptors.
 const OPEN_STORE_COUNT: usize = 3;
 
+/// What a running node has reported, and its files cannot show.
+pub struct StoreClock {
+    pub time_unix_ms: Option<i64>,
+    /// Unlike the saved horizon, it also holds if the wall clock was slow at an upgrade.
+    pub outcome_horizon_unix_s: i64,
+}
+
 async fn read_stores<T: Send + 'static>(
     paths: &[PathBuf],
     read_store: impl Fn(&OfflineStore) -> Result<T, StoreError> + Clone + Send + 'static,
@@ -43,11 +50,11 @@ fn collect_responses(
     Ok(responses)
 }
 
-/// `paths` has the backup directory of each of `stores`, and `clock_times` the time on its clock at one instant.
+/// `paths` has the backup directory of each of `stores`, and `clocks` its clock at one instant.
 pub async fn assess_in_doubt_transactions(
     stores: &[StoreEntry],
     paths: &[PathBuf],
-    clock_times: &[Option<i64>],
+    clocks: &[StoreClock],
 ) -> Result<Vec<InDoubtTransaction>> {
     let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
     for (store, xids) in stores.iter().zip(read_stores(paths, OfflineStore::list_in_doubt_xids).await?) {
@@ -61,10 +68,15 @@ pub async fn assess_in_doubt_transactions(
     let xids: Arc<[Xid]> = transactions.values().map(|(xid, _)| xid.clone()).collect();
     let responses = read_stores(paths, move |store| collect_responses(store, &xids)).await?;
     let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
-        let add_time = |(responses, &time_unix_ms): (&Vec<Arc<GetTransactionResponse>>, _)| {
-            GetTransactionResponse { time_unix_ms, ..GetTransactionResponse::clone(&responses[index]) }
+        let add_clock = |(responses, clock): (&Vec<Arc<GetTransactionResponse>>, &StoreClock)| {
+            let response = GetTransactionResponse::clone(&responses[index]);
+            GetTransactionResponse {
+                time_unix_ms: clock.time_unix_ms,
+                outcome_horizon_unix_s: response.outcome_horizon_unix_s.max(clock.outcome_horizon_unix_s),
+                ..response
+            }
         };
-        let responses: Vec<_> = responses.iter().zip(clock_times).map(add_time).collect();
+        let responses: Vec<_> = responses.iter().zip(clocks).map(add_clock).collect();
         let answers: Vec<_> = stores
             .iter()
             .zip(&responses)

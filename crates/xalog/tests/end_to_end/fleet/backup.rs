@@ -1,7 +1,8 @@
-use std::fs;
+use std::{fs, time::UNIX_EPOCH};
 
 use xalog_coordinator::Coordinator;
 use xalog_harness::fleet_backup::BackupBench;
+use xalog_log::{CREATION_VERSION_PROPERTY, MANIFEST_FILE_NAME, Manifest, metadata_file};
 use xalog_proto::{GetBranchRequest, ReleaseOutcomesRequest};
 
 use super::*;
@@ -180,6 +181,28 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         .assert_failure(4, "other decisions");
     fleet.serve_restored_stores().await;
     assert_eq!([fleet.find_key("expired").await, fleet.find_key("released").await], [[0, 1]; 2]);
+}
+
+/// A test cannot set the clock, so this writes the properties of a store of 0.1.0 that was upgraded with a slow one.
+#[tokio::test]
+async fn restore_asks_the_operator_about_a_vote_from_before_an_upgrade_with_a_slow_clock() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.prepare_branch("expired", 0).await;
+    // A horizon is rounded to seconds.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let node = &mut fleet.cluster.nodes[1];
+    node.kill().unwrap();
+    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
+    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let upgrade_time = UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(86_400);
+    manifest.properties.remove(CREATION_VERSION_PROPERTY).unwrap();
+    manifest.properties.insert("retention-clock".into(), format!("0 {} 0 0", upgrade_time.as_millis()));
+    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
+    node.start().unwrap();
+    fleet.wait_until_ready().await;
+
+    assert_eq!(fleet.back_up().parse_json()["undecided_transaction_count"], 1);
+    fleet.restore_backup("restored", &[]).assert_failure(4, "may have discarded an expired outcome");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::{fs::File, path::Path, time::Duration};
+use std::{fs::File, panic::AssertUnwindSafe, path::Path, time::Duration};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -102,6 +102,31 @@ fn segment_rolls_and_checkpoints_wait_for_a_free_file_descriptor() {
         for index in 0..ROW_COUNT {
             check_row(&engine, index).await;
         }
+        engine.close().await;
+    });
+}
+
+#[test]
+fn the_copy_of_a_hard_linked_head_waits_for_a_free_file_descriptor() {
+    run_with_store(async |directory| {
+        let engine = open_limited_engine(directory);
+        let links_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        for segment in engine.get_log().list_segments() {
+            let link_path = links_directory.path().join(segment.to_string());
+            std::fs::hard_link(engine.get_log().get_segment_path(segment), link_path).unwrap();
+        }
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        let restore_limit = std::thread::spawn(move || {
+            // A slow machine only makes the test weaker.
+            std::thread::sleep(Duration::from_millis(500));
+            setrlimit(Resource::Nofile, limit).unwrap();
+        });
+        // Catches the panic, so that the limit is restored before the next test starts.
+        let result = AssertUnwindSafe(commit_row(&engine, 0)).catch_unwind().await;
+        restore_limit.join().unwrap();
+        result.unwrap();
+        check_row(&engine, 0).await;
         engine.close().await;
     });
 }

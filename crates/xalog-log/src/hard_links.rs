@@ -5,7 +5,10 @@
 
 use std::sync::Arc;
 
-use xalog_platform::file_system::{File, ReadMode};
+use xalog_platform::{
+    descriptor_wait::wait_for_descriptor,
+    file_system::{File, ReadMode},
+};
 
 use crate::{
     directory::LogDirectory,
@@ -43,7 +46,9 @@ impl LogDirectory {
     fn replace_with_copy(&self, segment: SegmentId) -> std::io::Result<()> {
         let file_system = &*self.environment.file_system;
         let (path, copy_path) = (self.get_segment_path(segment), self.get_segment_path(COPY_SEGMENT));
-        let (source, copy) = (file_system.open_for_reading(&path)?, file_system.create_file(&copy_path)?);
+        // An open for reading does not wait by itself, and this error would stop the log's writer.
+        let source = wait_for_descriptor(&path, || file_system.open_for_reading(&path))?;
+        let copy = file_system.create_file(&copy_path)?;
         let (length, mut buffer) = (source.get_length()?, vec![0; BACKGROUND_WRITE_SIZE]);
         for offset in (0..length).step_by(BACKGROUND_WRITE_SIZE) {
             let chunk = &mut buffer[..BACKGROUND_WRITE_SIZE.min((length - offset) as usize)];

@@ -1,7 +1,7 @@
 //! The operating system's services behind traits, so that tests can substitute simulated ones:
 //! files, threads and time. Also thread priorities and cache prefetching.
 
-mod descriptor_wait;
+pub mod descriptor_wait;
 pub mod file_system;
 mod page_loader;
 pub mod parallel;

@@ -259,10 +259,15 @@ impl Replica {
                 }
                 _ => Bytes::new(),
             },
-            Request::ReadBatch { location } => {
-                let end = Location { offset: u32::MAX, ..location };
-                self.require_log()?.0.read_batches(location, end, 1)?.into()
-            }
+            Request::ReadBatch { location } => match self.get_damage() {
+                // The node cannot send the segment that repairs this copy until it has repaired its own. It checks
+                // the batch against its history, as it does for any mirror without a session.
+                Some(error) => self.create_scanner(None).read_batch_bytes(location)?.ok_or(error)?,
+                None => {
+                    let end = Location { offset: u32::MAX, ..location };
+                    self.require_log()?.0.read_batches(location, end, 1)?.into()
+                }
+            },
             Request::OpenSnapshot => {
                 let snapshot = Box::new(self.describe_store()?);
                 return Ok((Response::Snapshot { snapshot, lease: 0 }, Bytes::new()));

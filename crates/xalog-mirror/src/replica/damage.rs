@@ -130,6 +130,13 @@ impl LogScanner<'_> {
         Ok(self.catch_damage(reader.read_batch(offset))?.flatten().filter(Batch::is_intact))
     }
 
+    /// Returns `None` unless an intact batch starts at `location`, which may be in any segment.
+    pub fn read_batch_bytes(&self, location: Location) -> Result<Option<Bytes>, LogError> {
+        let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };
+        let batch = self.read_intact_batch(&mut reader, location.offset)?;
+        Ok(batch.map(|batch| Bytes::copy_from_slice(batch.bytes)))
+    }
+
     /// The tip after the last intact batch. A part of a batch may be from before its confirmation.
     pub fn find_last_intact_tip(&self) -> Result<Option<LogTip>, LogError> {
         self.find_in_reverse(|reader, offset, _| {

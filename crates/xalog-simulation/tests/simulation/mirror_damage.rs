@@ -321,6 +321,55 @@ fn a_dead_value_that_is_damaged_together_with_its_checksum_on_every_copy_is_clea
     check_cleaning_after_damage_to_every_copy(&[-1, 0]);
 }
 
+/// Flips a bit in an overwritten value on each copy, lets the mirror scrub, and commits. Row 0's value repeats
+/// the byte 7 and row 1's the byte 8, in different batches of one segment. `value_bytes` selects the damaged value
+/// of the node and that of the mirror.
+fn check_commit_after_scrub(value_bytes: [Option<u8>; 2]) {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows([0], Some(7)).await;
+        setup.write_rows([1], Some(8)).await;
+        setup.write_rows(0..20, Some(1)).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        // The node's first scrub ends before the damage.
+        sleep(Duration::from_secs(60)).await;
+        let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
+        let mut intact_bytes = setup.node_disk.read_file(&path);
+        intact_bytes.truncate(intact_bytes.iter().rposition(|byte| *byte != 0).unwrap());
+        for (disk, value_byte) in [&setup.node_disk, &setup.mirror_disks[0]].into_iter().zip(value_bytes) {
+            let Some(value_byte) = value_byte else { continue };
+            let offset = disk.read_file(&path).windows(100).position(|bytes| bytes == [value_byte; 100]);
+            disk.flip_bit(&path, offset.unwrap() as u64, 0);
+        }
+        let mirror = setup.network.state.lock().mirrors[&0].clone();
+        tokio::spawn(async move { mirror.run_until_failure().await });
+        sleep(Duration::from_secs(60)).await;
+        setup.write_rows([20], Some(1)).await;
+        setup.audit_rows(setup.get_engine()).await;
+        setup.audit_mirror().await;
+        let read_batches = |disk: &SimulatedDisk| disk.read_file(&path)[..intact_bytes.len()].to_vec();
+        assert!(read_batches(&setup.node_disk) == intact_bytes, "{path:?} of the node is damaged");
+        assert!(read_batches(&setup.mirror_disks[0]) == intact_bytes, "{path:?} of the mirror is damaged");
+    });
+}
+
+#[test]
+fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_only_on_the_mirror() {
+    check_commit_after_scrub([None, Some(7)]);
+}
+
+/// An open bug: see `journal/bugs/scrub-of-damaged-value-stops-the-store.md`.
+#[test]
+#[should_panic(expected = "a commit timed out")]
+fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_on_every_copy() {
+    check_commit_after_scrub([Some(7), Some(7)]);
+}
+
+#[test]
+fn a_store_commits_after_the_scrub_finds_a_segment_with_a_different_damaged_batch_on_each_copy() {
+    check_commit_after_scrub([Some(7), Some(8)]);
+}
+
 #[test]
 fn the_cleaner_repairs_a_damaged_live_value_from_a_mirror() {
     build_runtime().block_on(async {

@@ -155,6 +155,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
+- [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
@@ -259,12 +260,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
+- [A failed `backup` makes a backup of 0.2.0 unreadable for 0.2.0](bugs/failed-backup-upgrades-old-backup.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
+- [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
@@ -278,6 +281,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A full leader waits longer for each unrelated shortage](bugs/full-leader-timeout-never-resets.md)
 - [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
+- [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
@@ -357,6 +361,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
+- [A disk from a mirror's first copy served although that mirror had lost its copy](bugs/new-member-skips-lost-copy-check.md)
 - [Values are refused for a moment after a mirror with room begins to count](bugs/new-mirror-with-room-is-noticed-late.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)

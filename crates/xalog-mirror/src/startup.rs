@@ -359,12 +359,13 @@ impl Startup<'_> {
     fn check_lost_members(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
         let is_lost = |Member { address, id }: &&Member| {
             let has_evidence = |status: &ReplicaStatus| {
-                // A copy is discarded only while the other members have its records.
-                status.id == *id && (status.reached_tip.is_some() || status.is_discarded)
+                // A copy is discarded only while the other members have its records. A new member needs its ID
+                // too, because it may have been admitted after this disk's time.
+                let may_lack_copy = status.is_discarded || self.state.new_member_ids.contains(id);
+                status.id == *id && (status.reached_tip.is_some() || may_lack_copy)
             };
             statuses.contains_key(address)
                 && !statuses.values().any(has_evidence)
-                && !self.state.new_member_ids.contains(id)
                 && !self.state.dropped_addresses.contains(address)
                 && !self.was_this_copy(base, address)
         };

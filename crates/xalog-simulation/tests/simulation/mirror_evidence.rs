@@ -198,6 +198,42 @@ fn a_start_waits_for_a_mirror_that_has_lost_its_copy() {
 }
 
 #[test]
+fn a_disk_from_a_mirrors_first_copy_waits_only_if_that_mirror_is_emptied() {
+    for is_emptied in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(2).await;
+            drop_mirror(setup.get_node(), 0, false).await.unwrap();
+            setup.wait_until("the drop", || setup.get_node().list_mirrors().len() == 1).await;
+            setup.restart_mirror_on(0, SimulatedDisk::new(3));
+            setup.network.state.lock().file_delay = Duration::from_secs(2);
+            setup.network.state.lock().undelayed_index = Some(1);
+            // Unlike `add-mirror`, a start lists the mirror before its first copy.
+            setup.crash_node();
+            setup.start_node().await;
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(setup.get_mirror_status(0).reached_tip, None);
+            setup.network.state.lock().file_delay = Duration::ZERO;
+            if !is_emptied {
+                setup.crash_node();
+                setup.start_node().await;
+                return setup.audit_rows(setup.get_engine()).await;
+            }
+
+            let old_node_disk = setup.node_disk.fork(1);
+            setup.wait_for_mirror().await;
+            setup.stop_mirror(1);
+            setup.write_rows(0..3, Some(1)).await;
+            setup.crash_node();
+            old_node_disk.crash_process();
+            setup.node_disk = old_node_disk;
+            setup.restart_mirror_on(0, SimulatedDisk::new(4));
+            setup.start_mirror(1);
+            assert_restart_waits(&setup, "it has lost its copy").await;
+        });
+    }
+}
+
+#[test]
 fn a_drop_that_no_mirror_has_stored_does_not_hide_a_mirror_of_the_successor() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(2).await;

@@ -83,7 +83,7 @@ impl Mirror {
         synced_tip: Option<LogTip>,
         damage: Option<LogError>,
     ) -> Result<Arc<Self>> {
-        let role = node.read_role().filter(|role| *role == Role::Member).unwrap_or(Role::Mirror);
+        let role = node.read_role()?.filter(|role| *role == Role::Member).unwrap_or(Role::Mirror);
         let reserve = FollowerReserve::new(&node.environment, &node.data_directory, true);
         let (replica, mut state) = open_in_role(&reserve.environment, &node.data_directory, role)?;
         if let Some(error) = damage {

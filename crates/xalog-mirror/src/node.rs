@@ -30,7 +30,7 @@ use crate::{
         Call, Link, MirrorPhase, MirrorSummary, Peer, Reply, Request, Response, Transport, run_blocking,
     },
     replica::Replica,
-    snapshot::StoreFiles,
+    snapshot::{StoreFiles, catch_file_damage},
     split_brain::require_accepted_risk,
     startup::{Agreement, AwaitedMirror, Startup, Statuses},
     state::{ReplicaState, Role},
@@ -213,22 +213,25 @@ impl MirroredNode {
         }
     }
 
-    /// `None` for an empty directory. A state file that is unreadable counts as a node's. Blocks.
-    pub(crate) fn read_role(&self) -> Option<Role> {
+    /// `None` for an empty directory. Corrupted state files count as a node's, whose startup repairs them from
+    /// another copy. An I/O error shows no role, and is returned. Blocks.
+    pub(crate) fn read_role(&self) -> Result<Option<Role>> {
         let has_file = |name| {
             let path = self.data_directory.join(LOG_DIRECTORY_NAME).join(name);
-            !matches!(metadata_file::read_bytes(&*self.environment.file_system, &path), Ok(None))
+            let result = metadata_file::read_bytes(&*self.environment.file_system, &path);
+            catch_file_damage(result).map(|bytes| !matches!(bytes, Some(None)))
         };
         match ReplicaState::read(&self.environment, &self.data_directory) {
-            Ok(Some(state)) => Some(state.role),
-            Ok(None) if !has_file(IDENTITY_FILE_NAME) && !has_file(MANIFEST_FILE_NAME) => None,
-            _ => Some(Role::Node),
+            Ok(Some(state)) => Ok(Some(state.role)),
+            Ok(None) if !has_file(IDENTITY_FILE_NAME)? && !has_file(MANIFEST_FILE_NAME)? => Ok(None),
+            Ok(None) | Err(LogError::Corrupted { .. }) => Ok(Some(Role::Node)),
+            Err(error) => Err(error.into()),
         }
     }
 
     /// Blocks.
-    pub fn is_group_member(&self) -> bool {
-        self.read_role() == Some(Role::Member)
+    pub fn is_group_member(&self) -> Result<bool> {
+        Ok(self.read_role()? == Some(Role::Member))
     }
 
     /// Opening the store reports an identity that is missing or damaged. Blocks.

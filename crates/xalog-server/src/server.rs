@@ -192,7 +192,8 @@ pub async fn run_server(
         options.expected_store_id,
     );
     let GroupOptions { own_address, vm_clock_path } = &options.group;
-    let member = (own_address.is_some() || mirroring.is_group_member()).then(|| {
+    let is_member = own_address.is_some() || mirroring.is_group_member().map_err(ServerError::Open)?;
+    let member = is_member.then(|| {
         let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
         GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
     });

@@ -23,6 +23,7 @@ use super::{
 use crate::{
     condition::Watched,
     error::{MirrorError, Result, fail},
+    exhaustion::retry_while_exhausted,
     merged_calls::answer_merged_calls,
     mirror::Mirror,
     node::MirroredNode,
@@ -123,24 +124,30 @@ impl GroupMember {
     }
 
     async fn is_follower_directory(&self) -> Result<bool> {
-        let node = self.node.clone();
-        let job = move || Ok(matches!(node.read_role(), None | Some(Role::Mirror | Role::Member)));
-        run_blocking(&self.node.environment, job).await
+        let read_role = || {
+            let node = self.node.clone();
+            run_blocking(&self.node.environment, move || node.read_role())
+        };
+        Ok(matches!(retry_while_exhausted(read_role).await?, None | Some(Role::Mirror | Role::Member)))
     }
 
+    /// The member neither votes nor confirms until this returns, and each attempt compares the log with `synced_tip`.
     async fn open_follower(
         &self,
         LastLeadership { synced_tip, damage }: LastLeadership,
         options: EngineOptions,
     ) -> Result<Arc<Mirror>> {
-        let (node, process_id) = (self.node.clone(), self.process_id);
-        let job = move || {
-            node.check_store_id()?;
-            let follower = Mirror::open_follower(&node, process_id, synced_tip, damage)?;
-            follower.get_replica().start_standby(&node.environment, options);
-            Ok(follower)
+        let open_directory = || {
+            let (node, process_id) = (self.node.clone(), self.process_id);
+            let (damage, options) = (damage.clone(), options.clone());
+            run_blocking(&self.node.environment, move || {
+                node.check_store_id()?;
+                let follower = Mirror::open_follower(&node, process_id, synced_tip, damage)?;
+                follower.get_replica().start_standby(&node.environment, options);
+                Ok(follower)
+            })
         };
-        let follower = run_blocking(&self.node.environment, job).await?;
+        let follower = retry_while_exhausted(open_directory).await?;
         Ok(self.follower.lock().insert(follower).clone())
     }
 

@@ -330,9 +330,7 @@ fn group_recovers_from_an_empty_member_and_a_restart() {
     });
 }
 
-/// An open bug: `journal/bugs/leader-exits-at-step-down-without-descriptors.md`.
 #[test]
-#[should_panic(expected = "the former leader has exited")]
 fn leader_that_steps_down_waits_for_a_file_descriptor() {
     run_schedule(async |fixture| {
         sleep(Duration::from_secs(5)).await;
@@ -346,6 +344,30 @@ fn leader_that_steps_down_waits_for_a_file_descriptor() {
         let exit_reason = process.exit_reason.lock().clone();
         assert!(exit_reason.is_none(), "the former leader has exited: {exit_reason:?}");
     });
+}
+
+#[test]
+fn leader_that_steps_down_stays_admitted_whichever_open_lacks_a_file_descriptor() {
+    for skip_count in 0.. {
+        let was_injected = Cell::new(false);
+        run_schedule(async |fixture| {
+            sleep(Duration::from_secs(5)).await;
+            let process = &fixture.processes[LEADER_INDEX];
+            fixture.isolate_member(LEADER_INDEX);
+            process.member.wait_until_not_leader().await;
+            let fault = Fault::fail_next(IoKind::Open, "");
+            process.host.disk.schedule_fault(Fault { effect: FaultEffect::Exhaustion, skip_count, ..fault });
+            sleep(Duration::from_secs(1)).await;
+            was_injected.set(was_injected.get() | !process.host.disk.take_injected_faults().is_empty());
+            let exit_reason = process.exit_reason.lock().clone();
+            assert!(exit_reason.is_none(), "open {skip_count} has ended the former leader: {exit_reason:?}");
+            let status = fixture.get_status(LEADER_INDEX).await;
+            assert!(status.is_admitted, "open {skip_count} has revoked the admission: {status:?}");
+        });
+        if !was_injected.get() {
+            return assert!(skip_count > 10, "the member has opened only {skip_count} files");
+        }
+    }
 }
 
 #[test]

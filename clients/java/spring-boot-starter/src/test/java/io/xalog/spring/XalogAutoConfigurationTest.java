@@ -44,6 +44,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
 import org.springframework.boot.SpringApplication;
@@ -572,6 +573,22 @@ class XalogAutoConfigurationTest {
                         () -> child.run(buildArguments(Map.of())).close()).getMessage();
                 assertTrue(message.contains("would commit outside"), message);
             }
+        }
+    }
+
+    /** The startup refuses ScopedDataSource. */
+    @ParameterizedTest
+    @ValueSource(classes = {OwnManager.class, ScopedDataSource.class})
+    void jvmWithItsOwnManagerExitsAfterTheContextCloses(Class<?> beanClass, @TempDir Path directory) throws Exception {
+        String identifier = beanClass.getSimpleName();
+        List<String> options = List.of("-Dexit", "-Dspring.main.sources=" + beanClass.getName(),
+                "-Dspring.sql.init.mode=never", "-DCoreEnvironmentBean.nodeIdentifier=" + identifier,
+                "-DJTAEnvironmentBean.xaRecoveryNodes=" + identifier);
+        try (ChildProcess jvm = startJvm(options, buildJvmArguments(identifier), directory)) {
+            waitUntil("the JVM exits", () -> !jvm.getHandle().isAlive());
+            String output = String.join("\n", jvm.readRemainingLines(""));
+            String expectedText = beanClass == OwnManager.class ? "Started BookingApplication" : "DataSourceCheck";
+            assertTrue(output.contains(expectedText), output);
         }
     }
 

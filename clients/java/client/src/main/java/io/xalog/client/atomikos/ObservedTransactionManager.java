@@ -8,6 +8,7 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.DbcpCalls;
+import java.util.function.Supplier;
 
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
 record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
@@ -23,17 +24,17 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
 
     @Override
     public CompositeTransaction createCompositeTransaction(long timeout) {
-        CompositeTransaction transaction =
-                shutdownCheck.createTransaction(() -> manager.createCompositeTransaction(timeout));
-        transaction.addSubTxAwareParticipant(new OnePhaseCheck(observer));
-        listener.run();
-        return transaction;
+        return createObservedTransaction(() -> manager.createCompositeTransaction(timeout));
     }
 
     @Override
     public CompositeTransaction recreateCompositeTransaction(Propagation propagation) {
-        CompositeTransaction transaction =
-                shutdownCheck.createTransaction(() -> manager.recreateCompositeTransaction(propagation));
+        return createObservedTransaction(() -> manager.recreateCompositeTransaction(propagation));
+    }
+
+    private CompositeTransaction createObservedTransaction(Supplier<CompositeTransaction> factory) {
+        CompositeTransaction transaction = shutdownCheck.createTransaction(factory);
+        transaction.addSubTxAwareParticipant(new OnePhaseCheck(observer));
         listener.run();
         return transaction;
     }

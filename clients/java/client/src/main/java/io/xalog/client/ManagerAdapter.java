@@ -82,7 +82,7 @@ public abstract class ManagerAdapter {
         return false;
     }
 
-    protected static boolean isXalogResource(XAResource resource) {
+    public static boolean isXalogResource(XAResource resource) {
         return resource instanceof XalogXaResource;
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
@@ -42,6 +43,27 @@ public final class PostgresBranches {
         if (listTransactionStates(resource, xid).contains("FAILED")) {
             throw new IllegalStateException("an SQL error has aborted the transaction's PostgreSQL branch; to"
                     + " continue after an error, roll back to a savepoint or set autosave=always in the JDBC URL");
+        }
+    }
+
+    /**
+     * Like {@link #checkNotAborted}, for a resource that is known to lead to pgjdbc, but may hide it from reflection.
+     * The driver's recover runs a query in the branch. Any failure of it throws XA_RBROLLBACK, because a failed query
+     * aborts the branch itself.
+     */
+    public static void checkHiddenBranch(XAResource resource, Xid xid) throws XAException {
+        try {
+            if (!isPostgresBranch(resource, xid)) {
+                resource.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN);
+            }
+        } catch (UnsupportedOperationException expected) {
+            // The wrapper has no recover, so no query has run.
+        } catch (XAException | RuntimeException exception) {
+            XAException rollback = new XAException("recover has failed in the PostgreSQL branch " + xid
+                    + ", as it does after an SQL error has aborted the branch");
+            rollback.errorCode = XAException.XA_RBROLLBACK;
+            rollback.initCause(exception);
+            throw rollback;
         }
     }
 

@@ -3,19 +3,38 @@ package io.xalog.client.narayana;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.ActionStatus;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
+import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import com.arjuna.ats.jta.xa.XAModifier;
 import io.xalog.client.DbcpCalls;
+import io.xalog.client.ManagerAdapter;
+import io.xalog.client.PostgresBranches;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
+import java.io.IOException;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
-/** Keeps DBCP's connections from joining a rollback-only transaction, with exceptions that DBCP does not ignore. */
+/**
+ * Keeps DBCP's connections from joining a rollback-only transaction, with exceptions that DBCP does not ignore. Also
+ * checks the PostgreSQL branches that {@link HistorySynchronization} cannot inspect.
+ */
 final class GuardedTransaction extends TransactionImple {
     /** The latest transaction that the thread has begun since {@link #installListener}. */
     private static final ThreadLocal<Uid> NEW_TRANSACTION = new ThreadLocal<>();
     /** Set from {@link #getStatus} until the lookup that follows it. */
     private static final ThreadLocal<Uid> JOINED_TRANSACTION = new ThreadLocal<>();
+
+    private final DbcpListeners dbcpListeners = new DbcpListeners();
+    private final Thread firstThread = Thread.currentThread();
+    /**
+     * Whether setRollbackOnly may have run while DBCP was registering a listener, for which it reads the status. If a
+     * TransactionSynchronizationRegistry refuses that, DBCP takes the connection for joined without enlisting it.
+     */
+    private volatile boolean isSharedBetweenThreads;
 
     private GuardedTransaction(BasicAction action) {
         super(action);
@@ -44,7 +63,7 @@ final class GuardedTransaction extends TransactionImple {
     /**
      * Fails DBCP's lookup of a rollback-only transaction, unless the connection has already joined it. After the
      * lookup, DBCP borrows a connection and records it as joined, even if it cannot register its completion listener.
-     * In a transaction that was not replaced, the lookup also fails for a connection that has joined.
+     * In a transaction that was not replaced, or that several threads use, it also fails for a joined connection.
      */
     static void checkLookup(BasicAction action) {
         if (action.status() != ActionStatus.ABORT_ONLY || !isDbcpLookup()) {
@@ -73,12 +92,46 @@ final class GuardedTransaction extends TransactionImple {
     /** Only for a connection that has joined a transaction, DBCP reads its status right before the lookup. */
     @Override
     public int getStatus() throws SystemException {
+        recordThread();
         int status = super.getStatus();
-        if (status == Status.STATUS_MARKED_ROLLBACK && DbcpCalls.isCalledByDbcpMethod("isActive")
+        if (status == Status.STATUS_MARKED_ROLLBACK && !isSharedBetweenThreads
+                && DbcpCalls.isCalledByDbcpMethod("isActive")
                 && !DbcpCalls.isCalledByDbcpMethod("addTransactionContextListener") && getTransaction() == this) {
             JOINED_TRANSACTION.set(get_uid());
         }
         return status;
+    }
+
+    @Override
+    public void setRollbackOnly(String reason) throws SystemException {
+        recordThread();
+        super.setRollbackOnly(reason);
+    }
+
+    private void recordThread() {
+        if (Thread.currentThread() != firstThread) {
+            isSharedBetweenThreads = true;
+        }
+    }
+
+    /**
+     * Narayana refuses synchronization in a rollback-only transaction, and once the interposed ones are running. DBCP
+     * has recorded its connection as joined by then, and would not enlist it after an IllegalStateException.
+     */
+    @Override
+    public void registerSynchronization(Synchronization synchronization) throws RollbackException, SystemException {
+        try {
+            super.registerSynchronization(synchronization);
+        } catch (RollbackException | IllegalStateException exception) {
+            if (!DbcpCalls.isCalledByDbcpMethod("addTransactionContextListener")
+                    || !dbcpListeners.tryAddListener(synchronization)) {
+                throw exception;
+            }
+        }
+    }
+
+    DbcpListeners getDbcpListeners() {
+        return dbcpListeners;
     }
 
     /** Another thread can call setRollbackOnly after {@link #checkLookup}. */
@@ -91,6 +144,24 @@ final class GuardedTransaction extends TransactionImple {
                 throw new IllegalStateException(DbcpCalls.REFUSAL_MESSAGE, exception);
             }
             throw exception;
+        }
+    }
+
+    /** A modifier may return a class that its resource requires. */
+    @Override
+    protected Xid createXid(boolean isBranch, XAModifier modifier, XAResource resource)
+            throws IOException, ObjectStoreException {
+        Xid xid = super.createXid(isBranch, modifier, resource);
+        return modifier != null || ManagerAdapter.isXalogResource(resource) ? xid : new ObservedXid(xid);
+    }
+
+    /** With TMSUCCESS, runs right before the branch's prepare or one-phase commit. */
+    @Override
+    public void endAssociation(Xid xid, XAResource resource, int flags, int nextState) throws XAException {
+        super.endAssociation(xid, resource, flags, nextState);
+        if (flags == XAResource.TMSUCCESS
+                && xid instanceof ObservedXid observed && observed.hasReachedPostgresDriver()) {
+            PostgresBranches.checkHiddenBranch(resource, xid);
         }
     }
 }

@@ -95,5 +95,8 @@ final class HistorySynchronization implements Synchronization {
 
     @Override
     public void afterCompletion(int status) {
+        if (transaction instanceof GuardedTransaction guarded) {
+            guarded.getDbcpListeners().notifyListeners(status);
+        }
     }
 }

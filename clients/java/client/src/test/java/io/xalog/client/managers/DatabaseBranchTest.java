@@ -5,6 +5,7 @@ import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.client.managers.Booking.Participant;
+import jakarta.transaction.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,19 +72,55 @@ class DatabaseBranchTest extends ParticipantsFixture {
     }
 
     /** The last insert is in auto-commit mode, while the first transaction's physical connection is in another one. */
-    @Test
-    void heldDbcpConnectionDoesNotKeepTheConnectionOfARollbackOnlyTransaction() throws Exception {
-        assertEquals("ok", runSteps("borrow begin enlist-other-pooled set-rollback-only try-insert-pooled rollback"
+    @ParameterizedTest
+    @ValueSource(strings = {"set-rollback-only", "set-rollback-only-after-lookup"})
+    void heldDbcpConnectionDoesNotKeepTheConnectionOfARollbackOnlyTransaction(String markStep) throws Exception {
+        assertEquals("ok", runSteps("borrow begin enlist-other-pooled " + markStep + " try-insert-pooled rollback"
                 + " begin enlist-other-pooled suspend insert-pooled resume rollback"));
         assertEquals(List.of(0L, 1L), readCounters());
     }
 
     @Test
-    void knownBugConcurrentSetRollbackOnlyLetsDbcpWithARegistryCommit() throws Exception {
+    void dbcpWithARegistryCommitsNothingAfterAConcurrentSetRollbackOnly() throws Exception {
         assertEquals("ok", runSteps("set-registry set-rollback-only-after-lookup borrow begin write-node"
-                + " catch-pooled-error try-insert-pooled rollback"));
+                + " catch-pooled-error try-insert-pooled set-rollback-only try-insert-pooled rollback"));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void knownBugDbcpWithARegistryLeaksAConnectionAfterAConcurrentSetRollbackOnly() throws Exception {
+        String activeCount = runSteps(
+                "set-registry set-rollback-only-after-lookup begin catch-borrow-error rollback report-active-count");
+        expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(0, Integer.parseInt(activeCount)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ATOMIKOS,borrow begin write-node set-rollback-only-after-lookup try-insert-pooled rollback",
+        "NARAYANA,borrow import write-node set-rollback-only-after-lookup try-insert-pooled rollback",
+        "NARAYANA,borrow import write-node interpose-retry-insert-pooled interpose-set-rollback-only commit-imported"})
+    void knownBugDbcpCommitsAloneUnderAtomikosOrInAnImportedTransaction(Manager manager, String steps)
+            throws Exception {
+        runSteps(manager, steps, "");
         List<Long> counters = readCounters();
         expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(List.of(0L, 0L), counters));
+        assertEquals(List.of(0L, 1L), counters);
+    }
+
+    @Test
+    void dbcpStatementInAnInterposedSynchronizationRollsBack() throws Exception {
+        assertContains(ROLLBACK,
+                runSteps("borrow begin write-node interpose-retry-insert-pooled interpose-set-rollback-only commit"));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin interpose-borrow", "borrow begin", "begin enlist-other-pooled interpose-borrow",
+        "set-registry begin interpose-borrow"})
+    void dbcpStatementInAnInterposedSynchronizationCommits(String steps) throws Exception {
+        assertEquals("ok", runSteps(
+                steps + " write-node interpose-insert-pooled interpose-close-pooled commit assert-pool-idle"));
+        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @ParameterizedTest
@@ -132,6 +169,9 @@ class DatabaseBranchTest extends ParticipantsFixture {
         "NARAYANA,begin enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error commit",
         "NARAYANA,begin enlist-opaque-database insert catch-sql-error write-node commit",
+        "NARAYANA,disable-wrapper-recover begin enlist-opaque-database insert catch-sql-error write-node commit",
+        "NARAYANA,begin write-node enlist-opaque-database insert catch-sql-error commit",
+        "NARAYANA,begin enlist-opaque-database insert catch-sql-error commit",
         "ATOMIKOS,begin write-node enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error write-node commit"})
     void caughtErrorRollsBackTheBooking(Manager manager, String steps) throws Exception {
@@ -153,19 +193,47 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals(List.of(0L, 1L), readCounters());
     }
 
-    @Test
-    void knownBugCaughtErrorBehindAnOpaqueWrapperSplitsTheBooking() throws Exception {
-        runSteps("begin write-node enlist-opaque-database insert catch-sql-error commit");
-        List<Long> counters = readCounters();
-        expectFailure("opaque-wrapper-hides-aborted-branch", () -> assertEquals(List.of(0L, 0L), counters));
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,import", "ATOMIKOS,import-into-atomikos"})
+    void caughtErrorFailsTheOnePhaseCommitOfAnImportedTransaction(Manager manager, String importStep) throws Exception {
+        String steps = importStep + " enlist-database insert catch-sql-error commit-imported";
+        assertContains("RollbackException", runSteps(manager, steps, ""));
+        assertEquals(List.of(0L, 0L), readCounters());
     }
 
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,import", "ATOMIKOS,import-into-atomikos"})
+    void importedTransactionCommitsInOnePhase(Manager manager, String importStep) throws Exception {
+        assertEquals("ok", runSteps(manager, importStep + " enlist-database insert commit-imported", ""));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin", "disable-wrapper-recover begin"})
+    void bookingBehindAnOpaqueWrapperCommits(String steps) throws Exception {
+        assertEquals("ok", runSteps(steps + " write-node enlist-opaque-database insert commit"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ATOMIKOS,begin", "NARAYANA,disable-wrapper-recover begin"})
+    void knownBugCaughtErrorBehindAnOpaqueWrapperSplitsTheBooking(Manager manager, String steps) throws Exception {
+        runSteps(manager, steps + " write-node enlist-opaque-database insert catch-sql-error commit", "");
+        List<Long> counters = readCounters();
+        expectFailure("opaque-wrapper-hides-aborted-branch", () -> assertEquals(List.of(0L, 0L), counters));
+        assertEquals(List.of(1L, 0L), counters);
+    }
+
+    /** The JVM keeps running, because its exit would release the lock. */
     @Test
     void knownBugAbandonedSuspendedTransactionOutlastsItsTimeout() throws Exception {
-        String result =
-                runSteps("set-short-timeout begin enlist-database insert suspend wait-for-timeout assert-rolled-back");
+        int status = Integer.parseInt(runSteps(
+                "set-short-timeout begin enlist-database insert suspend wait-for-timeout report-status-and-wait"));
+        long lockCount = queryCount("pg_locks JOIN pg_stat_activity USING (pid)"
+                + " WHERE relation = 'increments'::regclass AND state = 'idle in transaction'");
+        expectFailure("abandoned-suspended-transaction-keeps-connection", () -> assertEquals(0, lockCount));
+        assertEquals(Status.STATUS_ACTIVE, status);
         assertEquals(List.of(0L, 0L), readCounters());
-        expectFailure("abandoned-suspended-transaction-keeps-connection", () -> assertEquals("ok", result));
     }
 
     @ParameterizedTest

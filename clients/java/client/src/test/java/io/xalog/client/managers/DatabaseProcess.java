@@ -9,12 +9,16 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
-import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransaction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
 import com.atomikos.datasource.ResourceException;
+import com.atomikos.icatch.CompositeTransaction;
+import com.atomikos.icatch.Participant;
+import com.atomikos.icatch.Propagation;
 import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.imp.CompositeTransactionAdaptor;
+import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.jdbc.AtomikosDataSourceBean;
 import io.xalog.client.DbcpCalls;
 import io.xalog.client.NodeFixture;
@@ -40,6 +44,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -57,6 +62,7 @@ final class DatabaseProcess {
     private static final XalogXid FOREIGN_XID = new XalogXid(1, KEY.getBytes(UTF_8), new byte[] {1});
     private static final int SHORT_TIMEOUT_SECONDS = 10;
     private static XAResource hiddenResource;
+    private static boolean isWrapperRecoverDisabled;
 
     private final PGXADataSource source = new PGXADataSource();
     private final XalogClient client;
@@ -67,18 +73,23 @@ final class DatabaseProcess {
     private final BasicManagedDataSource pool = new BasicManagedDataSource();
     private Transaction transaction;
     private Connection pooledConnection;
+    private boolean setsRollbackOnlyAfterLookup;
 
-    private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
+    private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint, boolean usesWrapper)
+            throws Exception {
         source.setUrl(jdbcUrl);
         source.setApplicationName("process-" + ProcessHandle.current().pid());
         connection = source.getXAConnection();
         statement = connection.getConnection().createStatement();
         client = XalogClient.newBuilder(endpoint).build();
         // Atomikos enlists only a resource that is registered for recovery.
-        List<XAResource> others =
-                managerType == Manager.ATOMIKOS ? List.of(source.getXAConnection().getXAResource()) : List.of();
+        List<XAResource> others = List.of();
+        if (managerType == Manager.ATOMIKOS) {
+            XAResource resource = source.getXAConnection().getXAResource();
+            others = List.of(usesWrapper ? wrapResource(resource) : resource);
+        }
         manager = managerType.start(Path.of("log"), List.of(client), others);
-        pool.setTransactionManager(manager);
+        pool.setTransactionManager(createPoolManager());
         pool.setXaDataSourceInstance(source);
         NodeFixture.waitUntilConnected(client);
     }
@@ -86,7 +97,8 @@ final class DatabaseProcess {
     /** Arguments: the manager, the JDBC URL, the endpoint and the steps. */
     public static void main(String[] arguments) {
         try {
-            DatabaseProcess process = new DatabaseProcess(Manager.valueOf(arguments[0]), arguments[1], arguments[2]);
+            DatabaseProcess process = new DatabaseProcess(Manager.valueOf(arguments[0]), arguments[1], arguments[2],
+                    arguments[3].contains("enlist-opaque-database"));
             for (String step : arguments[3].split(" ")) {
                 process.runStep(step);
             }
@@ -97,10 +109,21 @@ final class DatabaseProcess {
         Runtime.getRuntime().halt(0);
     }
 
-    /** "try-A+B" runs the steps A and B, and ignores the client's refusal of DBCP or of a shutdown. */
+    /**
+     * "try-A+B" runs the steps A and B, and ignores the client's refusal of DBCP or of a shutdown. "interpose-A" runs A
+     * in an interposed synchronization. "retry-A" repeats A once after an SQLException.
+     */
     private void runStep(String step) throws Exception {
         if (step.startsWith("try-")) {
             tryStep(step.substring("try-".length()));
+            return;
+        }
+        if (step.startsWith("interpose-")) {
+            runBeforeCompletion(() -> runStep(step.substring("interpose-".length())));
+            return;
+        }
+        if (step.startsWith("retry-")) {
+            retryStep(step.substring("retry-".length()));
             return;
         }
         switch (step) {
@@ -110,9 +133,11 @@ final class DatabaseProcess {
                 transaction = manager.getTransaction();
             }
             case "import" -> {
-                transaction = SubordinationManager.getTransactionImporter().importTransaction(FOREIGN_XID);
-                manager.resume(transaction);
+                manager.resume(SubordinationManager.getTransactionImporter().importTransaction(FOREIGN_XID));
+                transaction = manager.getTransaction();
             }
+            case "import-into-atomikos" -> importIntoAtomikos();
+            case "commit-imported" -> commitImportedTransaction();
             case "abandon-on-other-thread" -> abandonOnOtherThread();
             case "write-node" -> {
                 XalogSession session = client.createSession();
@@ -126,12 +151,13 @@ final class DatabaseProcess {
             case "enlist-database-beside-aborted-branch" ->
                     transaction.enlistResource(holdResource(connection.getXAResource(), startAbortedBranch()));
             case "enlist-opaque-database" -> transaction.enlistResource(hideResource(connection.getXAResource()));
+            case "disable-wrapper-recover" -> isWrapperRecoverDisabled = true;
             case "catch-sql-error-in-last-synchronization" ->
                     runBeforeCompletion(() -> runBeforeCompletion(() -> runStep("catch-sql-error")));
             case "insert" -> statement.executeUpdate(INSERT_SQL);
             case "set-registry" ->
                     pool.setTransactionSynchronizationRegistry(new TransactionSynchronizationRegistryImple());
-            case "set-rollback-only-after-lookup" -> setRollbackOnlyAfterLookup();
+            case "set-rollback-only-after-lookup" -> setsRollbackOnlyAfterLookup = true;
             case "enlist-other-pooled" -> pool.getConnection().close();
             case "borrow" -> pooledConnection = pool.getConnection();
             case "borrow-from-atomikos" -> pooledConnection = createAtomikosPool().getConnection();
@@ -143,11 +169,17 @@ final class DatabaseProcess {
             case "insert-pooled-in-retries" ->
                     Retries.runTransaction(Duration.ofMinutes(1), () -> runStep("insert-pooled"));
             case "catch-pooled-error" -> assertThrows(SQLException.class, pooledConnection::createStatement);
+            case "catch-borrow-error" -> assertThrows(SQLException.class, pool::getConnection);
+            case "report-active-count" -> System.out.println("result " + pool.getNumActive());
             case "close-pooled" -> pooledConnection.close();
             case "assert-pool-idle" -> assertEquals(0, pool.getNumActive());
             case "assert-no-open-branch" -> assertFalse(statement.executeQuery("SELECT 1 FROM pg_stat_activity"
                     + " WHERE state = 'idle in transaction' AND application_name = '" + source.getApplicationName()
                     + "'").next());
+            case "report-status-and-wait" -> {
+                System.out.println("result " + transaction.getStatus());
+                System.in.read();
+            }
             case "set-rollback-only" -> manager.setRollbackOnly();
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
@@ -156,25 +188,52 @@ final class DatabaseProcess {
                     () -> TransactionReaper.transactionReaper().numberOfTimeouts() == 0);
             case "wait-for-rollback" ->
                     waitUntil("the transaction rolls back", () -> transaction.getStatus() == Status.STATUS_ROLLEDBACK);
-            case "assert-rolled-back" -> assertEquals(Status.STATUS_ROLLEDBACK, transaction.getStatus());
             case "rollback" -> rollBackTransaction();
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
     }
 
-    /** Simulates another thread's setRollbackOnly right after DBCP's first lookup of a transaction. */
-    private void setRollbackOnlyAfterLookup() {
-        pool.setTransactionManager(new TransactionManagerImple() {
-            @Override
-            public Transaction getTransaction() throws SystemException {
-                Transaction current = super.getTransaction();
-                if (current != null) {
-                    current.setRollbackOnly();
-                }
-                return current;
-            }
-        });
+    /** With setsRollbackOnlyAfterLookup, another thread calls setRollbackOnly right after DBCP's next lookup. */
+    private TransactionManager createPoolManager() {
+        return (TransactionManager) Proxy.newProxyInstance(DatabaseProcess.class.getClassLoader(),
+                new Class<?>[] {TransactionManager.class}, (proxy, method, arguments) -> {
+                    assertEquals("getTransaction", method.getName());
+                    Transaction current = manager.getTransaction();
+                    if (current != null && setsRollbackOnlyAfterLookup) {
+                        setsRollbackOnlyAfterLookup = false;
+                        CompletableFuture.runAsync(() -> assertDoesNotThrow(current::setRollbackOnly),
+                                task -> new Thread(task).start()).join();
+                    }
+                    return current;
+                });
+    }
+
+    private void importIntoAtomikos() throws SystemException {
+        CompositeTransaction parent = new CompositeTransactionAdaptor("parent170000000000000001", true, null);
+        TransactionManagerImp.markAsJtaTransaction(parent);
+        Configuration.getCompositeTransactionManager()
+                .recreateCompositeTransaction(new Propagation("test/", parent, parent, true, 10_000));
+        transaction = manager.getTransaction();
+    }
+
+    /** In one phase, as the parent does if it has no other participant. */
+    private void commitImportedTransaction() throws Exception {
+        if (transaction instanceof SubordinateTransaction imported) {
+            imported.doOnePhaseCommit();
+        } else {
+            CompositeTransaction imported = Configuration.getCompositeTransactionManager().getCompositeTransaction();
+            imported.commit();
+            ((Participant) imported.getCompositeCoordinator()).commit(true);
+        }
+    }
+
+    private void retryStep(String step) throws Exception {
+        try {
+            runStep(step);
+        } catch (SQLException exception) {
+            runStep(step);
+        }
     }
 
     private AtomikosDataSourceBean createAtomikosPool() {
@@ -223,6 +282,9 @@ final class DatabaseProcess {
     private record DelegatingHandler(XAResource resource) implements InvocationHandler, Serializable {
         @Override
         public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+            if (isWrapperRecoverDisabled && method.getName().equals("recover")) {
+                throw new UnsupportedOperationException();
+            }
             try {
                 return method.getName().equals("equals") ? proxy == arguments[0]
                         : method.invoke(resource == null ? hiddenResource : resource, arguments);

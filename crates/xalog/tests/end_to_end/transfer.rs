@@ -2,6 +2,7 @@
 
 mod formats;
 mod lost_response;
+mod restored_store;
 mod resumption;
 
 use std::{

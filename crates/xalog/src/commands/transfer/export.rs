@@ -207,8 +207,7 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     let resumed = progress.totals;
     let clients = transfer.create_clients(
         transfer.connection.build_client_options()?,
-        &progress.point,
-        transfer.connections.into(),
+        &vec![progress.point.clone(); transfer.connections.into()],
     )?;
     let mut export = Export { clients, output, progress, progress_file };
     export.save_progress()?;

@@ -26,6 +26,7 @@ use super::{
     input::{ContentHash, InputArguments},
     print_summary,
     progress_file::ProgressFile,
+    retry_request,
 };
 use crate::{
     exit_status::{ExitStatus, find_exit_status},
@@ -74,7 +75,9 @@ struct Progress {
     epoch: u64,
     /// Of the whole input. Its length and modification time may equal those of another file.
     content_hash: ContentHash,
-    point: SavedPoint,
+    /// One for each connection. The latest does not cover the others: a connection that has seen no lost record
+    /// accepts a restored store.
+    points: Vec<SavedPoint>,
     /// The run that has written last.
     writing_epoch: u64,
     connections: Vec<ConnectionProgress>,
@@ -262,10 +265,23 @@ impl Import<'_> {
         }
     }
 
-    /// Call it after the connections' progress is read, so that the point covers their commits.
+    /// Call it after the connections' progress is read, so that the points cover their commits.
     fn save_progress(&mut self) -> Result<()> {
-        self.progress.point.advance(&self.clients);
+        for (point, client) in self.progress.points.iter_mut().zip(&self.clients) {
+            point.advance(std::slice::from_ref(client));
+        }
         self.progress_file.save(&self.progress)
+    }
+
+    /// Fails unless the store has the commits of every connection, also of one that has no more rows to write.
+    async fn check_history(&self) -> Result<()> {
+        let check_client = |client| {
+            retry_request(self.arguments.transfer.retry_timeout, move || {
+                Client::get_store_info(client, GetStoreInfoRequest::default())
+            })
+        };
+        let result = try_join_all(self.clients.iter().map(check_client)).await;
+        result.map(drop).map_err(|error| self.describe_failure(error.into()))
     }
 
     /// Adds the batches that the last run committed after it saved its progress.
@@ -346,11 +362,17 @@ impl Import<'_> {
     }
 
     async fn import_rows(&mut self) -> Result<()> {
+        if self.progress.writing_epoch > 0 {
+            self.check_history().await?;
+        }
         self.settle_last_run().await.map_err(|error| self.describe_failure(error))?;
         let result = match self.write_rows().await? {
             Err(error) if !error.is::<InputChanged>() => return Err(self.describe_failure(error)),
             result => result.context("repeating the command writes every row again"),
         };
+        if result.is_ok() {
+            self.check_history().await?;
+        }
         let release_result = self.create_writer(0).release_outcomes().await;
         // The progress of a changed input describes no file, so it must go in any case.
         if result.is_ok() {
@@ -381,7 +403,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             import_id: rand::random(),
             epoch: 0,
             content_hash: ContentHash::default(),
-            point,
+            points: vec![point; transfer.connections.into()],
             writing_epoch: 0,
             connections: vec![ConnectionProgress::default(); transfer.connections.into()],
         });
@@ -417,7 +439,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         handshake_hook: Some(Arc::new(SessionHook(session))),
         ..transfer.connection.build_client_options()?
     };
-    let clients = transfer.create_clients(options, &progress.point, progress.connections.len())?;
+    let clients = transfer.create_clients(options, &progress.points)?;
     let to_totals =
         |position: FilePosition| Totals { row_count: position.row_count, byte_count: position.offset };
     let resumed = to_totals(progress.get_position());

@@ -54,18 +54,13 @@ impl TransferArguments {
         Ok(response.point.unwrap_or_default().into())
     }
 
-    fn create_clients(
-        &self,
-        options: ClientOptions,
-        point: &SavedPoint,
-        count: usize,
-    ) -> Result<Vec<Client>> {
-        let SavedPoint { store_id, incarnation, synced_position } = point.clone();
-        let options = ClientOptions {
-            known_point: Some(HistoryPoint { store_id, incarnation, synced_position }),
-            ..options
+    /// Returns one client for each of `points`.
+    fn create_clients(&self, options: ClientOptions, points: &[SavedPoint]) -> Result<Vec<Client>> {
+        let create_client = |SavedPoint { store_id, incarnation, synced_position }| {
+            let known_point = Some(HistoryPoint { store_id, incarnation, synced_position });
+            Ok(Client::new(&self.connection.endpoint, ClientOptions { known_point, ..options.clone() })?)
         };
-        (0..count).map(|_| Ok(Client::new(&self.connection.endpoint, options.clone())?)).collect()
+        points.iter().cloned().map(create_client).collect()
     }
 }
 

@@ -48,8 +48,7 @@ const VERSION_ADVICE: &str =
     "a node, its mirrors and the commands that manage or copy them must run the same release";
 
 /// On a node, the sessions and their connections share this thread, so a confirmation never queues
-/// behind requests. On a mirror, it reads, syncs and confirms the appends. A process that has no mirror
-/// starts neither runtime.
+/// behind requests. On a mirror, it reads, syncs and confirms the appends.
 pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
 
@@ -59,6 +58,13 @@ pub(crate) static ELECTION_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.spawn(async { set_thread_priority(ThreadPriority::Foreground) });
     runtime
 });
+
+/// A runtime needs file descriptors, so a server calls this before its connections and files can take them all.
+pub fn start_runtimes() {
+    for runtime in [&LOG_RUNTIME, &FILE_RUNTIME, &ELECTION_RUNTIME] {
+        LazyLock::force(runtime);
+    }
+}
 
 fn start_runtime(name: &str, thread_count: usize) -> Runtime {
     let mut builder = Builder::new_multi_thread();

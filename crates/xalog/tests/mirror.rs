@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use support::{failing_link::*, *};
 use tokio::time::timeout;
 use xalog_client::{Client, ClientOptions, operation};
@@ -552,6 +553,29 @@ async fn connections_cannot_take_the_file_descriptors_that_a_mirror_needs() {
     }
     drop(sockets);
     mirror.check_process().unwrap();
+    check_store(&client).await;
+}
+
+#[tokio::test]
+async fn a_node_without_a_free_file_descriptor_survives_its_first_add_mirror() {
+    let (mut node, (_cluster_owner, mut spares)) = (TestNode::start(), start_cluster(2, 1));
+    let (client, mirror) = (node.create_client(), &mut spares[0].mirrors[0]);
+    mirror.start().unwrap();
+    fill_store(&client).await;
+    let peer = GrpcTransport(build_client_options()).connect(&node.process.get_endpoint()).unwrap();
+    let link = Link::new(peer, 0);
+    link.call_for_mirrors(Request::ListMirrors).await.unwrap();
+
+    let process_id = Pid::from_raw(node.process.get_process_id().unwrap() as i32);
+    let zero_limit = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let old_limit = prlimit(process_id, Resource::Nofile, zero_limit).unwrap();
+    let result = link.call_for_mirrors(Request::AddMirror { address: mirror.get_endpoint() }).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("Too many open files"), "{error}: {}", node.process.read_log_tail());
+    prlimit(process_id, Resource::Nofile, old_limit).unwrap();
+    node.run_command(&["add-mirror", &mirror.get_endpoint()]).assert_success();
+    wait_for_states(&node, &["counting"]).await;
+    node.process.check_process().unwrap();
     check_store(&client).await;
 }
 

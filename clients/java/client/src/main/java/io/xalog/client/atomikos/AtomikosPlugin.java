@@ -24,6 +24,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
         if (!resources.isEmpty()) {
             AtomikosSettings.overrideDefaults();
             AtomikosSettings.checkProperties(Configuration.getResources().size() > resources.size());
+            AtomikosSettings.pinThrowOnHeuristic();
         }
         AtomikosSettings.checkResourceNames(resources.stream().map(AtomikosResource::getName).toList());
         closeAdapter();

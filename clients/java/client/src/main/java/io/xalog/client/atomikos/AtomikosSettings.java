@@ -80,6 +80,14 @@ final class AtomikosSettings {
     }
 
     /**
+     * Requires that {@link #checkProperties} has passed. A failed commit() reads this setting under the lock that a
+     * shutdown holds, and the shutdown discards the settings that the application has passed to Atomikos.
+     */
+    static void pinThrowOnHeuristic() {
+        System.setProperty(ConfigProperties.THROW_ON_HEURISTIC_PROPERTY_NAME, "true");
+    }
+
+    /**
      * Records the names, and requires every name that an earlier run recorded. Atomikos deletes a decision once the
      * registered resources have no branch of it, and would later roll back the branch on an omitted node.
      */

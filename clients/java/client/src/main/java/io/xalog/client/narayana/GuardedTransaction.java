@@ -19,14 +19,16 @@ import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
 /**
- * Keeps DBCP's connections from joining a rollback-only transaction, with exceptions that DBCP does not ignore. Also
- * checks the PostgreSQL branches that {@link HistorySynchronization} cannot inspect.
+ * Keeps a pool from running statements outside the transaction after a failed enlistment. Also checks the PostgreSQL
+ * branches that {@link HistorySynchronization} cannot inspect.
  */
 final class GuardedTransaction extends TransactionImple {
     /** The latest transaction that the thread has begun since {@link #installListener}. */
     private static final ThreadLocal<Uid> NEW_TRANSACTION = new ThreadLocal<>();
     /** Set from {@link #getStatus} until the lookup that follows it. */
     private static final ThreadLocal<Uid> JOINED_TRANSACTION = new ThreadLocal<>();
+    /** The key under which Agroal has stored the connection that the thread enlists next. */
+    private static final ThreadLocal<Object> AGROAL_KEY = new ThreadLocal<>();
 
     private final DbcpListeners dbcpListeners = new DbcpListeners();
     private final Thread firstThread = Thread.currentThread();
@@ -134,16 +136,49 @@ final class GuardedTransaction extends TransactionImple {
         return dbcpListeners;
     }
 
+    @Override
+    public void putTxLocalResource(Object key, Object value) {
+        super.putTxLocalResource(key, value);
+        if (isInPackage(value, "io.agroal.")) {
+            AGROAL_KEY.set(key);
+        }
+    }
+
+    private static boolean isInPackage(Object object, String packagePrefix) {
+        return object != null && object.getClass().getName().startsWith(packagePrefix);
+    }
+
+    /** TransactionalDriver passes its connection, and then its modifier if it has one. */
+    private void checkTransactionalDriver(XAResource resource, Object[] parameters) {
+        if (parameters != null && parameters.length == 1 && isInPackage(parameters[0], "com.arjuna.ats.internal.jdbc.")
+                && PostgresBranches.isPostgresBranch(resource, getTxId())) {
+            throw new IllegalStateException("TransactionalDriver would lend this PostgreSQL connection to another"
+                    + " transaction before this one completes; use an XA pool, or first call"
+                    + " ModifierFactory.putModifier(\"PostgreSQL JDBC Driver\", -1, -1,"
+                    + " SupportsMultipleConnectionsModifier.class.getName())");
+        }
+    }
+
     /** Another thread can call setRollbackOnly after {@link #checkLookup}. */
     @Override
     public boolean enlistResource(XAResource resource, Object[] parameters) throws RollbackException, SystemException {
+        checkTransactionalDriver(resource, parameters);
+        Object agroalKey = AGROAL_KEY.get();
+        AGROAL_KEY.remove();
+        boolean isEnlisted = false;
         try {
-            return super.enlistResource(resource, parameters);
+            isEnlisted = super.enlistResource(resource, parameters);
+            return isEnlisted;
         } catch (RollbackException exception) {
             if (DbcpCalls.isCalledByDbcp()) {
                 throw new IllegalStateException(DbcpCalls.REFUSAL_MESSAGE, exception);
             }
             throw exception;
+        } finally {
+            if (!isEnlisted && agroalKey != null && isInPackage(resource, "io.agroal.")) {
+                // Agroal's next borrow would take the stored connection for enlisted.
+                putTxLocalResource(agroalKey, null);
+            }
         }
     }
 

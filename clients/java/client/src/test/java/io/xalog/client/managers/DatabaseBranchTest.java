@@ -16,6 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** PostgreSQL's branch ends while the application still uses it. The default manager is Narayana. */
 class DatabaseBranchTest extends ParticipantsFixture {
     private static final String ROLLBACK = "jakarta.transaction.RollbackException";
+    private static final String AGROAL_RACE_STEPS =
+            "write-node create-racing-agroal-pool catch-agroal-error catch-agroal-error rollback";
+    /** The second insert is in auto-commit mode, and must not run in the suspended transaction's branch. */
+    private static final String DRIVER_STEPS = "write-node borrow-from-driver insert-pooled close-pooled suspend"
+            + " borrow-from-driver insert-pooled close-pooled resume rollback";
 
     private String runSteps(Manager manager, String steps, String urlParameters) throws Exception {
         List<String> arguments =
@@ -105,6 +110,40 @@ class DatabaseBranchTest extends ParticipantsFixture {
         List<Long> counters = readCounters();
         expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(List.of(0L, 0L), counters));
         assertEquals(List.of(0L, 1L), counters);
+    }
+
+    @Test
+    void agroalCommitsNothingAfterAFailedEnlistment() throws Exception {
+        assertEquals("ok", runSteps("begin " + AGROAL_RACE_STEPS));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void knownBugAgroalCommitsAloneAfterAFailedEnlistmentInAnImportedTransaction() throws Exception {
+        assertEquals("ok", runSteps("import " + AGROAL_RACE_STEPS));
+        List<Long> counters = readCounters();
+        expectFailure("agroal-concurrent-rollback-only-commits-row", () -> assertEquals(List.of(0L, 0L), counters));
+        assertEquals(List.of(0L, 1L), counters);
+    }
+
+    @Test
+    void transactionalDriverWithoutAModifierIsRefused() throws Exception {
+        assertContains("ModifierFactory.putModifier", runSteps("begin " + DRIVER_STEPS));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void transactionalDriverWithAModifierKeepsItsConnection() throws Exception {
+        assertEquals("ok", runSteps("register-modifier begin " + DRIVER_STEPS));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @Test
+    void knownBugTransactionalDriverSharesTheConnectionOfAnImportedTransaction() throws Exception {
+        assertEquals("ok", runSteps("import " + DRIVER_STEPS));
+        List<Long> counters = readCounters();
+        expectFailure("transactional-driver-splits-bookings", () -> assertEquals(List.of(0L, 1L), counters));
+        assertEquals(List.of(0L, 0L), counters);
     }
 
     @Test

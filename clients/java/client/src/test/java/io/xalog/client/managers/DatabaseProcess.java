@@ -9,9 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
+import com.arjuna.ats.internal.jdbc.drivers.modifiers.ModifierFactory;
+import com.arjuna.ats.internal.jdbc.drivers.modifiers.SupportsMultipleConnectionsModifier;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransaction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
+import com.arjuna.ats.jdbc.TransactionalDriver;
 import com.atomikos.datasource.ResourceException;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.Participant;
@@ -20,6 +23,10 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.imp.CompositeTransactionAdaptor;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.jdbc.AtomikosDataSourceBean;
+import io.agroal.api.AgroalDataSource;
+import io.agroal.api.configuration.supplier.AgroalDataSourceConfigurationSupplier;
+import io.agroal.api.security.NamePrincipal;
+import io.agroal.narayana.NarayanaTransactionIntegration;
 import io.xalog.client.DbcpCalls;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.Retries;
@@ -44,6 +51,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
@@ -73,6 +81,7 @@ final class DatabaseProcess {
     private final BasicManagedDataSource pool = new BasicManagedDataSource();
     private Transaction transaction;
     private Connection pooledConnection;
+    private AgroalDataSource agroalPool;
     private boolean setsRollbackOnlyAfterLookup;
 
     private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint, boolean usesWrapper)
@@ -161,6 +170,11 @@ final class DatabaseProcess {
             case "enlist-other-pooled" -> pool.getConnection().close();
             case "borrow" -> pooledConnection = pool.getConnection();
             case "borrow-from-atomikos" -> pooledConnection = createAtomikosPool().getConnection();
+            case "create-racing-agroal-pool" -> agroalPool = createRacingAgroalPool();
+            case "catch-agroal-error" -> catchAgroalError();
+            case "register-modifier" -> ModifierFactory.putModifier(
+                    "PostgreSQL JDBC Driver", -1, -1, SupportsMultipleConnectionsModifier.class.getName());
+            case "borrow-from-driver" -> pooledConnection = connectThroughTransactionalDriver();
             case "fail-join" -> failJoin();
             case "force-shutdown" -> Configuration.shutdown(true);
             case "rollback-after-shutdown" -> assertThrows(SystemException.class, manager::rollback);
@@ -234,6 +248,38 @@ final class DatabaseProcess {
         } catch (SQLException exception) {
             runStep(step);
         }
+    }
+
+    /** Simulates another thread's setRollbackOnly right before Agroal's enlistment. */
+    private AgroalDataSource createRacingAgroalPool() throws SQLException {
+        TransactionSynchronizationRegistryImple registry = new TransactionSynchronizationRegistryImple() {
+            private static final long serialVersionUID = 1L;
+
+            @Override
+            public void putResource(Object key, Object value) {
+                super.putResource(key, value);
+                setRollbackOnly();
+            }
+        };
+        return AgroalDataSource.from(new AgroalDataSourceConfigurationSupplier().connectionPoolConfiguration(
+                settings -> settings.maxSize(2)
+                        .transactionIntegration(new NarayanaTransactionIntegration(manager, registry))
+                        .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(PGXADataSource.class)
+                                .jdbcUrl(source.getUrl()).principal(new NamePrincipal(source.getUser())))));
+    }
+
+    private void catchAgroalError() {
+        try (Connection agroalConnection = agroalPool.getConnection()) {
+            agroalConnection.createStatement().executeUpdate(INSERT_SQL);
+        } catch (SQLException exception) {
+            assertEquals("Exception in association of connection to existing transaction", exception.getMessage());
+        }
+    }
+
+    private Connection connectThroughTransactionalDriver() throws SQLException {
+        Properties properties = new Properties();
+        properties.put(TransactionalDriver.XADataSource, source);
+        return new TransactionalDriver().connect(TransactionalDriver.arjunaDriver, properties);
     }
 
     private AtomikosDataSourceBean createAtomikosPool() {

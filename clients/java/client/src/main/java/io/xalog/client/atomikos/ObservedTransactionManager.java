@@ -1,5 +1,6 @@
 package io.xalog.client.atomikos;
 
+import com.atomikos.datasource.xa.XAResourceTransaction;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.Propagation;
@@ -8,11 +9,15 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.DbcpCalls;
+import io.xalog.client.PostgresBranches;
+import java.util.Map;
 import java.util.function.Supplier;
+import javax.transaction.xa.XAException;
 
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
 record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
         CoordinatorObserver observer) implements CompositeTransactionManager {
+    private static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
     static void installListener(CoordinatorObserver observer, Runnable listener) {
@@ -47,7 +52,38 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
 
     @Override
     public CompositeTransaction suspend() {
+        CompositeTransaction transaction = manager.getCompositeTransaction();
+        if (transaction != null && WALKER.getCallerClass() == TransactionManagerImp.class) {
+            suspendPostgresBranches(transaction);
+        }
         return manager.suspend();
+    }
+
+    /**
+     * The JTA manager detaches the thread, and then suspends the resources from enlistResource, which pgjdbc refuses.
+     * The thread's next statement would commit alone, so that call must fail first. Uses fields, because the getters'
+     * types differ between Atomikos's javax and jakarta builds.
+     */
+    private static void suspendPostgresBranches(CompositeTransaction transaction) {
+        Object jtaManager = PrivateFields.getField(TransactionManagerImp.class, "singleton", null);
+        Map<?, ?> jtaTransactions = (Map<?, ?>) PrivateFields.getField(
+                TransactionManagerImp.class, "jtaTransactionToCoreTransactionMap", jtaManager);
+        Object jtaTransaction;
+        synchronized (jtaTransactions) {
+            jtaTransaction = jtaTransactions.get(transaction.getTid());
+        }
+        Map<?, ?> branches = jtaTransaction == null ? Map.of() : (Map<?, ?>) PrivateFields.getField(
+                jtaTransaction.getClass(), "xaResourceToResourceTransactionMap_", jtaTransaction);
+        for (Object value : branches.values()) {
+            XAResourceTransaction branch = (XAResourceTransaction) value;
+            try {
+                if (PostgresBranches.isPostgresBranch(BranchResources.getResource(branch), branch.getXid())) {
+                    branch.xaSuspend();
+                }
+            } catch (XAException exception) {
+                throw new SysException("PostgreSQL cannot suspend a branch; use AtomikosDataSourceBean", exception);
+            }
+        }
     }
 
     /** DBCP looks up the transaction before it borrows a connection, and before it creates a statement. */

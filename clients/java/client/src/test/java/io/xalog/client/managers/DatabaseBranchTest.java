@@ -193,6 +193,23 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals(List.of(nodeCounter, rowCount), readCounters());
     }
 
+    @ParameterizedTest
+    @CsvSource({"rollback,0,0", "commit,1,2"})
+    void statementAfterAFailedSuspendStaysInTheTransaction(String completionStep, long nodeCounter, long rowCount)
+            throws Exception {
+        String result = runSteps(Manager.ATOMIKOS, "begin write-node borrow insert-pooled close-pooled"
+                + " catch-suspend-error borrow insert-pooled close-pooled " + completionStep, "");
+        assertEquals(List.of(nodeCounter, rowCount), readCounters());
+        assertEquals("ok", result);
+    }
+
+    @Test
+    void knownBugForcedShutdownDeadlocksWithAFailingCommit() throws Exception {
+        String result = runSteps(Manager.ATOMIKOS, "begin write-node force-shutdown-in-failing-commit", "");
+        expectFailure("atomikos-forced-shutdown-deadlocks", () -> assertEquals("ended", result));
+        assertEquals("deadlocked", result);
+    }
+
     @Test
     void caughtErrorInTheFirstParticipantRollsBackTheNode() throws Exception {
         assertContains(ROLLBACK, runSteps("begin enlist-database insert catch-sql-error write-node commit"));

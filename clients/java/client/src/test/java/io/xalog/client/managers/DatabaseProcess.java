@@ -33,12 +33,14 @@ import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
+import io.xalog.testing.HookResource;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
 import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionManager;
 import java.io.Serializable;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -177,6 +179,7 @@ final class DatabaseProcess {
             case "borrow-from-driver" -> pooledConnection = connectThroughTransactionalDriver();
             case "fail-join" -> failJoin();
             case "force-shutdown" -> Configuration.shutdown(true);
+            case "force-shutdown-in-failing-commit" -> forceShutdownInFailingCommit();
             case "rollback-after-shutdown" -> assertThrows(SystemException.class, manager::rollback);
             case "assert-uninstalled" -> assertNull(Configuration.getCompositeTransactionManager());
             case "insert-pooled" -> pooledConnection.createStatement().executeUpdate(INSERT_SQL);
@@ -197,6 +200,7 @@ final class DatabaseProcess {
             case "set-rollback-only" -> manager.setRollbackOnly();
             case "catch-sql-error" -> assertThrows(SQLException.class, () -> statement.execute("SELECT 1 / 0"));
             case "suspend" -> manager.suspend();
+            case "catch-suspend-error" -> assertThrows(SystemException.class, manager::suspend);
             case "resume" -> manager.resume(transaction);
             case "wait-for-timeout" -> waitUntil("the reaper has handled the timeout",
                     () -> TransactionReaper.transactionReaper().numberOfTimeouts() == 0);
@@ -299,6 +303,21 @@ final class DatabaseProcess {
             }
             assertThrows(ResourceException.class, idleConnection::createStatement);
         }
+    }
+
+    /** Prints whether the shutdown has ended. */
+    private void forceShutdownInFailingCommit() throws Exception {
+        Thread shutdownThread = new Thread(() -> Configuration.shutdown(true));
+        transaction.enlistResource(new HookResource(null, () -> {
+            shutdownThread.start();
+            waitUntil("the shutdown waits for this commit", () -> Stream.of(shutdownThread.getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("dispose")));
+            throw new SQLException("the commit fails");
+        }));
+        new Thread(() -> assertThrows(Exception.class, transaction::commit)).start();
+        waitUntil("the shutdown ends or deadlocks", () -> shutdownThread.getState() == Thread.State.TERMINATED
+                || ManagementFactory.getThreadMXBean().findDeadlockedThreads() != null);
+        System.out.println("result " + (shutdownThread.isAlive() ? "deadlocked" : "ended"));
     }
 
     private void rollBackTransaction() throws Exception {

@@ -265,6 +265,27 @@ async fn old_client_does_not_undo_a_loss_that_was_accepted_with_a_clock_behind_a
     restore_twice_after_accepted_loss(7_200_000).await;
 }
 
+/// A counter that is ahead of a correct clock would put the second restore's history above the third's.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_client_does_not_undo_the_restore_of_an_older_backup_soon_after_two_accepted_losses() {
+    let mut cluster = Cluster::start(1).await;
+    let oldest_backup = cluster.copy_disk(0);
+    for clock_offset_ms in [0, 600_000] {
+        let backup = cluster.copy_disk(0);
+        assert_old_client_does_not_undo_loss(&mut cluster, backup, clock_offset_ms).await;
+    }
+    assert_old_client_does_not_undo_loss(&mut cluster, oldest_backup, 1_200_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_client_does_not_undo_a_loss_that_was_accepted_after_one_with_a_fast_clock() {
+    let mut cluster = Cluster::start(1).await;
+    for clock_offset_ms in [86_400_000, 0] {
+        let backup = cluster.copy_disk(0);
+        assert_old_client_does_not_undo_loss(&mut cluster, backup, clock_offset_ms).await;
+    }
+}
+
 /// An open bug: see `journal/bugs/slow-clock-step-blocks-second-restore.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the store is stale")]

@@ -94,7 +94,8 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Shortens a file to `length` bytes. Its space is reused only once that is durable.
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()>;
-    /// Atomically replaces `destination`, which is in the same directory as `source`.
+    /// Atomically replaces `destination`. If `source` is in another directory of the volume, a power loss may
+    /// leave neither name until both directories are synced.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Atomically swaps two names in one directory, or fails with [`io::ErrorKind::Unsupported`].
     fn exchange_files(&self, _first: &Path, _second: &Path) -> io::Result<()> {

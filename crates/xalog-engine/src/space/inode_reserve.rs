@@ -121,8 +121,31 @@ impl InodeReserve {
         Ok(())
     }
 
+    /// Returns false, without any effect, if the file is missing or the directory of `new_path` cannot take it.
+    fn move_file(&self, reserved_path: &Path, new_path: &Path) -> io::Result<bool> {
+        match self.file_system.rename_file(reserved_path, new_path) {
+            Err(error)
+                if is_storage_full(&error)
+                    || matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::CrossesDevices) =>
+            {
+                return Ok(false);
+            }
+            result => result?,
+        }
+        // A power loss must not restore the old name of a file with data, which a refill would truncate.
+        self.file_system.sync_directory(&self.directory).map_err(io::Error::other)?;
+        Ok(true)
+    }
+
     /// Repeats `operation` while it fails for lack of space, no inode is free, and the reserve has one.
-    pub fn run_with_inode<T>(&self, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    ///
+    /// If `operation` creates or truncates the file `new_path`, a reserved file is renamed to that path. Its inode is
+    /// then never free, so no other process can take it.
+    pub fn run_with_inode<T>(
+        &self,
+        new_path: Option<&Path>,
+        operation: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
         let is_refused = |result: &io::Result<T>| result.as_ref().is_err_and(is_storage_full);
         let result = operation();
         if !is_refused(&result) || self.count_free_inodes()? != Some(0) {
@@ -136,7 +159,13 @@ impl InodeReserve {
         {
             self.free_count.store(0, Relaxed);
             let number = RESERVED_INODE_COUNT - 1 - self.missing_count.fetch_add(1, Relaxed);
-            match self.file_system.remove_file(&self.get_path(number)) {
+            let reserved_path = self.get_path(number);
+            if let Some(new_path) = new_path
+                && self.move_file(&reserved_path, new_path)?
+            {
+                return operation();
+            }
+            match self.file_system.remove_file(&reserved_path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             }
@@ -181,7 +210,7 @@ mod tests {
             }
             file_system.create_file(&directory.join("new"))
         };
-        reserve.run_with_inode(create_file).unwrap();
+        reserve.run_with_inode(None, create_file).unwrap();
         assert_eq!(reserve.get_missing_count(), 1);
     }
 }

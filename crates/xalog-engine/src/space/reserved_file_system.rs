@@ -36,13 +36,19 @@ impl ReservedFileSystem {
 
     fn change_metadata<T>(&self, path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let file = self.reserve.find_file(path);
-        file.run_with_space(self.get_kept_bytes(path), || file.inodes.run_with_inode(&operation), || Ok(0))
+        file.run_with_space(
+            self.get_kept_bytes(path),
+            || file.inodes.run_with_inode(None, &operation),
+            || Ok(0),
+        )
     }
 }
 
 impl FileSystem for ReservedFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap_file(path, self.change_metadata(path, || self.file_system.create_file(path))?))
+        let file = self.reserve.find_file(path);
+        let create_file = || file.inodes.run_with_inode(Some(path), || self.file_system.create_file(path));
+        Ok(self.wrap_file(path, file.run_with_space(self.get_kept_bytes(path), create_file, || Ok(0))?))
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {

@@ -79,13 +79,19 @@ impl FileSystem for Process {
         let mut state = self.start_operation(IoKind::Rename, destination)?;
         let ((directory, source_name), (destination_directory, name)) =
             (split_path(source)?, split_path(destination)?);
-        assert_eq!(directory, destination_directory, "a rename must stay within one directory");
+        state.get_directory(destination_directory)?;
         let inode_number = state.find_inode(source)?;
         if let Ok(replaced) = state.find_inode(destination) {
             state.get_inode(replaced).is_linked = replaced == inode_number;
         }
-        let change = vec![(source_name.into(), None), (name.into(), Some(inode_number))];
-        state.get_directory(directory)?.change_entries(change);
+        let mut change = vec![(source_name.into(), None), (name.into(), Some(inode_number))];
+        if directory != destination_directory {
+            // The removal is durable first, because an inode cannot have two names here.
+            let source_directory = state.get_directory(directory)?;
+            source_directory.change_entries(vec![change.remove(0)]);
+            source_directory.sync();
+        }
+        state.get_directory(destination_directory)?.change_entries(change);
         Ok(())
     }
 

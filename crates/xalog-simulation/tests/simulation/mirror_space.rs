@@ -640,17 +640,126 @@ fn a_large_record_waits_for_the_mirror_no_longer_than_its_remaining_time() {
     });
 }
 
+async fn start_with_inode_reserve() -> Setup {
+    let setup = Setup::start(1, 100 * CAPACITY).await;
+    let disk = &setup.mirror_disks[0];
+    setup.stop_mirror(0);
+    disk.set_max_file_count(10_000);
+    setup.start_mirror(0);
+    sleep(Duration::from_secs(60)).await;
+    let reserved_files = disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"));
+    assert_eq!(reserved_files.len() as u64, RESERVED_INODE_COUNT);
+    setup
+}
+
+/// Fails if the only mirror still reports a lack of inodes after a minute.
+async fn assert_mirror_recovers_inodes(setup: &Setup) {
+    sleep(Duration::from_secs(60)).await;
+    let error = setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
+    assert!(!error.contains("free inodes"), "the mirror lacks inodes for good: {error}");
+}
+
+/// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
+#[test]
+#[should_panic(expected = "the mirror lacks inodes for good")]
+fn the_only_mirror_keeps_inodes_for_a_snapshot_if_the_node_opens_hundreds_of_segments_a_second() {
+    build_runtime().block_on(async {
+        let setup = start_with_inode_reserve().await;
+        let (disk, engine, client) = (&setup.mirror_disks[0], setup.get_engine(), "client".into());
+        disk.set_max_file_count(disk.list_files("/").len() as u64);
+        let overwrite_row = async |key: u64| {
+            sleep(Duration::from_millis(key)).await;
+            for number in 0..8 {
+                let xid = Xid { global_transaction_id: format!("{key}/{number}").into(), ..Xid::default() };
+                let put = build_put(&key.to_be_bytes(), &[1; 30_000]);
+                engine
+                    .handle_durably(build_execute(xid, vec![put], Completion::Commit), &client)
+                    .await
+                    .unwrap();
+            }
+        };
+        tokio::join!(
+            futures::future::join_all((0..100).map(&overwrite_row)),
+            assert_mirror_recovers_inodes(&setup)
+        );
+    });
+}
+
+/// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
+#[test]
+#[should_panic(expected = "free inodes, but a snapshot needs")]
+fn the_only_mirror_installs_a_snapshot_that_has_more_new_files_than_its_reserve_has_inodes() {
+    build_runtime().block_on(async {
+        let mut setup = start_with_inode_reserve().await;
+        setup.write_rows(0..1000, Some(1)).await;
+        setup.write_rows((0..1000).step_by(4), None).await;
+        setup.wait_for_mirror().await;
+        setup.network.state.lock().file_delay = Duration::from_secs(2);
+        let take_inodes = async {
+            sleep(Duration::from_secs(1)).await;
+            let disk = &setup.mirror_disks[0];
+            disk.set_max_file_count(disk.list_files("/").len() as u64);
+            setup.network.state.lock().file_delay = Duration::ZERO;
+            assert_mirror_recovers_inodes(&setup).await;
+        };
+        tokio::join!(setup.clean_log(), take_inodes);
+    });
+}
+
+/// The deleted reserve stands for inodes that another process takes after the mirror has counted them, and the open
+/// handles for those that it frees later. An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
+#[test]
+#[should_panic(expected = "cannot install a snapshot")]
+fn a_mirror_that_loses_its_last_inode_during_an_installation_keeps_running() {
+    build_runtime().block_on(async {
+        let mut setup = start_with_inode_reserve().await;
+        setup.write_rows([0], Some(1)).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let (disk, data_directory) = (&setup.mirror_disks[0], Path::new(DATA_DIRECTORY));
+        let _handles = ["index/checkpoint", "reserve"]
+            .map(|name| disk.get_file_system().open_for_reading(&data_directory.join(name)).unwrap());
+        disk.list_files(data_directory.join("reserve.inodes")).iter().for_each(|path| disk.delete_file(path));
+        // For the staged checkpoint and `log/install`.
+        disk.set_max_file_count(disk.list_files("/").len() as u64 + 2);
+        setup.get_engine().get_log().get_directory().set_property("name", Some("value")).unwrap();
+        let mirror = setup.network.state.lock().mirrors[&0].clone();
+        if let Ok(failure) = timeout(Duration::from_secs(60), mirror.run_until_failure()).await {
+            panic!("the mirror has exited: {failure}");
+        }
+    });
+}
+
+#[test]
+fn a_mirror_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() {
+    for skip_count in 0..150 {
+        build_runtime().block_on(async {
+            let mut setup = start_with_inode_reserve().await;
+            setup.write_rows(0..40, Some(1)).await;
+            let disk = setup.mirror_disks[0].clone();
+            disk.set_max_file_count(disk.list_files("/").len() as u64);
+            let crash_count = disk.get_crash_count();
+            disk.schedule_fault(Fault::crash_after(skip_count));
+            let mut key = 0;
+            while timeout(Duration::from_secs(5), setup.write_rows([key], None)).await.is_ok() {
+                key += 1;
+                sleep(Duration::from_millis(200)).await;
+            }
+            assert!(disk.get_crash_count() > crash_count, "the mirror had no operation {skip_count}");
+            setup.stop_mirror(0);
+            setup.start_mirror(0);
+            // An only mirror that has lost a confirmed batch confirms no other.
+            setup.write_rows([key], None).await;
+            setup.audit_mirror().await;
+        });
+    }
+}
+
 /// Other files take every free inode of the only mirror, and overwrites start after `write_delay`.
 fn check_overwrites_after_inode_exhaustion(write_delay: Duration) {
     build_runtime().block_on(async {
-        let setup = Setup::start(1, 100 * CAPACITY).await;
+        let setup = start_with_inode_reserve().await;
         let disk = &setup.mirror_disks[0];
-        setup.stop_mirror(0);
-        disk.set_max_file_count(10_000);
-        setup.start_mirror(0);
-        sleep(Duration::from_secs(60)).await;
-        let reserved_files = disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"));
-        assert_eq!(reserved_files.len() as u64, RESERVED_INODE_COUNT);
         disk.set_max_file_count(disk.list_files("/").len() as u64);
         sleep(write_delay).await;
         for number in 0..600u64 {
@@ -743,10 +852,9 @@ fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
     });
 }
 
-/// XFS frees an unlinked inode in the background. Open handles stand for a delay that exceeds the reserve's wait.
-/// See `journal/bugs/xfs-loses-inode-reserve.md`.
+/// XFS frees an unlinked inode in the background. Open handles stand for that delay, or for another process that
+/// takes each released inode.
 #[test]
-#[should_panic(expected = "one new file has consumed the reserved inodes")]
 fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {
     build_runtime().block_on(async {
         let setup = Setup::start(1, CAPACITY).await;
@@ -764,7 +872,7 @@ fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {
         assert_eq!(handles.len() as u64, RESERVED_INODE_COUNT);
         disk.set_max_file_count(disk.list_files("/").len() as u64);
         let environment = use_reserve(&setup.create_environment(disk), data_directory);
-        drop(environment.file_system.create_file(&data_directory.join("log/new")));
-        assert!(!list_reserved_files().is_empty(), "one new file has consumed the reserved inodes");
+        environment.file_system.create_file(&data_directory.join("log/new")).unwrap();
+        assert_eq!(list_reserved_files().len() as u64, RESERVED_INODE_COUNT - 1);
     });
 }

@@ -73,7 +73,7 @@ fn get_padded_length(body_length: usize) -> usize {
     (BATCH_HEADER_SIZE + body_length + TAG_SIZE).next_multiple_of(BLOCK_SIZE)
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BatchHeader {
     /// In a head segment: the sequence number after the last one that was synced before this batch.
     pub first_sequence: u64,

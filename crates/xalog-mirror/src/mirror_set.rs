@@ -11,12 +11,12 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
 };
-use xalog_engine::{Engine, StoreError};
+use xalog_engine::Engine;
 use xalog_log::{LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
 
 use crate::{
     condition::Watched,
-    error::{MirrorError, Result, fail},
+    error::{Result, fail},
     former_mirror::spawn_removal_notifier,
     node::MirroredNode,
     open_store::OpenStore,
@@ -363,13 +363,6 @@ impl MirrorSet {
         planned.new_member_ids = stored.list_new_member_ids(&planned.membership, &stored.membership);
         if let Err(error) = self.store.write_state(planned.clone()).await {
             tracing::error!(%error, "cannot record a change of mirrors");
-            // The file may have either membership, and a group's next election must start from the effective one.
-            if let MirrorError::Store(StoreError::Log(error)) = error
-                && planned.membership.has_elections
-                && !error.is_storage_full()
-            {
-                self.engine.get_log().fail_with(error);
-            }
             return sleep(MEMBERSHIP_RETRY_DELAY).await;
         }
         self.node.has_formed_group.store(planned.membership.has_elections, Ordering::Release);

@@ -3,7 +3,10 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -296,6 +299,7 @@ impl MirroredNode {
                 _ => {}
             }
             let replica = Replica::create(&environment, &directory)?;
+            replica.staging.repairs_received_segments.store(true, Ordering::Relaxed);
             // Another process may have changed the state until the directory was locked.
             if let Ok(Some(state)) = ReplicaState::read(&environment, &directory) {
                 state.repair_files(&environment, &directory)?;
@@ -405,7 +409,15 @@ impl MirroredNode {
         let require_store =
             || store.as_ref().ok_or_else(|| MirrorError::Unreachable("the node is starting".into()));
         match call.request {
-            Request::ListMirrors => {}
+            Request::ListMirrors => {
+                // The set ends with the engine. An empty list would report an unfinished drop as complete.
+                if let Some(set) = store.as_ref().and_then(|store| store.set.get()) {
+                    let Some(set) = set.upgrade() else {
+                        fail!(Unreachable, "the node's engine has stopped")
+                    };
+                    return Ok((Response::Mirrors(set.list_mirrors()), Bytes::new()));
+                }
+            }
             Request::AddMirror { address } => self.add_mirror(require_store()?, &address).await?,
             Request::DropMirror { address, accepts_split_brain_risk } => {
                 self.drop_mirror(store.as_deref(), address, accepts_split_brain_risk)?

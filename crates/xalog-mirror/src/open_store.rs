@@ -58,13 +58,21 @@ impl OpenStore {
     }
 
     /// A write that is late must not replace a promise that this process has made since, as a follower.
+    /// Any error except a full volume stops the engine.
     pub async fn write_state(self: &Arc<Self>, state: ReplicaState) -> Result<()> {
         let store = self.clone();
         let job = move || match *store.is_closed.lock() {
             true => Err(LogError::Closed.into()),
             false => Ok(state.write(store.engine.get_environment(), &store.files.data_directory)?),
         };
-        run_blocking(&self.files.environment, job).await?;
+        let result = run_blocking(&self.files.environment, job).await;
+        // The file may have either state, and the next start or election must use the effective one.
+        if let Err(MirrorError::Store(StoreError::Log(error))) = &result
+            && !error.is_storage_full()
+        {
+            self.engine.get_log().fail_with(error.clone());
+        }
+        result?;
         self.engine.mark_replicated().await;
         Ok(())
     }

@@ -22,7 +22,9 @@ use xalog_engine::{
 };
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
-    SegmentId, batch::BLOCK_SIZE, metadata_file,
+    SegmentId,
+    batch::{BLOCK_SIZE, BatchHeader},
+    metadata_file,
 };
 use xalog_platform::file_system::FileSystem;
 
@@ -48,6 +50,8 @@ pub struct Staging {
     pub files: Arc<StoreFiles>,
     /// Set by an owner that checks the received segments itself.
     pub accepts_damaged_segments: AtomicBool,
+    /// Set by a starting node. Any other receiver refuses a damaged segment, so that its sender repairs it.
+    pub repairs_received_segments: AtomicBool,
     /// The bytes that this process has written to each unfinished file.
     partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,
 }
@@ -67,7 +71,12 @@ fn is_staged_file_name(name: &str) -> bool {
 
 impl Staging {
     pub fn new(files: Arc<StoreFiles>) -> Self {
-        Self { files, accepts_damaged_segments: AtomicBool::new(false), partial_lengths: Mutex::default() }
+        Self {
+            files,
+            accepts_damaged_segments: AtomicBool::new(false),
+            repairs_received_segments: AtomicBool::new(false),
+            partial_lengths: Mutex::default(),
+        }
     }
 
     fn get_file_system(&self) -> &dyn FileSystem {
@@ -123,11 +132,39 @@ impl Staging {
             // A full segment must end with the batch that says so.
             let end_offset =
                 if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };
-            if self.files.open_segment(path.clone(), segment, salt)?.find_damage(0, end_offset)?.is_some() {
-                return Err(MirrorError::DamagedFile(entry.name.clone()));
+            let open_received_segment = || self.files.open_segment(path.clone(), segment, salt);
+            let mut repaired_offset = None;
+            while let Some(offset) = open_received_segment()?.find_damage(0, end_offset)? {
+                let can_repair =
+                    self.repairs_received_segments.load(Ordering::Relaxed) && repaired_offset < Some(offset);
+                let header = if can_repair { open_received_segment()?.read_header(offset)? } else { None };
+                let Some(bytes) =
+                    header.and_then(|header| self.read_own_batch(salt, segment, offset, header))
+                else {
+                    return Err(MirrorError::DamagedFile(entry.name.clone()));
+                };
+                file.write_at(&bytes, offset.into())
+                    .and_then(|()| file.sync())
+                    .with_path(IoAction::Write, &path)?;
+                repaired_offset = Some(offset);
             }
         }
         Ok(file_system.rename_file(&path, &staged_path).with_path(IoAction::Rename, &path)?)
+    }
+
+    /// Returns this directory's batch at `offset` if it is readable, intact and has `header`. A header has the
+    /// incarnation, the sequence number and the checksum of the records, so no batch of another history matches.
+    fn read_own_batch(
+        &self,
+        salt: u64,
+        segment: SegmentId,
+        offset: u32,
+        header: BatchHeader,
+    ) -> Option<Vec<u8>> {
+        let path = self.files.log_directory.join(segment.to_string());
+        let mut reader = self.files.open_segment(path, segment, salt).ok()?;
+        let batch = reader.read_batch(offset).ok()??;
+        (batch.header == header && batch.is_intact()).then(|| batch.bytes.to_vec())
     }
 
     /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.

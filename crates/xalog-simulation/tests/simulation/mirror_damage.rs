@@ -19,7 +19,7 @@ use xalog_simulation::{
     requests::{build_execute, build_get, build_put, build_read},
 };
 
-use crate::mirror_setup::{CAPACITY, Setup, add_mirror, start_idle_store};
+use crate::mirror_setup::{CAPACITY, Setup, add_mirror, build_options, start_idle_store};
 
 #[test]
 fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
@@ -368,6 +368,60 @@ fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_on_every_copy()
 #[test]
 fn a_store_commits_after_the_scrub_finds_a_segment_with_a_different_damaged_batch_on_each_copy() {
     check_commit_after_scrub([Some(7), Some(8)]);
+}
+
+/// Damages the header of row 1's batch on the stopped node, and the live value of row 0 on the mirror and, if
+/// `is_value_lost`, on the node.
+async fn damage_one_segment_on_both_copies(is_value_lost: bool) -> Setup {
+    let mut setup = Setup::start(1, CAPACITY).await;
+    for (key, value_byte) in [(0, 7), (1, 8), (2, 9)] {
+        setup.write_rows([key], Some(value_byte)).await;
+    }
+    setup.crash_node();
+    let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
+    let bytes = setup.node_disk.read_file(&path);
+    let find_value = |byte| bytes.windows(100).position(|window| window == [byte; 100]).unwrap() as u64;
+    setup.node_disk.flip_bit(&path, find_value(8) / 4096 * 4096 + 30, 0);
+    setup.mirror_disks[0].flip_bit(&path, find_value(7) + 10, 0);
+    if is_value_lost {
+        setup.node_disk.flip_bit(&path, find_value(7) + 20, 0);
+    }
+    setup
+}
+
+#[test]
+fn a_node_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch() {
+    build_runtime().block_on(async {
+        let mut setup = damage_one_segment_on_both_copies(false).await;
+        setup.start_node().await;
+        setup.audit_rows(setup.get_engine()).await;
+        let mirror = setup.network.state.lock().mirrors[&0].clone();
+        tokio::spawn(async move { mirror.run_until_failure().await });
+        sleep(Duration::from_secs(60)).await;
+        setup.audit_mirror().await;
+    });
+}
+
+#[test]
+fn a_starting_node_refuses_a_segment_with_a_batch_that_is_damaged_on_both_copies() {
+    build_runtime().block_on(async {
+        let setup = damage_one_segment_on_both_copies(true).await;
+        let error = setup.create_node().open_engine(build_options(), Default::default()).await.err().unwrap();
+        assert!(error.to_string().contains("of mirror 0 is damaged"), "{error}");
+    });
+}
+
+/// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
+#[test]
+#[should_panic(expected = "of mirror 0 is damaged")]
+fn a_node_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
+    build_runtime().block_on(async {
+        let mut setup = damage_one_segment_on_both_copies(false).await;
+        let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
+        let offset = setup.node_disk.read_file(&path).windows(100).position(|window| window == [7; 100]);
+        setup.mirror_disks[0].flip_bit(&path, offset.unwrap() as u64 / 4096 * 4096 + 30, 0);
+        setup.start_node().await;
+    });
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
 use xalog_mirror::{
-    MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror, protocol::MirrorPhase,
+    MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror,
+    protocol::{Link, MirrorPhase, Request},
 };
 use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk},
@@ -372,6 +373,32 @@ fn a_failed_sync_of_the_replicated_mark_stops_the_node() {
         assert_eq!(setup.node_disk.take_injected_faults().len(), 1);
         assert!(failure.is_ok(), "the node serves after a failed sync");
     });
+}
+
+#[test]
+fn a_failed_sync_of_the_state_files_stops_the_node() {
+    // Both files are written for the membership, and again for the first admission.
+    for skip_count in 0..4 {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(0).await;
+            setup.mirror_disks.push(SimulatedDisk::new(3));
+            setup.start_mirror(0);
+            setup
+                .node_disk
+                .schedule_fault(Fault { skip_count, ..Fault::fail_next(IoKind::Sync, "log/replica") });
+            add_mirror(setup.get_node(), 0).await;
+            let failure = timeout(START_TIMEOUT, setup.get_engine().wait_for_failure()).await;
+            assert_eq!(setup.node_disk.take_injected_faults().len(), 1);
+            assert!(failure.is_ok(), "the node serves after the failure of sync {skip_count}");
+            sleep(Duration::from_secs(1)).await;
+            let reply = Link::new(setup.get_node().create_peer(), 0).call(Request::ListMirrors).await;
+            assert!(reply.is_err(), "the failed node reports that it has no mirror");
+            setup.crash_node();
+            setup.start_node().await;
+            setup.wait_for_mirror().await;
+            setup.audit_mirror().await;
+        });
+    }
 }
 
 #[test]

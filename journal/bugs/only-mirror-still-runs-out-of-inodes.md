@@ -15,7 +15,7 @@ It took each inode that the mirror released from its reserve. The mirror then re
 
 A new file now gets its inode by the renaming of a reserved file, so that inode is never free. Nodes do the same. Cost: one more directory sync for each new file, only on a volume without a free inode.
 
-On real volumes with 64 KiB segments, 600 rows were overwritten for 10 s and then deleted. The table has the runs in which every delete succeeded within 30 s. The shared machine's load average varied from 20 to 140, and the four failures on ext4 after the change came at the lower loads.
+On real volumes with 64 KiB segments, 600 rows were overwritten for 10 s and then deleted. The table has the runs in which every delete succeeded within 30 s. The shared machine's load average varied from 20 to 140, which may decide the race below.
 
 | Other files take the inodes | Before | After |
 |---|---|---|

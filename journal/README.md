@@ -109,11 +109,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
+- [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md) (open, in part)
+- [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md)
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
+- [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md) (open, in part)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md) (open, in part)
@@ -142,13 +145,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
-- [A leader exits if it steps down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
-- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
+- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md) (open, in part)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
@@ -157,6 +159,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
+- [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (open, in part)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
@@ -181,9 +184,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)
+- [Under Atomikos with DBCP, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-row.md)
 - [A clock that was once ahead makes a copy of an Atomikos log claim later runs](bugs/atomikos-fast-clock-claims-later-runs.md)
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
 - [An upgraded Atomikos JVM rolls back the committed branches of a JVM with a longer name](bugs/atomikos-imported-id-claims-longer-name.md)
+- [An imported transaction under Atomikos reports a commit that PostgreSQL has rolled back](bugs/atomikos-imported-one-phase-commit-hides-rollback.md)
 - [An interrupt blocks Atomikos's commit for ever, or makes a known outcome unknown](bugs/atomikos-interrupt-hangs-commit.md)
 - [Under Atomikos with pgjdbc 42.7.11, a rollback commits a PostgreSQL branch](bugs/atomikos-join-commits-database-half.md)
 - [Atomikos deletes a commit while a database's pool is not registered](bugs/atomikos-late-pool-splits-booking.md)
@@ -196,6 +201,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md)
 - [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
 - [An Atomikos JVM cannot restart after another in its directory has registered a further node](bugs/atomikos-shared-directory-blocks-restart.md)
+- [During Atomikos's shutdown, commit() returns normally for a booking that has rolled back](bugs/atomikos-shutdown-acknowledges-rolled-back-booking.md)
 - [After Atomikos's shutdown, a running booking commits its PostgreSQL half alone](bugs/atomikos-shutdown-commits-database-half.md)
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
@@ -237,6 +243,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A segment with a damaged live value keeps every later tombstone](bugs/damaged-value-pins-tombstones.md)
 - [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
+- [In an interposed synchronization under Narayana, DBCP commits a repeated statement alone](bugs/dbcp-in-interposed-synchronization-commits-alone.md)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [After a timeout under Narayana, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-timeout-commits-database-half.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
@@ -264,6 +271,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
+- [A node retried a failed sync of `log/replica`, and kept serving](bugs/failed-sync-of-replica-file-is-retried.md)
 - [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
@@ -289,6 +297,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A superseded import recreated its progress file, and every later import failed](bugs/import-fenced-run-blocks-file.md)
 - [A client takes an expired commit on a node of 0.2.0 for a rollback](bugs/import-into-0.2.0-overwrites-updates.md)
 - [The upgrade rolls back a logged commit whose record is damaged or deleted](bugs/import-omits-damaged-record.md)
+- [An import succeeded although a restore had lost the rows of one connection](bugs/import-resumes-past-lost-rows.md)
 - [Import dropped rows and altered values when text followed a closing quote](bugs/import-stray-quote.md)
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
@@ -326,6 +335,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
+- [A process aborted if it first needed a replication runtime without a free file descriptor](bugs/lazy-runtime-aborts-without-descriptors.md)
+- [A leader exited if it stepped down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
 - [A start adopted a dropped mirror's log if `--mirror` listed it](bugs/listed-dropped-mirror-skips-the-wait.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
@@ -393,6 +404,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
+- [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md) (no broken promise)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
@@ -452,6 +464,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
 - [A node whose sync never returned was healthy to `/health` and to every alert](bugs/stalled-sync-raises-no-alert.md)
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
+- [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)

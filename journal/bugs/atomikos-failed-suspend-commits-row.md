@@ -8,5 +8,5 @@ Scripts: clients19/atomikos-failed-suspend-commits-row
 - **Cause:** Atomikos's `suspend` detaches the thread, and then throws, because pgjdbc refuses `TMSUSPEND`. The next borrow is in auto-commit mode.
 - **Fix:** The client makes that call for the PostgreSQL branches before the thread is detached. `suspend` still throws, and now changes nothing. The script's booking commits whole.
 - **Cost:** The client reads three more private fields of Atomikos.
-- **Not covered, by reading:** Another vendor's resource that refuses `TMSUSPEND`. Suspending every resource first would leave the thread with some branches suspended.
+- **Other vendors:** [A later fix](atomikos-failed-suspend-commits-mysql-row.md) covers them.
 - **Test:** `DatabaseBranchTest.statementAfterAFailedSuspendStaysInTheTransaction`.

@@ -9,5 +9,5 @@ Scripts: clients19/transactional-driver-splits-bookings
 - **Fix:** The enlistment of such a connection fails, with a message that names the call which registers the modifier. The starter's check therefore refuses that `DataSource` at startup.
 - **Cost:** An application that has never shared a connection needs that call too.
 - **Option that lost, by reading:** If the client registered the modifier at startup, Narayana would read `defaultIsSameRMOverride` before the application may have set it.
-- **Open:** The client cannot subclass an imported transaction. Other databases without a modifier were not tested, and are not refused.
+- **Open:** The client cannot subclass an imported transaction. Elsewhere, [other databases](transactional-driver-splits-mysql-bookings.md) are refused too.
 - **Test:** In `DatabaseBranchTest`, `transactionalDriverWithoutAModifierIsRefused`, `transactionalDriverWithAModifierKeepsItsConnection` and `knownBugTransactionalDriverSharesTheConnectionOfAnImportedTransaction`.

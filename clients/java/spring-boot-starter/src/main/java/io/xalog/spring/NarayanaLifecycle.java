@@ -4,7 +4,6 @@ import com.arjuna.ats.arjuna.common.CoreEnvironmentBeanException;
 import com.arjuna.ats.arjuna.common.MetaObjectStoreEnvironmentBean;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
-import com.arjuna.ats.internal.arjuna.recovery.PeriodicRecovery;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import java.util.List;
 import org.springframework.util.Assert;
@@ -12,11 +11,7 @@ import org.springframework.util.Assert;
 /** One application context's use of Narayana, which is a singleton that reads its settings once. */
 final class NarayanaLifecycle implements AutoCloseable {
     private static XalogProperties.Narayana appliedSettings;
-    private static int useCount;
-    /** False if the application defines its own manager and has started the recovery thread itself. */
-    private static boolean ownsRecoveryThread;
-
-    private boolean isClosed;
+    private static int contextCount;
 
     private NarayanaLifecycle() {
     }
@@ -37,35 +32,16 @@ final class NarayanaLifecycle implements AutoCloseable {
         }
         Assert.state(appliedSettings.equals(settings),
                 () -> "xalog.narayana is " + settings + ", but this JVM has started " + appliedSettings);
-        ownsRecoveryThread = true;
-        return acquireRecovery();
-    }
-
-    /** Must precede the registration of the clients, which starts the recovery thread unless it is running. */
-    static synchronized NarayanaLifecycle acquireRecovery() {
-        ownsRecoveryThread |= !isRecoveryThreadRunning();
-        useCount++;
+        contextCount++;
         return new NarayanaLifecycle();
-    }
-
-    /** RecoveryManager.manager() would start the thread. */
-    private static boolean isRecoveryThreadRunning() {
-        return Thread.getAllStackTraces().keySet().stream().anyMatch(PeriodicRecovery.class::isInstance);
     }
 
     /** The recovery thread is not a daemon, and would keep the JVM alive. */
     @Override
     public void close() {
         synchronized (NarayanaLifecycle.class) {
-            if (isClosed) {
-                return;
-            }
-            isClosed = true;
-            if (--useCount == 0 && ownsRecoveryThread) {
-                ownsRecoveryThread = false;
-                if (isRecoveryThreadRunning()) {
-                    RecoveryManager.manager().terminate();
-                }
+            if (--contextCount == 0) {
+                RecoveryManager.manager().terminate();
             }
         }
     }

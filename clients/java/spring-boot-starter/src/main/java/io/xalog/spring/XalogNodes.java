@@ -21,7 +21,6 @@ public final class XalogNodes implements AutoCloseable {
     private final JtaTransactionManager manager;
     private final TransactionSynchronizationRegistry registry =
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
-    private final NarayanaLifecycle recovery = NarayanaLifecycle.acquireRecovery();
 
     XalogNodes(Map<String, XalogProperties.Node> nodes, JtaTransactionManager manager) {
         this.manager = manager;
@@ -79,6 +78,5 @@ public final class XalogNodes implements AutoCloseable {
     public void close() {
         NarayanaRecoveryHelper.finishFirstScan();
         clients.values().forEach(XalogClient::close);
-        recovery.close();
     }
 }

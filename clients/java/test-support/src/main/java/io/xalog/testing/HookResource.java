@@ -62,7 +62,7 @@ public class HookResource implements XAResource, Serializable {
     }
 
     @Override
-    public void end(Xid xid, int flags) {
+    public void end(Xid xid, int flags) throws XAException {
     }
 
     @Override

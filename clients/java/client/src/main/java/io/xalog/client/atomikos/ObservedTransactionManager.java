@@ -9,7 +9,8 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.DbcpCalls;
-import io.xalog.client.PostgresBranches;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.transaction.xa.XAException;
@@ -54,17 +55,17 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     public CompositeTransaction suspend() {
         CompositeTransaction transaction = manager.getCompositeTransaction();
         if (transaction != null && WALKER.getCallerClass() == TransactionManagerImp.class) {
-            suspendPostgresBranches(transaction);
+            suspendBranches(transaction);
         }
         return manager.suspend();
     }
 
     /**
-     * The JTA manager detaches the thread, and then suspends the resources from enlistResource, which pgjdbc refuses.
+     * The JTA manager detaches the thread, and then suspends the resources from enlistResource, which they may refuse.
      * The thread's next statement would commit alone, so that call must fail first. Uses fields, because the getters'
      * types differ between Atomikos's javax and jakarta builds.
      */
-    private static void suspendPostgresBranches(CompositeTransaction transaction) {
+    private static void suspendBranches(CompositeTransaction transaction) {
         Object jtaManager = PrivateFields.getField(TransactionManagerImp.class, "singleton", null);
         Map<?, ?> jtaTransactions = (Map<?, ?>) PrivateFields.getField(
                 TransactionManagerImp.class, "jtaTransactionToCoreTransactionMap", jtaManager);
@@ -74,14 +75,32 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
         }
         Map<?, ?> branches = jtaTransaction == null ? Map.of() : (Map<?, ?>) PrivateFields.getField(
                 jtaTransaction.getClass(), "xaResourceToResourceTransactionMap_", jtaTransaction);
+        List<XAResourceTransaction> suspendedBranches = new ArrayList<>();
         for (Object value : branches.values()) {
             XAResourceTransaction branch = (XAResourceTransaction) value;
             try {
-                if (PostgresBranches.isPostgresBranch(BranchResources.getResource(branch), branch.getXid())) {
+                if (!branch.isXaSuspended()) {
                     branch.xaSuspend();
+                    suspendedBranches.add(branch);
                 }
-            } catch (XAException exception) {
-                throw new SysException("PostgreSQL cannot suspend a branch; use AtomikosDataSourceBean", exception);
+            } catch (XAException | RuntimeException exception) {
+                SysException failure = new SysException("the resource " + branch.getResourceName()
+                        + " cannot suspend its branch; for a database, use AtomikosDataSourceBean", exception);
+                resumeBranches(transaction, suspendedBranches, failure);
+                throw failure;
+            }
+        }
+    }
+
+    /** A statement on the connection of a suspended branch would run outside transaction. */
+    private static void resumeBranches(
+            CompositeTransaction transaction, List<XAResourceTransaction> branches, SysException failure) {
+        for (XAResourceTransaction branch : branches) {
+            try {
+                branch.xaResume();
+            } catch (XAException | RuntimeException exception) {
+                failure.addSuppressed(exception);
+                transaction.setRollbackOnly();
             }
         }
     }

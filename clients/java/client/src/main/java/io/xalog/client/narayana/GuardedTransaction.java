@@ -149,20 +149,21 @@ final class GuardedTransaction extends TransactionImple {
     }
 
     /** TransactionalDriver passes its connection, and then its modifier if it has one. */
-    private void checkTransactionalDriver(XAResource resource, Object[] parameters) {
-        if (parameters != null && parameters.length == 1 && isInPackage(parameters[0], "com.arjuna.ats.internal.jdbc.")
-                && PostgresBranches.isPostgresBranch(resource, getTxId())) {
-            throw new IllegalStateException("TransactionalDriver would lend this PostgreSQL connection to another"
-                    + " transaction before this one completes; use an XA pool, or first call"
-                    + " ModifierFactory.putModifier(\"PostgreSQL JDBC Driver\", -1, -1,"
-                    + " SupportsMultipleConnectionsModifier.class.getName())");
+    private static void checkTransactionalDriver(Object[] parameters) {
+        if (parameters != null && parameters.length == 1
+                && isInPackage(parameters[0], "com.arjuna.ats.internal.jdbc.")) {
+            throw new IllegalStateException("TransactionalDriver would release this connection before its"
+                    + " transaction completes; use an XA pool, or first call"
+                    + " ModifierFactory.putModifier(driverName, -1, -1,"
+                    + " SupportsMultipleConnectionsModifier.class.getName()) with the result of"
+                    + " DatabaseMetaData.getDriverName(), such as \"PostgreSQL JDBC Driver\"");
         }
     }
 
     /** Another thread can call setRollbackOnly after {@link #checkLookup}. */
     @Override
     public boolean enlistResource(XAResource resource, Object[] parameters) throws RollbackException, SystemException {
-        checkTransactionalDriver(resource, parameters);
+        checkTransactionalDriver(parameters);
         Object agroalKey = AGROAL_KEY.get();
         AGROAL_KEY.remove();
         boolean isEnlisted = false;

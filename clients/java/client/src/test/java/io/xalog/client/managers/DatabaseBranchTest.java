@@ -133,6 +133,12 @@ class DatabaseBranchTest extends ParticipantsFixture {
     }
 
     @Test
+    void transactionalDriverWithoutAModifierIsRefusedForAnyVendor() throws Exception {
+        assertContains("ModifierFactory.putModifier",
+                runSteps("begin borrow-opaque-from-driver insert-pooled rollback"));
+    }
+
+    @Test
     void transactionalDriverWithAModifierKeepsItsConnection() throws Exception {
         assertEquals("ok", runSteps("register-modifier begin " + DRIVER_STEPS));
         assertEquals(List.of(0L, 1L), readCounters());
@@ -201,6 +207,23 @@ class DatabaseBranchTest extends ParticipantsFixture {
                 + " catch-suspend-error borrow insert-pooled close-pooled " + completionStep, "");
         assertEquals(List.of(nodeCounter, rowCount), readCounters());
         assertEquals("ok", result);
+    }
+
+    @Test
+    void failedSuspendOfAnyVendorKeepsEveryBranchActive() throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS, "begin write-node enlist-suspendable enlist-suspendable"
+                + " catch-suspend-error assert-none-suspended borrow insert-pooled close-pooled commit", ""));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void knownBugCommitDuringSetRollbackOnlyKeepsTheThreadInItsTransaction() throws Exception {
+        int status =
+                Integer.parseInt(runSteps(Manager.ATOMIKOS, "begin write-node commit-during-set-rollback-only", ""));
+        expectFailure("atomikos-concurrent-rollback-only-keeps-thread",
+                () -> assertEquals(Status.STATUS_NO_TRANSACTION, status));
+        assertEquals(Status.STATUS_MARKED_ROLLBACK, status);
+        assertEquals(List.of(0L, 0L), readCounters());
     }
 
     @Test

@@ -41,6 +41,7 @@ import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionManager;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -60,7 +61,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
+import javax.sql.XADataSource;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
 import org.junit.jupiter.api.function.Executable;
 import org.postgresql.xa.PGXADataSource;
@@ -97,7 +101,7 @@ final class DatabaseProcess {
         List<XAResource> others = List.of();
         if (managerType == Manager.ATOMIKOS) {
             XAResource resource = source.getXAConnection().getXAResource();
-            others = List.of(usesWrapper ? wrapResource(resource) : resource);
+            others = List.of(usesWrapper ? wrapResource(resource) : resource, new SuspendableResource());
         }
         manager = managerType.start(Path.of("log"), List.of(client), others);
         pool.setTransactionManager(createPoolManager());
@@ -176,7 +180,12 @@ final class DatabaseProcess {
             case "catch-agroal-error" -> catchAgroalError();
             case "register-modifier" -> ModifierFactory.putModifier(
                     "PostgreSQL JDBC Driver", -1, -1, SupportsMultipleConnectionsModifier.class.getName());
-            case "borrow-from-driver" -> pooledConnection = connectThroughTransactionalDriver();
+            case "borrow-from-driver" -> pooledConnection = connectThroughTransactionalDriver(source);
+            case "borrow-opaque-from-driver" ->
+                    pooledConnection = connectThroughTransactionalDriver(createOpaqueSource());
+            case "enlist-suspendable" -> transaction.enlistResource(new SuspendableResource());
+            case "assert-none-suspended" -> assertEquals(0, SuspendableResource.suspendedCount);
+            case "commit-during-set-rollback-only" -> commitDuringSetRollbackOnly();
             case "fail-join" -> failJoin();
             case "force-shutdown" -> Configuration.shutdown(true);
             case "force-shutdown-in-failing-commit" -> forceShutdownInFailingCommit();
@@ -280,10 +289,80 @@ final class DatabaseProcess {
         }
     }
 
-    private Connection connectThroughTransactionalDriver() throws SQLException {
+    private Connection connectThroughTransactionalDriver(XADataSource xaSource) throws SQLException {
         Properties properties = new Properties();
-        properties.put(TransactionalDriver.XADataSource, source);
+        properties.put(TransactionalDriver.XADataSource, xaSource);
         return new TransactionalDriver().connect(TransactionalDriver.arjunaDriver, properties);
+    }
+
+    /** The client cannot tell which vendor's database this is. */
+    private XADataSource createOpaqueSource() throws SQLException {
+        XAResource resource = hideResource(connection.getXAResource());
+        ClassLoader loader = DatabaseProcess.class.getClassLoader();
+        Object opaqueConnection = Proxy.newProxyInstance(loader, new Class<?>[] {XAConnection.class},
+                (proxy, method, arguments) ->
+                        method.getName().equals("getXAResource") ? resource : method.invoke(connection, arguments));
+        return (XADataSource) Proxy.newProxyInstance(loader, new Class<?>[] {XADataSource.class},
+                (proxy, method, arguments) -> method.getName().equals("getXAConnection")
+                        ? opaqueConnection : method.invoke(source, arguments));
+    }
+
+    /** Refuses TMSUSPEND while another instance is suspended. */
+    private static final class SuspendableResource extends HookResource {
+        private static final long serialVersionUID = 1L;
+        private static int suspendedCount;
+
+        SuspendableResource() {
+            super(null, null);
+        }
+
+        @Override
+        public void start(Xid xid, int flags) {
+            if (flags == TMRESUME) {
+                suspendedCount--;
+            }
+        }
+
+        @Override
+        public void end(Xid xid, int flags) throws XAException {
+            if (flags == TMSUSPEND) {
+                if (suspendedCount > 0) {
+                    throw new XAException(XAException.XAER_INVAL);
+                }
+                suspendedCount++;
+            }
+        }
+
+        @Override
+        public boolean isSameRM(XAResource other) {
+            return other == this;
+        }
+    }
+
+    /** The state handler's monitor stops the commit after it has read that handler. Prints the thread's status. */
+    private void commitDuringSetRollbackOnly() throws Exception {
+        CompositeTransaction composite = Configuration.getCompositeTransactionManager().getCompositeTransaction();
+        Field handlerField = composite.getClass().getDeclaredField("stateHandler");
+        handlerField.setAccessible(true);
+        Object handler = handlerField.get(composite);
+        Thread commitThread = Thread.currentThread();
+        CompletableFuture<Void> monitorEntry = new CompletableFuture<>();
+        new Thread(new FutureTask<Void>(() -> {
+            synchronized (handler) {
+                monitorEntry.complete(null);
+                waitUntil("the commit has read the handler", () -> Stream.of(commitThread.getStackTrace())
+                        .anyMatch(frame -> frame.getClassName().endsWith("TxTerminatingStateHandler")));
+                transaction.setRollbackOnly();
+            }
+            return null;
+        })).start();
+        monitorEntry.join();
+        assertThrows(Exception.class, manager::commit);
+        int status = manager.getStatus();
+        if (status != Status.STATUS_NO_TRANSACTION) {
+            manager.rollback();
+        }
+        System.out.println("result " + status);
     }
 
     private AtomikosDataSourceBean createAtomikosPool() {

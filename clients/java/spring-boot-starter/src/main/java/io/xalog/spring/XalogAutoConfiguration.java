@@ -17,6 +17,7 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.transaction.TransactionAutoConfiguration;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
@@ -56,11 +57,17 @@ public class XalogAutoConfiguration {
     /** Never lazy: recovery has to start even if no request arrives. */
     @Bean("xalogNodes")
     @Lazy(false)
-    XalogNodes createNodes(XalogProperties properties, JtaTransactionManager manager) {
+    XalogNodes createNodes(
+            XalogProperties properties, JtaTransactionManager manager, EntityManagerFactoryCheck factoryCheck) {
         Assert.notEmpty(properties.nodes(), "xalog.nodes is empty; set xalog.nodes.NAME.endpoint and store-id");
         Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
                 "the JtaTransactionManager must use Narayana");
-        return new XalogNodes(properties.nodes(), manager);
+        return new XalogNodes(properties.nodes(), manager, factoryCheck);
+    }
+
+    @Bean("xalogEntityManagerFactoryCheck")
+    static EntityManagerFactoryCheck createEntityManagerFactoryCheck(ApplicationContext context) {
+        return new EntityManagerFactoryCheck(context);
     }
 
     /** Runs after xalogNodes is created, because the first transaction opens Narayana's store. */

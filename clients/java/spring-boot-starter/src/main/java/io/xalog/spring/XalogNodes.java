@@ -19,11 +19,14 @@ import org.springframework.transaction.jta.JtaTransactionManager;
 public final class XalogNodes implements AutoCloseable {
     private final Map<String, XalogClient> clients = new TreeMap<>();
     private final JtaTransactionManager manager;
+    private final EntityManagerFactoryCheck factoryCheck;
     private final TransactionSynchronizationRegistry registry =
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
 
-    XalogNodes(Map<String, XalogProperties.Node> nodes, JtaTransactionManager manager) {
+    XalogNodes(Map<String, XalogProperties.Node> nodes, JtaTransactionManager manager,
+            EntityManagerFactoryCheck factoryCheck) {
         this.manager = manager;
+        this.factoryCheck = factoryCheck;
         try {
             nodes.forEach(this::addClient);
             NarayanaRecoveryHelper.registerClients(clients.values().toArray(new XalogClient[0]));
@@ -64,6 +67,7 @@ public final class XalogNodes implements AutoCloseable {
                 if (!transaction.enlistResource(session.getXAResource())) {
                     throw new TransactionSystemException("Narayana refused to enlist node " + name + "; see its log");
                 }
+                factoryCheck.registerCheck(registry);
                 registry.putResource(client, session);
             }
             return session;

@@ -8,13 +8,14 @@ import java.util.concurrent.FutureTask;
 import javax.transaction.xa.XAResource;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration;
 import org.springframework.context.ApplicationContext;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.jta.JtaTransactionManager;
 
 /** A service as a user would write it, with hooks before and after its second node. */
-@EnableAutoConfiguration
+@EnableAutoConfiguration(exclude = HibernateJpaAutoConfiguration.class)
 class BookingApplication {
     static final Callable<Void> NO_HOOK = () -> null;
 
@@ -52,6 +53,8 @@ class BookingApplication {
         }
         if (context.getEnvironment().containsProperty("exit")) {
             SpringApplication.exit(context);
+            System.out.println("non-daemon threads "
+                    + Thread.getAllStackTraces().keySet().stream().filter(thread -> !thread.isDaemon()).toList());
         }
     }
 

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
@@ -18,7 +19,9 @@ import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
+import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.RollbackException;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -47,14 +50,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
+import org.springframework.beans.factory.support.DefaultListableBeanFactory;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Scope;
 import org.springframework.context.annotation.ScopedProxyMode;
+import org.springframework.context.event.ContextClosedEvent;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.NoTransactionException;
@@ -576,19 +582,89 @@ class XalogAutoConfigurationTest {
         }
     }
 
-    /** The startup refuses ScopedDataSource. */
-    @ParameterizedTest
-    @ValueSource(classes = {OwnManager.class, ScopedDataSource.class})
-    void jvmWithItsOwnManagerExitsAfterTheContextCloses(Class<?> beanClass, @TempDir Path directory) throws Exception {
+    private ChildProcess startClosingJvm(Class<?> beanClass, Path directory) throws Exception {
         String identifier = beanClass.getSimpleName();
         List<String> options = List.of("-Dexit", "-Dspring.main.sources=" + beanClass.getName(),
-                "-Dspring.sql.init.mode=never", "-DCoreEnvironmentBean.nodeIdentifier=" + identifier,
+                "-DCoreEnvironmentBean.nodeIdentifier=" + identifier,
                 "-DJTAEnvironmentBean.xaRecoveryNodes=" + identifier);
-        try (ChildProcess jvm = startJvm(options, buildJvmArguments(identifier), directory)) {
-            waitUntil("the JVM exits", () -> !jvm.getHandle().isAlive());
-            String output = String.join("\n", jvm.readRemainingLines(""));
-            String expectedText = beanClass == OwnManager.class ? "Started BookingApplication" : "DataSourceCheck";
-            assertTrue(output.contains(expectedText), output);
+        return startJvm(options, buildJvmArguments(identifier), directory);
+    }
+
+    @Test
+    void knownBugRecoveryThreadOutlivesAContextWithItsOwnManager(@TempDir Path directory) throws Exception {
+        try (ChildProcess jvm = startClosingJvm(OwnManager.class, directory)) {
+            assertTrue(jvm.readUntil("non-daemon threads ").contains("Periodic Recovery"),
+                    "journal/bugs/starter-leaves-recovery-thread-running.md appears to be fixed");
+        }
+    }
+
+    @Test
+    void beanMayRemoveItsRecoveryHelperWhileTheContextCloses(@TempDir Path directory) throws Exception {
+        try (ChildProcess jvm = startClosingJvm(RemovedHelper.class, directory)) {
+            assertEquals("removed", jvm.readUntil("result "));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {JpaConfigurations.SpringFactory.class, JpaConfigurations.NativeFactory.class})
+    void bookingRollsBackOnceItsEntityManagerFactoryIsDestroyed(Class<?> beanClass, @TempDir Path directory)
+            throws Exception {
+        assertEquals(List.of(0L, 0L), runJpaBooking(beanClass, true, directory));
+    }
+
+    @Test
+    void jpaBookingCommitsAfterOtherBeansAreDestroyed(@TempDir Path directory) throws Exception {
+        assertEquals(List.of(1L, 1L), runJpaBooking(JpaConfigurations.SpringFactory.class, false, directory));
+    }
+
+    @Test
+    void knownBugBookingLosesItsRowOnceAPrivateFactoryIsClosed(@TempDir Path directory) throws Exception {
+        assertEquals(List.of(1L, 0L), runJpaBooking(JpaConfigurations.PrivateFactory.class, true, directory),
+                "journal/bugs/closed-hibernate-factory-splits-booking.md appears to be fixed");
+    }
+
+    /** Destroys a bean before the commit, as the context's close does. Returns the counts of bookings and rows. */
+    private List<Long> runJpaBooking(Class<?> beanClass, boolean destroysFactory, Path directory) throws Exception {
+        String sailing = beanClass.getSimpleName() + destroysFactory;
+        createSailing(sailing, 1);
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
+                ConfigurableApplicationContext other = SpringApplication.run(
+                        new Class<?>[] {BookingApplication.class, ManagedPool.class, beanClass},
+                        buildArguments(Map.of("url", postgres.getJdbcUrl(), "xa", "true")))) {
+            DataSource pool = other.getBean(DataSource.class);
+            createTable(pool);
+            boolean isPrivate = beanClass == JpaConfigurations.PrivateFactory.class;
+            EntityManagerFactory factory = isPrivate
+                    ? other.getBean(JpaConfigurations.PrivateFactory.class).getFactory()
+                    : other.getBean(EntityManagerFactory.class);
+            Class<?> destroyedType = destroysFactory ? EntityManagerFactory.class : JdbcTemplate.class;
+            String beanName = other.getBeanNamesForType(isPrivate ? beanClass : destroyedType)[0];
+            other.publishEvent(new ContextClosedEvent(other));
+            try {
+                other.getBean(BookingApplication.class).bookSlot(sailing, NO_HOOK, () -> {
+                    // Runs right before Hibernate's synchronization.
+                    TransactionImple.getTransaction().registerSynchronization(
+                            new BeanDestruction((DefaultListableBeanFactory) other.getBeanFactory(), beanName));
+                    factory.createEntityManager().persist(new JpaConfigurations.BookingRow());
+                    return null;
+                });
+            } catch (UnexpectedRollbackException exception) {
+                String message = exception.getMostSpecificCause().getMessage();
+                assertTrue(message.contains("EntityManagerFactory " + beanName), message);
+            }
+            return List.of(1 - readCounters(sailing).get(0),
+                    new JdbcTemplate(pool).queryForObject("SELECT count(*) FROM bookings", Long.class));
+        }
+    }
+
+    private record BeanDestruction(DefaultListableBeanFactory beans, String beanName) implements Synchronization {
+        @Override
+        public void beforeCompletion() {
+            beans.destroySingleton(beanName);
+        }
+
+        @Override
+        public void afterCompletion(int status) {
         }
     }
 

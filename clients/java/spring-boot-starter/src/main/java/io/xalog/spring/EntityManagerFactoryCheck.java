@@ -1,0 +1,89 @@
+package io.xalog.spring;
+
+import jakarta.transaction.Synchronization;
+import jakarta.transaction.TransactionSynchronizationRegistry;
+import org.springframework.beans.factory.FactoryBean;
+import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
+import org.springframework.context.ApplicationContext;
+import org.springframework.context.ApplicationListener;
+import org.springframework.context.event.ContextClosedEvent;
+import org.springframework.util.Assert;
+import org.springframework.util.ClassUtils;
+
+/**
+ * Rolls transactions back once the context's close has reached an EntityManagerFactory, because Hibernate then skips
+ * the flush at commit without an error. Until then they commit, so that an executor can finish its tasks.
+ */
+final class EntityManagerFactoryCheck
+        implements DestructionAwareBeanPostProcessor, ApplicationListener<ContextClosedEvent> {
+    private static final String FACTORY_TYPE_NAME = "jakarta.persistence.EntityManagerFactory";
+
+    private final ApplicationContext context;
+    /** Null without JPA. */
+    private final Class<?> factoryType;
+    private volatile boolean hasFactory;
+    /** A running application may replace a factory, which must not stop all later transactions. */
+    private volatile boolean isClosing;
+    private volatile String destroyedBeanName;
+
+    EntityManagerFactoryCheck(ApplicationContext context) {
+        this.context = context;
+        factoryType = ClassUtils.isPresent(FACTORY_TYPE_NAME, context.getClassLoader())
+                ? ClassUtils.resolveClassName(FACTORY_TYPE_NAME, context.getClassLoader()) : null;
+    }
+
+    /**
+     * The check must follow Hibernate's synchronization, or the factory could close between the two. One that is
+     * registered during the completion follows all that exist by then.
+     */
+    void registerCheck(TransactionSynchronizationRegistry registry) {
+        if (hasFactory) {
+            registry.registerInterposedSynchronization(new BeforeCompletion(
+                    () -> registry.registerInterposedSynchronization(new BeforeCompletion(this::checkNotDestroyed))));
+        }
+    }
+
+    private void checkNotDestroyed() {
+        Assert.state(destroyedBeanName == null, () -> "the closing context has destroyed the EntityManagerFactory "
+                + destroyedBeanName + ", so this transaction could commit without its entities");
+    }
+
+    @Override
+    public void onApplicationEvent(ContextClosedEvent event) {
+        if (event.getApplicationContext() == context) {
+            isClosing = true;
+        }
+    }
+
+    /** Spring calls it when it creates bean. */
+    @Override
+    public boolean requiresDestruction(Object bean) {
+        if (factoryType == null) {
+            return false;
+        }
+        Class<?> beanType = bean instanceof FactoryBean<?> factoryBean ? factoryBean.getObjectType() : bean.getClass();
+        if (beanType == null || !factoryType.isAssignableFrom(beanType)) {
+            return false;
+        }
+        hasFactory = true;
+        return true;
+    }
+
+    @Override
+    public void postProcessBeforeDestruction(Object bean, String beanName) {
+        if (isClosing) {
+            destroyedBeanName = beanName;
+        }
+    }
+
+    private record BeforeCompletion(Runnable action) implements Synchronization {
+        @Override
+        public void beforeCompletion() {
+            action.run();
+        }
+
+        @Override
+        public void afterCompletion(int status) {
+        }
+    }
+}

@@ -110,9 +110,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 - [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md) (open, in part)
+- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md)
 - [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md)
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
+- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md) (open, in part)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
@@ -159,6 +161,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
+- [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (open, in part)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
@@ -184,6 +187,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)
+- [Under Atomikos with DBCP and MySQL, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-mysql-row.md)
 - [Under Atomikos with DBCP, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-row.md)
 - [A clock that was once ahead makes a copy of an Atomikos log claim later runs](bugs/atomikos-fast-clock-claims-later-runs.md)
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
@@ -228,6 +232,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
 - [Conditional rollbacks fill a nearly full only mirror, and the store stops](bugs/conditional-rollbacks-fill-the-mirror.md)
+- [The Spring context's close never ends if a bean removes its recovery helper](bugs/context-close-hangs-removing-recovery-helper.md)
 - [After two replacements, a restarted coordinator cannot reach a healthy group](bugs/coordinator-ignores-pin-after-two-replacements.md)
 - [A copy of a member's directory deposed the live leader](bugs/copied-directories-depose-leader.md)
 - [A running node counted a copy of one mirror as the other](bugs/copied-mirror-blocks-restart.md)
@@ -464,7 +469,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
 - [A node whose sync never returned was healthy to `/health` and to every alert](bugs/stalled-sync-raises-no-alert.md)
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
-- [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
+- [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
@@ -478,6 +483,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
+- [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
 - [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
 - [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
@@ -487,6 +493,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An unexpected exception stops the Java client's orphan resolver until the JVM restarts](bugs/unexpected-exception-stops-orphan-resolver.md)
 - [An unfinished generator stalls every thread of a Python client](bugs/unfinished-generator-stalls-client.md)
 - [`UNLESS_VOTED` rolls back a large branch whose `Prepare` is running](bugs/unless-voted-cancels-running-prepare.md)
+- [After a power loss during `add-mirror`, the start took the new mirror for a dropped one](bugs/unlisted-mirror-ahead-blocks-start.md)
 - [Without a store ID, one silent node limits Narayana's recovery to one record in 10 s](bugs/unpinned-silent-node-blocks-recovery.md)
 - [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)

@@ -2,6 +2,7 @@
 //! the operator's changes of mirrors.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock, Weak,
@@ -47,6 +48,8 @@ struct StartupState {
     /// The operator has accepted it for the startup that is in progress.
     accepts_split_brain_risk: bool,
     awaited_mirrors: Vec<AwaitedMirror>,
+    /// The mirrors that the state file lists and has not dropped.
+    stored_addresses: Vec<String>,
 }
 
 pub struct MirroredNode {
@@ -298,6 +301,9 @@ impl MirroredNode {
                 }
                 _ => {}
             }
+            if let Ok(Some(state)) = &state {
+                node.startup.lock().stored_addresses = state.list_remaining_addresses();
+            }
             let replica = Replica::create(&environment, &directory)?;
             replica.staging.repairs_received_segments.store(true, Ordering::Relaxed);
             // Another process may have changed the state until the directory was locked.
@@ -343,6 +349,25 @@ impl MirroredNode {
             last_error: Some(reason.clone()),
         };
         self.startup.lock().awaited_mirrors.iter().map(describe).collect()
+    }
+
+    /// An empty list would report a store without mirrors.
+    fn list_startup_mirrors(&self) -> Vec<MirrorSummary> {
+        let awaited_mirrors = self.list_mirrors();
+        if !awaited_mirrors.is_empty() {
+            return awaited_mirrors;
+        }
+        let startup = self.startup.lock();
+        let addresses: BTreeSet<&String> =
+            self.configured_addresses.iter().chain(&startup.stored_addresses).collect();
+        let describe_mirror = |address: &String| MirrorSummary {
+            address: address.clone(),
+            phase: MirrorPhase::Starting,
+            lag_record_count: 0,
+            last_error: None,
+        };
+        let is_remaining = |address: &&String| !startup.dropped_addresses.contains(address);
+        addresses.into_iter().filter(is_remaining).map(describe_mirror).collect()
     }
 
     async fn add_mirror(self: &Arc<Self>, store: &Arc<OpenStore>, address: &str) -> Result<()> {
@@ -409,6 +434,9 @@ impl MirroredNode {
         let require_store =
             || store.as_ref().ok_or_else(|| MirrorError::Unreachable("the node is starting".into()));
         match call.request {
+            Request::ListMirrors if store.is_none() => {
+                return Ok((Response::Mirrors(self.list_startup_mirrors()), Bytes::new()));
+            }
             Request::ListMirrors => {
                 // The set ends with the engine. An empty list would report an unfinished drop as complete.
                 if let Some(set) = store.as_ref().and_then(|store| store.set.get()) {

@@ -189,6 +189,8 @@ pub enum MirrorPhase {
     Dropping,
     /// The leader of a group.
     Leading,
+    /// The node is starting, and no mirror is awaited so far.
+    Starting,
 }
 
 /// What a node knows of one mirror.

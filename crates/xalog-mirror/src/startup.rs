@@ -385,6 +385,10 @@ impl Startup<'_> {
         statuses: &Statuses,
         removed_statuses: &Statuses,
     ) -> Result<()> {
+        // A mirror that was being added may have the batch whose sync a power loss has interrupted on this disk.
+        if !self.replaces_node(base, statuses.values().chain(removed_statuses.values())) {
+            return Ok(());
+        }
         let members = statuses.values().filter(|status| base.contains_id(status.id));
         let tips = members.map(|status| status.reached_tip).chain([self.replica.get_tip()]);
         let latest_tip = tips.max().flatten();

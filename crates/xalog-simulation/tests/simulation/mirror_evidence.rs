@@ -402,6 +402,64 @@ fn a_failed_sync_of_the_state_files_stops_the_node() {
 }
 
 #[test]
+fn a_start_waits_for_an_unlisted_mirror_only_if_it_is_more_than_one_batch_ahead() {
+    for batch_count in [1, 2] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(0).await;
+            setup.mirror_disks.push(SimulatedDisk::new(3));
+            setup.start_mirror(0);
+            setup.network.state.lock().file_delay = Duration::from_secs(2);
+            add_mirror(setup.get_node(), 0).await;
+            sleep(Duration::from_secs(1)).await;
+            setup.network.state.lock().file_delay = Duration::ZERO;
+            assert!(!setup.get_mirror_status(0).has_joined());
+            let unlisted_mirror_disk = setup.mirror_disks[0].fork(1);
+            setup.wait_for_mirror().await;
+            sleep(Duration::from_secs(60)).await;
+
+            // The disks of a power loss before the node has listed the mirror, which has synced a batch first.
+            let node_disk = copy_files(&setup.node_disk, |path| !path.contains("replica"));
+            setup.write_rows(0..batch_count, None).await;
+            setup.crash_node();
+            setup.stop_mirror(0);
+            for path in ["/data/log/replica", "/data/log/replica.copy"] {
+                setup.mirror_disks[0].write_file(path, &unlisted_mirror_disk.read_file(path));
+            }
+            setup.start_mirror(0);
+            node_disk.crash_process();
+            setup.node_disk = node_disk;
+            if batch_count == 1 {
+                let node = setup.create_node();
+                assert!(try_start(&node).await.is_some(), "the node waits: {:?}", node.list_mirrors());
+                setup.node_disk.crash_process();
+                setup.start_node().await;
+                setup.audit_rows(setup.get_engine()).await;
+            } else {
+                assert_restart_waits(&setup, "has records that this directory").await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_starting_node_lists_its_mirrors_before_it_awaits_one() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        setup.crash_node();
+        setup.network.state.lock().promise_delay = Duration::from_secs(1);
+        let node = setup.create_node_with_mirrors(0..1);
+        let list_mirrors = async {
+            sleep(Duration::from_millis(900)).await;
+            Link::new(node.create_peer(), 0).call_for_mirrors(Request::ListMirrors).await.unwrap()
+        };
+        let (result, mirrors) = tokio::join!(try_start(&node), list_mirrors);
+        result.unwrap().unwrap();
+        let phases: Vec<_> = mirrors.iter().map(|mirror| (&*mirror.address, mirror.phase)).collect();
+        assert_eq!(phases, [("0", MirrorPhase::Starting), ("1", MirrorPhase::Starting)]);
+    });
+}
+
+#[test]
 fn a_replacement_waits_for_a_mirror_that_lacks_the_promise_of_the_latest_log() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(2).await;

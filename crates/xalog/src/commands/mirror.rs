@@ -159,6 +159,7 @@ fn format_phase(phase: MirrorPhase) -> &'static str {
         MirrorPhase::Counting => "counting",
         MirrorPhase::Dropping => "dropping",
         MirrorPhase::Leading => "leading",
+        MirrorPhase::Starting => "starting",
     }
 }
 

@@ -1,0 +1,11 @@
+# A starting node answered `no mirrors`
+
+Status: fixed
+Scripts: storage20/starting-node-lists-no-mirrors
+
+- **Found by:** a model tester, on real processes. 0.2.0 has it too.
+- **Symptom:** While a node restarted with one of two mirrors stalled, `xalog mirrors` printed `no mirrors` for 5.9 s.
+- **Cause:** A starting node listed only the mirrors that had failed.
+- **Fix:** While none has, it lists those of `--mirror` and of its state file as `starting`.
+- **Options that lost:** An error would break scripts that poll the command during a start. `awaited` would invite the drop of a healthy mirror.
+- **Test:** `a_starting_node_lists_its_mirrors_before_it_awaits_one` in `crates/xalog-simulation/tests/simulation/mirror_evidence.rs`.

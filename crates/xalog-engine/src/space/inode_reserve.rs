@@ -188,9 +188,22 @@ impl InodeReserve {
 mod tests {
     use std::cell::{Cell, RefCell};
 
-    use xalog_platform::simulated_disk::SimulatedDisk;
+    use xalog_platform::simulated_disk::{Fault, IoKind, SimulatedDisk};
 
     use super::*;
+
+    #[test]
+    fn a_renamed_file_is_not_used_until_the_removal_of_its_old_name_is_durable() {
+        let disk = SimulatedDisk::new(1);
+        let (file_system, path) = (disk.get_file_system(), Path::new("/data/new"));
+        file_system.create_directory(Path::new("/data")).unwrap();
+        disk.set_max_file_count(RESERVED_INODE_COUNT);
+        let reserve = InodeReserve::new(file_system.clone(), Path::new("/data"));
+        reserve.load().and_then(|()| reserve.refill()).unwrap();
+        disk.schedule_fault(Fault::fail_next(IoKind::SyncDirectory, "/data"));
+        assert!(reserve.run_with_inode(Some(path), || file_system.create_file(path)).is_err());
+        assert_eq!(disk.take_injected_faults().len(), 1);
+    }
 
     #[test]
     fn an_operation_deletes_one_file_if_its_inode_is_released_late() {

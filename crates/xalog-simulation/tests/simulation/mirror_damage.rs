@@ -424,6 +424,20 @@ fn a_node_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
     });
 }
 
+/// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
+#[test]
+#[should_panic(expected = "the node does not start")]
+fn a_damaged_node_starts_after_its_only_mirror_has_found_a_different_damaged_batch() {
+    build_runtime().block_on(async {
+        let setup = damage_one_segment_on_both_copies(false).await;
+        let mirror = setup.network.state.lock().mirrors[&0].clone();
+        tokio::spawn(async move { mirror.run_until_failure().await });
+        setup.wait_until("the scrub", || !setup.get_mirror_status(0).is_admitted).await;
+        let result = setup.create_node().open_engine(build_options(), Default::default()).await;
+        result.map(drop).expect("the node does not start");
+    });
+}
+
 #[test]
 fn the_cleaner_repairs_a_damaged_live_value_from_a_mirror() {
     build_runtime().block_on(async {

@@ -166,3 +166,83 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
         result.unwrap().unwrap();
     });
 }
+
+/// Returns the disks after a power loss during `add-mirror`. The last mirror is not listed yet, and only it has the
+/// last batch.
+async fn interrupt_second_mirrors_addition() -> Setup {
+    let mut setup = start_idle_store(1).await;
+    setup.mirror_disks.push(SimulatedDisk::new(3));
+    setup.start_mirror(1);
+    setup.network.state.lock().file_delay = Duration::from_secs(2);
+    add_mirror(setup.get_node(), 1).await;
+    sleep(Duration::from_secs(1)).await;
+    setup.network.state.lock().file_delay = Duration::ZERO;
+    assert!(!setup.get_mirror_status(1).has_joined());
+    let fork_disks = |setup: &Setup| {
+        [&setup.node_disk, &setup.mirror_disks[0], &setup.mirror_disks[1]].map(|disk| disk.fork(1))
+    };
+    let state_disks = fork_disks(&setup);
+    sleep(Duration::from_secs(60)).await;
+    let mut disks = fork_disks(&setup);
+    setup.stop_mirror(0);
+    setup.write_rows([0], None).await;
+    setup.crash_node();
+    disks[2] = setup.mirror_disks[1].fork(1);
+    for (disk, state_disk) in disks.iter().zip(&state_disks) {
+        disk.crash_process();
+        for path in ["/data/log/replica", "/data/log/replica.copy"] {
+            disk.write_file(path, &state_disk.read_file(path));
+        }
+    }
+    let [node_disk, listed_disk, unlisted_disk] = disks;
+    setup.node_disk = node_disk;
+    setup.restart_mirror_on(0, listed_disk);
+    setup.restart_mirror_on(1, unlisted_disk);
+    setup
+}
+
+#[test]
+#[should_panic(expected = "it was dropped, but has records")]
+fn a_node_that_is_lost_during_add_mirror_is_replaced_without_a_decision() {
+    build_runtime().block_on(async {
+        let mut setup = interrupt_second_mirrors_addition().await;
+        setup.node_disk = SimulatedDisk::new(4);
+        let node = setup.create_node();
+        assert!(try_start(&node).await.is_some(), "{:?}", node.list_mirrors());
+    });
+}
+
+#[test]
+#[should_panic(expected = "has records that may have been acknowledged")]
+fn an_interrupted_add_mirror_can_be_repeated() {
+    build_runtime().block_on(async {
+        let mut setup = interrupt_second_mirrors_addition().await;
+        setup.open_engine(setup.create_node_with_mirrors(0..1)).await;
+        add_mirror(setup.get_node(), 1).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the dropped mirror is awaited again")]
+fn a_drop_that_a_starting_node_has_reported_survives_its_crash() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.crash_node();
+        setup.stop_mirror(1);
+        setup.node_disk = SimulatedDisk::new(4);
+        setup.network.state.lock().file_delay = 2 * START_TIMEOUT;
+        let node = setup.create_node_with_mirrors(0..1);
+        let drop_awaited_mirror = async {
+            setup.wait_until("the wait", || !node.list_mirrors().is_empty()).await;
+            drop_mirror(&node, 1, true).await.unwrap();
+            setup.wait_until("the drop", || node.list_mirrors().is_empty()).await;
+        };
+        assert!(tokio::join!(try_start(&node), drop_awaited_mirror).0.is_none());
+        setup.node_disk.crash_process();
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        let node = setup.create_node_with_mirrors(0..1);
+        try_start(&node).await;
+        let is_awaited = node.list_mirrors().iter().any(|mirror| mirror.phase == MirrorPhase::Awaited);
+        assert!(!is_awaited, "the dropped mirror is awaited again");
+    });
+}

@@ -352,7 +352,7 @@ impl MirroredNode {
     }
 
     /// An empty list would report a store without mirrors.
-    fn list_startup_mirrors(&self) -> Vec<MirrorSummary> {
+    pub(crate) fn list_startup_mirrors(&self) -> Vec<MirrorSummary> {
         let awaited_mirrors = self.list_mirrors();
         if !awaited_mirrors.is_empty() {
             return awaited_mirrors;

@@ -420,6 +420,24 @@ async fn a_node_with_mirrors_becomes_a_group_without_a_snapshot() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_becoming_a_group_lists_its_peers_while_one_is_paused() {
+    let mut group = TestGroup::create(3);
+    group.members[1..].iter_mut().for_each(|member| member.start().unwrap());
+    group.members[1].pause().unwrap();
+    let mut node = group.members.remove(0);
+    let endpoint = node.get_endpoint();
+    // `start` returns only once the node awaits the peer.
+    let startup = tokio::task::spawn_blocking(move || node.start().map(|()| node));
+    wait_until("the paused peer is awaited", async || {
+        let listing = run_xalog(&["mirrors", "--endpoint", &endpoint]).stdout;
+        assert_ne!(listing, "no mirrors\n");
+        listing.contains("awaited")
+    })
+    .await;
+    startup.await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_member_exits_when_its_virtual_machine_has_a_new_generation() {
     let (mut group, [leader, ..]) = start_filled_group().await;
     let device = fs::File::options().write(true).open(group.get_vm_clock_path(leader)).unwrap();

@@ -41,6 +41,8 @@ impl GroupMember {
             _ if self.list_members().is_empty() && !self.election.lock().is_leader() => {
                 fail!(Unreachable, "this member is starting or has not joined its group; ask another member")
             }
+            // A node that is becoming a group has no members yet.
+            _ if self.list_members().is_empty() => return Ok(self.node.list_startup_mirrors()),
             _ => {}
         }
         Ok(self.list_members())

@@ -2,32 +2,28 @@ package io.xalog.spring;
 
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.springframework.beans.factory.FactoryBean;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.context.ApplicationContext;
-import org.springframework.context.ApplicationListener;
-import org.springframework.context.event.ContextClosedEvent;
 import org.springframework.util.Assert;
 import org.springframework.util.ClassUtils;
 
 /**
- * Rolls transactions back once the context's close has reached an EntityManagerFactory, because Hibernate then skips
+ * Rolls transactions back once Spring destroys an EntityManagerFactory bean, because Hibernate then skips
  * the flush at commit without an error. Until then they commit, so that an executor can finish its tasks.
+ * ContextClosedEvent is no usable condition: a failed start publishes none, and a failing listener skips the others.
  */
-final class EntityManagerFactoryCheck
-        implements DestructionAwareBeanPostProcessor, ApplicationListener<ContextClosedEvent> {
+final class EntityManagerFactoryCheck implements DestructionAwareBeanPostProcessor {
     private static final String FACTORY_TYPE_NAME = "jakarta.persistence.EntityManagerFactory";
 
-    private final ApplicationContext context;
+    private final Set<String> destroyedBeanNames = ConcurrentHashMap.newKeySet();
     /** Null without JPA. */
     private final Class<?> factoryType;
     private volatile boolean hasFactory;
-    /** A running application may replace a factory, which must not stop all later transactions. */
-    private volatile boolean isClosing;
-    private volatile String destroyedBeanName;
 
     EntityManagerFactoryCheck(ApplicationContext context) {
-        this.context = context;
         factoryType = ClassUtils.isPresent(FACTORY_TYPE_NAME, context.getClassLoader())
                 ? ClassUtils.resolveClassName(FACTORY_TYPE_NAME, context.getClassLoader()) : null;
     }
@@ -44,15 +40,17 @@ final class EntityManagerFactoryCheck
     }
 
     private void checkNotDestroyed() {
-        Assert.state(destroyedBeanName == null, () -> "the closing context has destroyed the EntityManagerFactory "
-                + destroyedBeanName + ", so this transaction could commit without its entities");
+        Assert.state(destroyedBeanNames.isEmpty(), () -> "the context has destroyed the EntityManagerFactory "
+                + String.join(", ", destroyedBeanNames) + ", so this transaction could commit without its entities");
     }
 
+    /** A running application may replace a factory, which must not stop all later transactions. */
     @Override
-    public void onApplicationEvent(ContextClosedEvent event) {
-        if (event.getApplicationContext() == context) {
-            isClosing = true;
+    public Object postProcessBeforeInitialization(Object bean, String beanName) {
+        if (beanName != null) {
+            destroyedBeanNames.remove(beanName);
         }
+        return bean;
     }
 
     /** Spring calls it when it creates bean. */
@@ -71,9 +69,7 @@ final class EntityManagerFactoryCheck
 
     @Override
     public void postProcessBeforeDestruction(Object bean, String beanName) {
-        if (isClosing) {
-            destroyedBeanName = beanName;
-        }
+        destroyedBeanNames.add(beanName);
     }
 
     private record BeforeCompletion(Runnable action) implements Synchronization {

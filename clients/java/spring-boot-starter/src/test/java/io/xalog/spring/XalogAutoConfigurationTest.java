@@ -57,7 +57,6 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Scope;
 import org.springframework.context.annotation.ScopedProxyMode;
-import org.springframework.context.event.ContextClosedEvent;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -639,7 +638,6 @@ class XalogAutoConfigurationTest {
                     : other.getBean(EntityManagerFactory.class);
             Class<?> destroyedType = destroysFactory ? EntityManagerFactory.class : JdbcTemplate.class;
             String beanName = other.getBeanNamesForType(isPrivate ? beanClass : destroyedType)[0];
-            other.publishEvent(new ContextClosedEvent(other));
             try {
                 other.getBean(BookingApplication.class).bookSlot(sailing, NO_HOOK, () -> {
                     // Runs right before Hibernate's synchronization.
@@ -651,6 +649,10 @@ class XalogAutoConfigurationTest {
             } catch (UnexpectedRollbackException exception) {
                 String message = exception.getMostSpecificCause().getMessage();
                 assertTrue(message.contains("EntityManagerFactory " + beanName), message);
+                // The lookup recreates the bean, after which bookings commit again.
+                other.getBean(beanName);
+                createSailing(sailing + "-later", 1);
+                other.getBean(BookingApplication.class).bookSlot(sailing + "-later", NO_HOOK, NO_HOOK);
             }
             return List.of(1 - readCounters(sailing).get(0),
                     new JdbcTemplate(pool).queryForObject("SELECT count(*) FROM bookings", Long.class));

@@ -82,6 +82,11 @@ public abstract class ManagerAdapter {
         return false;
     }
 
+    /** Called when a branch starts. Returns its timeout if the manager does not pass that through XA, or else 0. */
+    protected int findTimeoutSeconds(Xid xid) {
+        return 0;
+    }
+
     public static boolean isXalogResource(XAResource resource) {
         return resource instanceof XalogXaResource;
     }

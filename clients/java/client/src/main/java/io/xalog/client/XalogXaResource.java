@@ -70,6 +70,11 @@ final class XalogXaResource implements XAResource, Serializable {
     }
 
     private Branch startBranch(XalogXid xid) throws XAException {
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
+        int managerTimeoutSeconds = adapter == null ? 0 : adapter.findTimeoutSeconds(xid);
+        if (managerTimeoutSeconds > 0) {
+            timeoutSeconds = managerTimeoutSeconds;
+        }
         Branch branch = new Branch(getClient(), xid, getTimeout(), false);
         branch.getAssociations().addActive();
         if (!BranchTable.addBranch(branch)) {

@@ -23,6 +23,7 @@ public class HookResource implements XAResource, Serializable {
     private final transient Callable<?> prepareHook;
     private final transient Callable<?> commitHook;
     private transient boolean isHeuristicallyCommitted;
+    private transient volatile int timeoutSeconds;
 
     public HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
         this.prepareHook = prepareHook;
@@ -88,11 +89,12 @@ public class HookResource implements XAResource, Serializable {
 
     @Override
     public int getTransactionTimeout() {
-        return 0;
+        return timeoutSeconds;
     }
 
     @Override
     public boolean setTransactionTimeout(int seconds) {
+        timeoutSeconds = seconds;
         return false;
     }
 }

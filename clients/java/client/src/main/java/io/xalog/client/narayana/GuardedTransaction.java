@@ -1,10 +1,12 @@
 package io.xalog.client.narayana;
 
+import com.arjuna.ats.arjuna.AtomicAction;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.ActionStatus;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.xa.XAModifier;
 import io.xalog.client.DbcpCalls;
 import io.xalog.client.ManagerAdapter;
@@ -29,7 +31,9 @@ final class GuardedTransaction extends TransactionImple {
     private static final ThreadLocal<Uid> JOINED_TRANSACTION = new ThreadLocal<>();
     /** The key under which Agroal has stored the connection that the thread enlists next. */
     private static final ThreadLocal<Object> AGROAL_KEY = new ThreadLocal<>();
+    private static final NarayanaFields FIELDS = new NarayanaFields();
 
+    private final BasicAction coordinator;
     private final DbcpListeners dbcpListeners = new DbcpListeners();
     private final Thread firstThread = Thread.currentThread();
     /**
@@ -40,6 +44,15 @@ final class GuardedTransaction extends TransactionImple {
 
     private GuardedTransaction(BasicAction action) {
         super(action);
+        coordinator = action;
+        // At the timeout, Derby would roll its branch back and return the connection to auto-commit mode.
+        FIELDS.disableResourceTimeouts(this);
+    }
+
+    /** The timeout that Narayana would have passed to each resource, or 0. */
+    int getResourceTimeoutSeconds() {
+        return jtaPropertyManager.getJTAEnvironmentBean().isXaTransactionTimeoutEnabled()
+                && coordinator instanceof AtomicAction action ? Math.max(action.getTimeout(), 0) : 0;
     }
 
     static void installListener() {

@@ -97,6 +97,11 @@ final class NarayanaAdapter extends ManagerAdapter {
                 && DeferralCheck.tryAddSender(transaction, hasOtherResources, sender);
     }
 
+    @Override
+    protected int findTimeoutSeconds(Xid xid) {
+        return findTransaction(xid) instanceof GuardedTransaction guarded ? guarded.getResourceTimeoutSeconds() : 0;
+    }
+
     private static TransactionImple findTransaction(Xid xid) {
         return TransactionImple.getTransaction(new XidImple(xid).getTransactionUid());
     }

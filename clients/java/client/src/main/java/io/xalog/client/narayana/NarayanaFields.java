@@ -9,6 +9,7 @@ import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeManager;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeMap;
 import com.arjuna.ats.internal.arjuna.coordinator.ReaperElement;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -29,6 +30,7 @@ final class NarayanaFields {
     private final VarHandle timeouts = findField(TransactionReaper.class, "_timeouts");
     private final Field writableTimeouts = findFinalField(TransactionReaper.class, "_timeouts");
     private final Field writableControl = findFinalField(ReaperElement.class, "_control");
+    private final Field writableTimeoutEnabled = findFinalField(TransactionImple.class, "_xaTransactionTimeoutEnabled");
 
     private static VarHandle findField(Class<?> owner, String name) {
         try {
@@ -85,6 +87,11 @@ final class NarayanaFields {
 
     void setControl(ReaperElement element, Reapable control) {
         setFinalField(writableControl, element, control);
+    }
+
+    /** Stops the calls of XAResource.setTransactionTimeout in transaction. */
+    void disableResourceTimeouts(TransactionImple transaction) {
+        setFinalField(writableTimeoutEnabled, transaction, false);
     }
 
     /** Returns null in a one-phase commit. */

@@ -1,5 +1,7 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.atomikos.icatch.config.Configuration;
@@ -15,6 +17,12 @@ class AtomikosTest extends TransactionManagerTest {
     @Override
     void stopManager() {
         Configuration.shutdown(true);
+    }
+
+    @Test
+    void knownBugOtherResourceGetsTheTimeout() throws Exception {
+        int timeoutSeconds = readOtherResourceTimeout();
+        expectFailure("derby-timeout-commits-statement-alone", () -> assertEquals(0, timeoutSeconds));
     }
 
     /** Atomikos tells its resources only of a transaction's first suspension. */

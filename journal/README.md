@@ -118,12 +118,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
+- [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md) (open, in part)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md) (open, in part)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
+- [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
+- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (open, in part)
@@ -154,6 +157,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
 - [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md) (open, in part)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
+- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
 - [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
@@ -162,6 +166,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
 - [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
+- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
 - [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (open, in part)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
@@ -271,6 +276,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
+- [A booking loses its Hibernate entities if the context closes without an event](bugs/factory-check-misses-context-close.md)
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
 - [A failed `backup` makes a backup of 0.2.0 unreadable for 0.2.0](bugs/failed-backup-upgrades-old-backup.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)

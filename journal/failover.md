@@ -1,6 +1,6 @@
 # Failover
 
-Losing a machine took six manual steps. The goal was three symmetric members that serve again within 1 s. The protocol was model-checked first, and `crates/xalog-mirror/src/group/` implements it.
+Losing a machine took six manual steps. The goal was three symmetric members that serve again within 1 s. The protocol was model-checked first, and `crates/xalog-replication/src/group/` implements it.
 
 ## The protocol
 
@@ -16,7 +16,7 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 
 ## The model
 
-`crates/xalog-mirror/model/failover.pml` asserts that acknowledged batches form one history that some disk holds, that no read is stale, and that an epoch has one leader. One member at a time may have an old or empty disk, until it is admitted again. Every search below is exhaustive and found no violation.
+`crates/xalog-replication/model/failover.pml` asserts that acknowledged batches form one history that some disk holds, that no read is stale, and that an epoch has one leader. One member at a time may have an old or empty disk, until it is admitted again. Every search below is exhaustive and found no violation.
 
 | Epochs | Of these, with a second batch | Restarts | Replacements | States | Run by |
 |---|---|---|---|---|---|

@@ -92,9 +92,9 @@ pub struct EngineOptions {
     pub syncs_inline: bool,
     /// See [`xalog_log::LogOptions::sync_interval`].
     pub sync_interval: Duration,
-    /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
+    /// The incarnation that the mirrors have promised to follow. `xalog-replication` sets it.
     pub incarnation: Option<u64>,
-    /// The last record that the log had when it was compared with its other copies. `xalog-mirror` sets it.
+    /// The last record that the log had when it was compared with its other copies. `xalog-replication` sets it.
     pub agreed_sequence: u64,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
     pub has_mirrors: bool,

@@ -6,7 +6,7 @@ use tokio::{
     net::TcpStream,
     time::{Instant, timeout_at},
 };
-use xalog_mirror::{AppendServer, ConnectionKind};
+use xalog_replication::{AppendServer, ConnectionKind};
 use xalog_tls::{HANDSHAKE_TIMEOUT, TlsContext, accept_handshake, warn_of_rejection};
 
 use crate::{

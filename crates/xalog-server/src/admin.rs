@@ -21,7 +21,7 @@ impl AdminService {
         Response::new(NodeStatus {
             restored_cut: engine_status
                 .as_ref()
-                .and_then(|status| xalog_mirror::read_restored_cut(&status.properties)),
+                .and_then(|status| xalog_replication::read_restored_cut(&status.properties)),
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             point: engine_status.as_ref().map(|status| HistoryPoint {
@@ -119,8 +119,8 @@ impl Admin for AdminService {
     ) -> Result<Response<NodeStatus>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
         let result = async {
-            xalog_mirror::record_earlier_restores(&engine, call.into_inner().restores).await?;
-            xalog_mirror::wait_for_restore_record_copies(&self.0.mirroring).await
+            xalog_replication::record_earlier_restores(&engine, call.into_inner().restores).await?;
+            xalog_replication::wait_for_restore_record_copies(&self.0.mirroring).await
         };
         let result = result.await;
         result.map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;

@@ -1,8 +1,8 @@
 //! What clients and operators see of a group's member.
 
 use xalog_log::get_epoch_counter;
-use xalog_mirror::group::{GroupMember, LeaderHint, MemberReport, MemberRole};
 use xalog_proto::{Error, ErrorCode, NodeState, Response};
+use xalog_replication::group::{GroupMember, LeaderHint, MemberReport, MemberRole};
 
 use crate::{
     metrics::{Metric, list_metrics},

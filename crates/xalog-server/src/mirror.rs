@@ -6,7 +6,7 @@ use axum::{Router, extract::State, response::IntoResponse, routing::get};
 use tokio_util::sync::CancellationToken;
 use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
 use xalog_log::get_epoch_counter;
-use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
+use xalog_replication::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 use xalog_tls::TlsContext;
 
 use crate::{

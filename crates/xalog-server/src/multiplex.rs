@@ -22,8 +22,8 @@ use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Reply, StreamPresence};
-use xalog_mirror::group::GroupMember;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
+use xalog_replication::group::GroupMember;
 use xalog_tls::Caller;
 
 use crate::{

@@ -15,11 +15,11 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Engine, Environment, LOG_DIRECTORY_NAME, RecoveryProgress, check_expected_store_id};
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
-use xalog_mirror::{
+use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
+use xalog_replication::{
     MirroredNode,
     group::{GroupMember, MemberReport, MemberRole},
 };
-use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 use xalog_tls::TlsContext;
 
 use crate::{

@@ -14,13 +14,13 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
-use xalog_mirror::{
+use xalog_proto::{
+    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
+};
+use xalog_replication::{
     AppendServer, MirrorError, MirroredNode,
     group::{GroupMember, VmGeneration},
     grpc::{GrpcTransport, create_service},
-};
-use xalog_proto::{
-    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
 use xalog_tls::TlsContext;
 

@@ -5,8 +5,8 @@ use std::{fmt, io, process::ExitCode};
 use xalog_client::ClientError;
 use xalog_engine::{Failure, StoreError};
 use xalog_log::LogError;
-use xalog_mirror::MirrorError;
 use xalog_proto::ErrorCode;
+use xalog_replication::MirrorError;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ExitStatus {

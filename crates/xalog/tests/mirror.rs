@@ -19,12 +19,12 @@ use tokio::time::timeout;
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
 use xalog_log::{Manifest, metadata_file};
-use xalog_mirror::{
+use xalog_platform::file_system::OsFileSystem;
+use xalog_proto::{RollbackCondition, RollbackRequest};
+use xalog_replication::{
     grpc::GrpcTransport,
     protocol::{Link, Request, Transport},
 };
-use xalog_platform::file_system::OsFileSystem;
-use xalog_proto::{RollbackCondition, RollbackRequest};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);

@@ -167,7 +167,7 @@ impl Node {
             expected_store_id: None,
             group: Default::default(),
             mirror_addresses: Vec::new(),
-            mirror_transport: xalog_mirror::grpc::GrpcTransport(Default::default()),
+            mirror_transport: xalog_replication::grpc::GrpcTransport(Default::default()),
         };
         let ((address_sender, address), (shutdown, shutdown_receiver)) =
             (oneshot::channel(), oneshot::channel());

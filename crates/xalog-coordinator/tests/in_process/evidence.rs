@@ -26,7 +26,7 @@ const UNSET_CLOCK_OFFSET_MS: i64 = -1_000_000_000_000;
 fn accept_loss_with_clock_offset(data_directory: &std::path::Path, offset_ms: i64) {
     let scheduler = SimulatedScheduler::new(0);
     scheduler.adjust_unix_time(offset_ms);
-    xalog_mirror::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, data_directory)
+    xalog_replication::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, data_directory)
         .unwrap();
 }
 
@@ -54,7 +54,7 @@ async fn released_commit_stays_in_doubt_on_a_restored_store_until_an_operator_de
         }
         cluster.nodes[0].wait_for_release(&xid).await;
         first.close().await;
-        xalog_mirror::accept_data_loss(&Environment::from_os(), &backup).unwrap();
+        xalog_replication::accept_data_loss(&Environment::from_os(), &backup).unwrap();
         cluster.nodes[1].replace_directory(backup).await;
 
         let _survivor = open_survivor(&cluster).await;
@@ -81,7 +81,7 @@ async fn released_commit_stays_in_doubt_on_a_restored_store_until_an_operator_de
 async fn release_still_proves_the_rollback_of_a_vote_from_after_an_accepted_loss() {
     let mut cluster = Cluster::start(2).await;
     let backup = cluster.copy_disk(1);
-    xalog_mirror::accept_data_loss(&Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&Environment::from_os(), &backup).unwrap();
     cluster.nodes[1].replace_directory(backup).await;
     let first = cluster.open_with(build_release_options()).await;
     let prepared = prepare_puts(&first, 0..2, "k").await;
@@ -301,7 +301,7 @@ async fn commit_that_a_retired_store_may_have_is_not_reported_as_discarded() {
     let xid = prepare_puts(&first, 0..2, "k").await.log_commit().await.unwrap().get_xid();
     first.close().await;
     cluster.nodes[1].decide(&xid, Decision::Commit, None).await;
-    xalog_mirror::accept_data_loss(&Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&Environment::from_os(), &backup).unwrap();
     cluster.nodes[0].replace_directory(backup).await;
 
     let options = CoordinatorOptions {

@@ -208,7 +208,7 @@ async fn recover_vote_from_before_accepted_loss(format_id: i32, epoch: u64) {
     cluster.create_log_of_earlier_release(EARLIER_COORDINATOR_ID, epoch).await;
     let xid = prepare_earlier_transaction(&cluster, format_id, epoch, 1).await;
     let backup = cluster.copy_disk(0);
-    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
     cluster.nodes[0].replace_directory(backup).await;
     assert_recovery_rolls_back(&cluster, &xid).await;
 }
@@ -232,7 +232,7 @@ async fn restored_vote_of_release_0_1_follows_the_rollback_of_its_sibling() {
     let xid = prepare_earlier_transaction(&cluster, i32::from_be_bytes(*b"xalg"), 1000, 2).await;
     let backup = cluster.copy_disk(0);
     cluster.nodes[1].decide(&xid, Decision::Rollback, None).await;
-    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
     cluster.nodes[0].replace_directory(backup).await;
     assert_recovery_rolls_back(&cluster, &xid).await;
 }
@@ -265,7 +265,7 @@ async fn restored_vote_of_release_0_1_stays_in_doubt_after_the_commit_of_its_sib
         cluster.nodes[1].get_state(&xid).await != Some(Committed)
     })
     .await;
-    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
     cluster.nodes[0].replace_directory(backup).await;
 
     let report = cluster.open_without_waiting(build_options()).await.recover(TIMEOUT).await;
@@ -287,7 +287,7 @@ async fn logged_commit_of_release_0_1_is_not_reported_as_discarded() {
     let commit_record = xalog_log::RecordBuffer::encode(&(3u8, (1000u64, 0u64), participants), 64);
     cluster.create_decision_log(&[epoch_record, commit_record]).await;
     let backup = cluster.copy_disk(0);
-    xalog_mirror::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
+    xalog_replication::accept_data_loss(&xalog_platform::Environment::from_os(), &backup).unwrap();
     cluster.nodes[0].replace_directory(backup).await;
 
     let report = cluster.open_without_waiting(build_options()).await.recover(TIMEOUT).await;

@@ -192,7 +192,7 @@ async fn store_that_may_have_lost_a_vote_is_no_evidence() {
         std::fs::remove_dir_all(cluster.get_coordinator_directory()).unwrap();
         backup.restore();
         if case == "restored" {
-            xalog_mirror::accept_data_loss(
+            xalog_replication::accept_data_loss(
                 &xalog_platform::Environment::from_os(),
                 &cluster.nodes[1].directory,
             )

@@ -17,7 +17,7 @@ use crate::{
     space::{INODE_RESERVE_DIRECTORY_NAME, RESERVE_FILE_NAME},
 };
 
-/// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
+/// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-replication` owns it.
 pub const REPLICA_FILE_NAME: &str = "replica";
 pub const REPLICA_COPY_FILE_NAME: &str = "replica.copy";
 /// In the root of an empty ext4 volume.
@@ -57,7 +57,7 @@ pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &P
     })
 }
 
-/// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
+/// Refuses a directory that may serve only after `xalog-replication` has found it complete.
 pub(crate) fn check_standalone(
     environment: &Environment,
     log_directory: &Path,

@@ -11,16 +11,16 @@ use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, EngineOptions, mirroring::FIRST_VOTE_TIME_PROPERTY};
-use xalog_mirror::{
-    MirrorError,
-    group::{MEMBER_COUNT, MemberRole},
-    protocol::{Link, Peer, ReplicaStatus, Request},
-};
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::{Delays, build_runtime},
 };
 use xalog_proto::{Completion, Response, Xid};
+use xalog_replication::{
+    MirrorError,
+    group::{MEMBER_COUNT, MemberRole},
+    protocol::{Link, Peer, ReplicaStatus, Request},
+};
 
 use super::{
     LIVENESS_TIMEOUT, POLL_INTERVAL,

@@ -12,13 +12,13 @@ use rand::{
 use tokio::time::Instant;
 use xalog_engine::{EngineOptions, LOG_DIRECTORY_NAME};
 use xalog_log::MANIFEST_FILE_NAME;
-use xalog_mirror::{
-    group::{MEMBER_COUNT, MemberReport, MemberRole},
-    protocol::{MirrorPhase, Request},
-};
 use xalog_platform::{
     simulated_disk::{self, FaultEffect, SimulatedDisk},
     simulated_scheduler::{Delays, Hold},
+};
+use xalog_replication::{
+    group::{MEMBER_COUNT, MemberReport, MemberRole},
+    protocol::{MirrorPhase, Request},
 };
 
 use self::Fault::*;

@@ -16,7 +16,7 @@ use futures::{
 use parking_lot::Mutex;
 use xalog_engine::{Engine, EngineOptions, Failure};
 use xalog_log::LogError;
-use xalog_mirror::{
+use xalog_replication::{
     MirrorError, MirroredNode,
     group::GroupMember,
     protocol::{Call, Link, Peer, Reply, Request, Transport},

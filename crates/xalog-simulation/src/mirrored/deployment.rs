@@ -5,12 +5,12 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use xalog_log::{LogTip, SegmentId, StoreId, batch::BATCH_HEADER_SIZE};
-use xalog_mirror::{Mirror, MirrorError};
 use xalog_platform::{
     scheduler::Scheduler,
     simulated_disk::{Fault, FaultEffect, SimulatedDisk},
     simulated_scheduler::Delays,
 };
+use xalog_replication::{Mirror, MirrorError};
 
 use super::network::{Host, Network};
 use crate::{DATA_DIRECTORY, coverage::Coverage, workload::choose_one, world::has_file};

@@ -16,15 +16,15 @@ use futures::{
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
-use xalog_mirror::{
-    MirrorError,
-    protocol::{Call, Peer, Reply, Request, Transport},
-};
 use xalog_platform::{
     Environment,
     scheduler::Scheduler,
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler},
+};
+use xalog_replication::{
+    MirrorError,
+    protocol::{Call, Peer, Reply, Request, Transport},
 };
 
 const MAX_MESSAGES_IN_TRANSIT: usize = 64;

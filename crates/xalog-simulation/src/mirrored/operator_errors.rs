@@ -16,12 +16,12 @@ use rand::{Rng, seq::IteratorRandom};
 use tokio::time::{sleep, timeout};
 use xalog_engine::{Engine, EngineOptions, StoreId, create_store};
 use xalog_log::FollowerLog;
-use xalog_mirror::{
+use xalog_platform::{scheduler::Scheduler, simulated_disk::SimulatedDisk};
+use xalog_proto::{Completion, Response, Xid};
+use xalog_replication::{
     Mirror, MirrorError, MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror,
     protocol::{Link, Request},
 };
-use xalog_platform::{scheduler::Scheduler, simulated_disk::SimulatedDisk};
-use xalog_proto::{Completion, Response, Xid};
 
 use super::{
     deployment::{Deployment, LOG_DIRECTORY},

@@ -17,12 +17,12 @@ use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, Reply};
 use xalog_log::SegmentId;
-use xalog_mirror::{
+use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_proto::{ErrorCode, Response};
+use xalog_replication::{
     MirroredNode, TransferProgress, back_up_store, promote_mirror,
     protocol::{Link, MirrorPhase, MirrorSummary, Request},
 };
-use xalog_platform::simulated_disk::SimulatedDisk;
-use xalog_proto::{ErrorCode, Response};
 
 use super::{
     BACKUP_DIRECTORY,

@@ -8,12 +8,12 @@ use std::{
 use futures::future::join_all;
 use tokio::time::sleep;
 use xalog_log::{LogError, SegmentId, batch::BATCH_HEADER_SIZE};
-use xalog_mirror::promote_mirror;
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::build_runtime,
 };
 use xalog_proto::{Completion, Response, Xid};
+use xalog_replication::promote_mirror;
 use xalog_simulation::{
     DATA_DIRECTORY,
     requests::{build_execute, build_get, build_put, build_read},

@@ -4,13 +4,13 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
-use xalog_mirror::{
-    MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror,
-    protocol::{Link, MirrorPhase, Request},
-};
 use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk},
     simulated_scheduler::build_runtime,
+};
+use xalog_replication::{
+    MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror,
+    protocol::{Link, MirrorPhase, Request},
 };
 use xalog_simulation::DATA_DIRECTORY;
 

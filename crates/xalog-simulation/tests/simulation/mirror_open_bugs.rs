@@ -4,9 +4,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use xalog_log::{SegmentId, StoreId, metadata_file};
-use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::Response;
+use xalog_replication::protocol::MirrorPhase;
 use xalog_simulation::requests::{build_get, build_read};
 
 use crate::{

@@ -4,8 +4,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use xalog_log::{LogTip, batch::BATCH_HEADER_SIZE};
-use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_replication::protocol::MirrorPhase;
 use xalog_simulation::DATA_DIRECTORY;
 
 use crate::mirror_setup::{

@@ -7,10 +7,6 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use xalog_engine::{Engine, EngineOptions, StoreId, create_store};
 use xalog_log::{LogError, MIN_SEGMENT_SIZE};
-use xalog_mirror::{
-    Mirror, MirrorError, MirroredNode, promote_mirror,
-    protocol::{Call, Link, MirrorPhase, Peer, ReplicaStatus, Reply, Request, Transport},
-};
 use xalog_platform::{
     Environment,
     scheduler::Scheduler,
@@ -18,6 +14,10 @@ use xalog_platform::{
     simulated_scheduler::{Delays, SimulatedScheduler},
 };
 use xalog_proto::{Completion, Operation, Response, Xid};
+use xalog_replication::{
+    Mirror, MirrorError, MirroredNode, promote_mirror,
+    protocol::{Call, Link, MirrorPhase, Peer, ReplicaStatus, Reply, Request, Transport},
+};
 use xalog_simulation::{DATA_DIRECTORY, mirrored::delete_replica_files, requests::*};
 
 pub const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(600);

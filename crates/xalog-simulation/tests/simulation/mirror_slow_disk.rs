@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
+use xalog_replication::protocol::MirrorPhase;
 use xalog_simulation::requests::{build_execute, build_put};
 
 use crate::mirror_setup::{CAPACITY, Setup, add_mirror, count_rows, start_idle_store};

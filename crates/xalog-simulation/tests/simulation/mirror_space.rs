@@ -4,7 +4,6 @@ use std::{path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, RESERVED_INODE_COUNT, use_reserve};
-use xalog_mirror::{drop_mirrors_offline, protocol::MirrorPhase};
 use xalog_platform::{
     simulated_disk::{Fault, SimulatedDisk},
     simulated_scheduler::build_runtime,
@@ -13,6 +12,7 @@ use xalog_proto::{
     BranchState, CommitRequest, Completion, ErrorCode, Operation, Request, Response, RollbackCondition,
     RollbackRequest, Xid,
 };
+use xalog_replication::{drop_mirrors_offline, protocol::MirrorPhase};
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use crate::mirror_setup::{

@@ -4,9 +4,9 @@ use std::{path::Path, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use xalog_engine::Engine;
-use xalog_mirror::accept_data_loss;
 use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint, Request, Response};
+use xalog_replication::accept_data_loss;
 use xalog_simulation::requests::{build_get, build_read};
 
 use crate::mirror_setup::{START_TIMEOUT, Setup, start_idle_store};

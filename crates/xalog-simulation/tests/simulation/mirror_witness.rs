@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_replication::protocol::MirrorPhase;
 
 use crate::mirror_setup::{START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, try_start};
 

@@ -13,7 +13,7 @@ use serde_json::json;
 use tokio::time::timeout;
 use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
 use xalog_engine::Environment;
-use xalog_mirror::{
+use xalog_replication::{
     CopyReport, MirrorError, SnapshotSummary, StoreBackup, TransferProgress, accept_data_loss,
     detach_from_cut, grpc::GrpcTransport, restore_store,
 };

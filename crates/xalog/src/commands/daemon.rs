@@ -126,7 +126,7 @@ impl DaemonArguments {
     ) -> anyhow::Result<()> {
         start_logging(self.log_level, self.log_format);
         raise_open_file_limit();
-        xalog_mirror::grpc::start_runtimes();
+        xalog_replication::grpc::start_runtimes();
         let runtime =
             xalog_server::create_runtime_builder().max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).build()?;
         let result = runtime.block_on(async {

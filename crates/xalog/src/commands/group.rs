@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::{Instant, sleep};
-use xalog_mirror::{
+use xalog_replication::{
     MirrorError,
     protocol::{MirrorPhase, MirrorSummary, Request},
 };

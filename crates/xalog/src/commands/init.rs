@@ -25,7 +25,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { data_directory, mirror, json }: Arguments) -> anyhow::Result<()> {
     if mirror {
-        xalog_mirror::create_mirror(&Environment::from_os(), &data_directory)?;
+        xalog_replication::create_mirror(&Environment::from_os(), &data_directory)?;
         return Ok(print_line(format_args!("created a mirror in {data_directory:?}"))?);
     }
     let store_id = create_store(&Environment::from_os(), &data_directory)?.to_string();

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xalog_client::{AdminClient, ClientOptions};
 use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
-use xalog_mirror::{
+use xalog_replication::{
     MirrorError, drop_mirrors_offline,
     grpc::GrpcTransport,
     promote_mirror,

@@ -5,7 +5,7 @@ use clap::Args;
 use xalog_client::{ClientOptions, Role};
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
-use xalog_mirror::{
+use xalog_replication::{
     group::{MEMBER_COUNT, VM_CLOCK_PATH},
     grpc::GrpcTransport,
 };

@@ -15,8 +15,8 @@ use xalog_engine::{
     offline::{Fault, Impact, OfflineStore, create_overlay},
 };
 use xalog_log::LogError;
-use xalog_mirror::{MirrorError, check_backup, check_replica};
 use xalog_proto::Xid;
+use xalog_replication::{MirrorError, check_backup, check_replica};
 
 use super::fleet_backup::{FleetDirectory, FleetManifest, StoreEntry};
 use crate::{

@@ -17,12 +17,12 @@ use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
-use xalog_mirror::{
+use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
+use xalog_replication::{
     MirrorError,
     grpc::GrpcTransport,
     protocol::{Call, Request, Transport},
 };
-use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 
 use crate::support::*;
 

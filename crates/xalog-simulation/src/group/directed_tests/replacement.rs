@@ -104,7 +104,7 @@ fn retained_follower_starts_a_new_group_with_every_commit_after_the_leader_is_lo
         let disk = fixture.processes[RETAINED_INDEX].host.disk.fork(fixture.seed);
         disk.crash_process();
         let operator = Host::start("operator", &disk, fixture.seed, Delays::NONE);
-        xalog_mirror::accept_data_loss(&operator.environment, Path::new(DATA_DIRECTORY)).unwrap();
+        xalog_replication::accept_data_loss(&operator.environment, Path::new(DATA_DIRECTORY)).unwrap();
         fixture.isolate_member(NEW_INDEX);
         for index in [LEADER_INDEX, REMOVED_INDEX] {
             fixture.start_process(index, &SimulatedDisk::new(fixture.seed));

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, bail};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, EngineOptions};
-use xalog_mirror::{
+use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_replication::{
     MirroredNode,
     protocol::{Link, Request},
 };
-use xalog_platform::simulated_disk::SimulatedDisk;
 
 use super::{FAULT_DURATION, LIVENESS_TIMEOUT, NodeProcess, Round};
 use crate::DATA_DIRECTORY;

@@ -11,7 +11,7 @@ use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnord
 use serde_json::json;
 use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
-use xalog_mirror::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
+use xalog_replication::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
 
 use super::{
     check_restored_cuts, describe_store,

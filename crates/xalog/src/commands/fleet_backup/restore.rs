@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
-use xalog_mirror::{StoreCut, TransferProgress, restore_cut};
 use xalog_proto::Xid;
+use xalog_replication::{StoreCut, TransferProgress, restore_cut};
 
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
 use crate::{

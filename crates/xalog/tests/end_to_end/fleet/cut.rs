@@ -84,7 +84,7 @@ async fn every_member_of_a_restored_group_reports_the_first_vote() {
         let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
         wait_until("the member has the time of the vote", async || {
             let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-            xalog_mirror::read_restored_cut(&manifest.properties)
+            xalog_replication::read_restored_cut(&manifest.properties)
                 .is_some_and(|cut| cut.first_vote_time_unix_ms.is_some())
         })
         .await;
@@ -112,7 +112,7 @@ async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
         let members = group.members.iter().filter(|member| {
             let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
             let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-            xalog_mirror::read_restored_cut(&manifest.properties)
+            xalog_replication::read_restored_cut(&manifest.properties)
                 .is_some_and(|cut| cut.earlier_restores.contains(&restore))
         });
         assert!(members.count() >= 2, "only the leader has the restore");

@@ -2,8 +2,8 @@
 
 use futures::FutureExt;
 use xalog_engine::Environment;
-use xalog_mirror::{StoreBackup, grpc::GrpcTransport};
 use xalog_proto::{Completion, ReleaseOutcomesRequest, Request};
+use xalog_replication::{StoreBackup, grpc::GrpcTransport};
 
 use super::*;
 

@@ -7,4 +7,4 @@ Scripts: operator17/failed-backup-upgrades-old-backup
 - **Symptom:** The new `backup` runs against a node of 0.2.0, and exits with 6. `backup` and `restore` of 0.2.0 then fail with `log/replica has format version 3`.
 - **Cause:** Opening the directory added the missing `log/replica.copy`, and rewrote `log/replica` with it, before the node was contacted.
 - **Fix:** A run repairs both files only after it has installed its snapshot. Cost: a failed run leaves a damaged role file as it is.
-- **Test:** `a_backup_gets_the_copy_of_its_role_file_only_after_a_snapshot_is_installed` in `crates/xalog-replication/src/backup/tests.rs`.
+- **Test:** `a_backup_gets_the_copy_of_its_role_file_only_after_a_snapshot_is_installed` in `crates/xalog-backup/src/backup/tests.rs`.

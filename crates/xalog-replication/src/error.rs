@@ -57,6 +57,7 @@ impl MirrorError {
 pub type Result<T, E = MirrorError> = std::result::Result<T, E>;
 
 /// Returns early with a formatted [`MirrorError`] of the given variant.
+#[macro_export]
 macro_rules! fail {
     ($variant:ident, $($message:tt)*) => {
         return Err($crate::error::MirrorError::$variant(format!($($message)*)))

@@ -1,15 +1,13 @@
-//! Copies of a store: groups with elections, synchronous mirrors, catch-up, backup and restore.
+//! Copies of a store: groups with elections, synchronous mirrors and catch-up.
 //!
-//! `docs/replication.md` describes replication, and `docs/backup.md` the rest.
+//! `docs/replication.md` describes them.
 
 mod adoption;
 mod append_connection;
 mod append_stream;
 mod authorization;
-mod backup;
 mod condition;
-mod cut_restore;
-mod error;
+pub mod error;
 mod exhaustion;
 mod former_mirror;
 pub mod group;
@@ -25,31 +23,27 @@ mod open_store;
 mod operator;
 pub mod protocol;
 mod repair;
-mod replica;
+pub mod replica;
+pub mod restore_record;
 mod session;
 mod set_state;
-mod snapshot;
+pub mod snapshot;
 mod space_guard;
 mod space_policy;
 mod space_report;
 mod split_brain;
 mod staging;
 mod startup;
-mod state;
-mod transfer;
+pub mod state;
+pub mod transfer;
 mod tuning;
 
 pub use append_connection::{AppendServer, ConnectionKind};
-pub use backup::{
-    BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_store,
-};
-pub use cut_restore::{
-    StoreCut, detach_from_cut, read_restored_cut, record_earlier_restores, restore_cut,
-    wait_for_restore_record_copies,
-};
 pub use error::MirrorError;
-pub use mirror::Mirror;
+pub use mirror::{Mirror, open_in_role};
 pub use node::MirroredNode;
 pub use operator::{accept_data_loss, create_mirror, drop_mirrors_offline, promote_mirror};
+pub use restore_record::{read_restored_cut, record_earlier_restores, wait_for_restore_record_copies};
 pub use snapshot::SnapshotSummary;
 pub use transfer::TransferProgress;
+pub use tuning::LEASE_DURATION;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xalog_engine::mirroring::FIRST_VOTE_TIME_PROPERTY;
 use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogDirectory, LogError, Manifest};
 
-use crate::cut_restore::{EARLIER_RESTORES_PROPERTY, RESTORE_TIME_PROPERTY, RESTORED_CUT_PROPERTY};
+use crate::restore_record::{EARLIER_RESTORES_PROPERTY, RESTORE_TIME_PROPERTY, RESTORED_CUT_PROPERTY};
 
 /// The bound is last, so that an interrupted [`LossRecord::save_if_later`] is repeated.
 const PROPERTY_NAMES: [&str; 5] = [

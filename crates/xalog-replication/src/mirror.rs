@@ -438,7 +438,7 @@ fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
 }
 
 /// Opens a directory that has `role`, or gives that role to a missing or empty one.
-pub(crate) fn open_in_role(
+pub fn open_in_role(
     environment: &Environment,
     data_directory: &Path,
     role: Role,

@@ -8,10 +8,10 @@ use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, REPLICATED_PROPERTY, S
 use xalog_platform::Environment;
 
 use crate::{
-    cut_restore::check_cut_resolved,
     error::{Result, fail},
     mirror::open_in_role,
     replica::Replica,
+    restore_record::check_cut_resolved,
     split_brain::require_accepted_risk,
     state::{ReplicaState, Role},
 };

@@ -267,7 +267,7 @@ impl<F: Fn(Call) -> Reply + Send + Sync + 'static> Peer for LocalPeer<F> {
     }
 }
 
-pub(crate) async fn run_blocking<T: Send + 'static>(
+pub async fn run_blocking<T: Send + 'static>(
     environment: &Environment,
     job: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {

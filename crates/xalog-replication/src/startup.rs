@@ -16,13 +16,13 @@ use xalog_log::{Incarnation, LogError, LogTip, StoreId};
 
 use crate::{
     adoption::{adopt_latest_log, save_intact_tail},
-    cut_restore::check_cut_resolved,
     error::{MirrorError, Result, fail},
     former_mirror::check_former_members,
     history::check_histories,
     node::MirroredNode,
     protocol::{Link, ReplicaStatus, Request},
     replica::Replica,
+    restore_record::check_cut_resolved,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
     tuning::{

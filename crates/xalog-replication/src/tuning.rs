@@ -29,8 +29,6 @@ pub const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long `RecordRestores` waits for the other copies. Less than a command's default `--timeout`.
 pub const RESTORE_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
-/// A fleet restore fails once its log has lacked space for this long without a sync. The cleaner may free some meanwhile.
-pub const RESTORE_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A mirror answers a heartbeat only between appends, so this also limits one sync.
@@ -77,8 +75,6 @@ pub const LEASE_DURATION: Duration = Duration::from_secs(60);
 pub const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 /// After `Engine::pin_store` has returned `None`.
 pub const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-/// The decisions of a fleet restore that can share one sync.
-pub const CONCURRENT_DECISION_COUNT: usize = 1024;
 /// As long as the log waits for a file descriptor.
 pub const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);

@@ -10,10 +10,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
+use xalog_backup::restore_store;
 use xalog_engine::StoreError;
 use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, metadata_file};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
-use xalog_replication::{MirrorError, TransferProgress, accept_data_loss, restore_store};
+use xalog_replication::{MirrorError, TransferProgress, accept_data_loss};
 
 pub use self::round::probe_replaced_node;
 use self::{

@@ -7,9 +7,9 @@ use xalog_log::{LogTip, Manifest, SegmentPin};
 
 use super::Session;
 use crate::{
-    cut_restore::EARLIER_RESTORES_PROPERTY,
     error::{MirrorError, Result, fail},
     protocol::Link,
+    restore_record::EARLIER_RESTORES_PROPERTY,
     snapshot::Snapshot,
     space_policy::{CleaningBudget, SLOW_SNAPSHOT_TIMEOUT},
     transfer::{Pace, Transfer, TransferProgress},

@@ -15,12 +15,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
+use xalog_backup::back_up_store;
 use xalog_engine::{Engine, Reply};
 use xalog_log::SegmentId;
 use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{ErrorCode, Response};
 use xalog_replication::{
-    MirroredNode, TransferProgress, back_up_store, promote_mirror,
+    MirroredNode, TransferProgress, promote_mirror,
     protocol::{Link, MirrorPhase, MirrorSummary, Request},
 };
 

@@ -11,11 +11,11 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
+use xalog_backup::{CopyReport, StoreBackup, detach_from_cut, restore_store};
 use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
-    CopyReport, MirrorError, SnapshotSummary, StoreBackup, TransferProgress, accept_data_loss,
-    detach_from_cut, grpc::GrpcTransport, restore_store,
+    MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, grpc::GrpcTransport,
 };
 
 use super::{

@@ -10,13 +10,14 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
+use xalog_backup::{check_backup, check_replica};
 use xalog_engine::{
     Environment, StoreError,
     offline::{Fault, Impact, OfflineStore, create_overlay},
 };
 use xalog_log::LogError;
 use xalog_proto::Xid;
-use xalog_replication::{MirrorError, check_backup, check_replica};
+use xalog_replication::MirrorError;
 
 use super::fleet_backup::{FleetDirectory, FleetManifest, StoreEntry};
 use crate::{

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
+use xalog_backup::StoreBackup;
 use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
-use xalog_replication::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
+use xalog_replication::{SnapshotSummary, TransferProgress, grpc::GrpcTransport};
 
 use super::{
     check_restored_cuts, describe_store,

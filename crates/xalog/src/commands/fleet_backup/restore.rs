@@ -6,10 +6,11 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use xalog_backup::{StoreCut, restore_cut};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
 use xalog_proto::Xid;
-use xalog_replication::{StoreCut, TransferProgress, restore_cut};
+use xalog_replication::TransferProgress;
 
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
 use crate::{

@@ -1,9 +1,10 @@
 //! Faults between the steps of a cut, which these tests take one at a time.
 
 use futures::FutureExt;
+use xalog_backup::StoreBackup;
 use xalog_engine::Environment;
 use xalog_proto::{Completion, ReleaseOutcomesRequest, Request};
-use xalog_replication::{StoreBackup, grpc::GrpcTransport};
+use xalog_replication::grpc::GrpcTransport;
 
 use super::*;
 

@@ -9,9 +9,9 @@ use xalog_platform::{
     simulated_scheduler::SimulatedScheduler,
 };
 use xalog_proto::{Completion, ExecuteRequest, Xid};
+use xalog_replication::protocol::Peer;
 
 use super::*;
-use crate::protocol::Peer;
 
 const DATA_DIRECTORY: &str = "/data";
 const BACKUP_DIRECTORY: &str = "/backup";
@@ -281,7 +281,7 @@ async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_dec
         if restore_to_disk(&disk).await.is_ok() {
             break;
         }
-        if crate::accept_data_loss(&create_environment(&disk), path).is_err() {
+        if xalog_replication::accept_data_loss(&create_environment(&disk), path).is_err() {
             restore_to_disk(&disk).await.unwrap();
         }
         disk.crash_process();
@@ -419,11 +419,14 @@ async fn a_closed_engine_does_not_replace_the_manifest_to_record_a_restore() {
         Engine::open(create_environment(&disk), Path::new(DATA_DIRECTORY), options, &progress).unwrap();
     let store_id = engine.get_log().get_store_id();
     let cut = format!("cut {store_id}");
-    engine.get_log().set_property(crate::cut_restore::RESTORED_CUT_PROPERTY, Some(&cut)).unwrap();
+    engine
+        .get_log()
+        .set_property(xalog_replication::restore_record::RESTORED_CUT_PROPERTY, Some(&cut))
+        .unwrap();
     let record_restore = async |restore_time_unix_ms| {
         let restores = vec![xalog_proto::StoreRestore { store_id: store_id.0.into(), restore_time_unix_ms }];
         let previous_manifest = disk.read_file("/data/log/manifest");
-        let result = crate::record_earlier_restores(&engine, restores).await;
+        let result = xalog_replication::record_earlier_restores(&engine, restores).await;
         (result.is_ok(), disk.read_file("/data/log/manifest") != previous_manifest)
     };
     assert_eq!(record_restore(1).await, (true, true));
@@ -455,7 +458,7 @@ async fn a_loss_is_accepted_on_a_full_volume_that_has_its_reserve() {
     let (disk, path) = (create_source(1).await, Path::new(DATA_DIRECTORY));
     disk.write_file("/data/reserve", &vec![1; 1 << 20]);
     disk.set_capacity(disk.get_used_bytes());
-    crate::accept_data_loss(&create_environment(&disk), path).unwrap();
+    xalog_replication::accept_data_loss(&create_environment(&disk), path).unwrap();
     disk.set_capacity(disk.get_used_bytes());
     crate::detach_from_cut(&create_environment(&disk), path).unwrap();
 }

@@ -16,20 +16,20 @@ use xalog_engine::{
 };
 use xalog_log::{IDENTITY_FILE_NAME, LogTip, StoreId};
 use xalog_platform::Environment;
-
-pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
-use self::checked_copy::{
-    discard_staged_files, mark_damaged_files, remove_index, restage_damaged_files, stage_files,
-};
-use crate::{
-    error::{MirrorError, Result, fail},
-    mirror::open_in_role,
+use xalog_replication::{
+    LEASE_DURATION,
+    error::{MirrorError, Result},
+    fail, open_in_role,
     protocol::{Link, Request, Transport},
     replica::Replica,
     snapshot::{Snapshot, SnapshotSummary},
     state::{ReplicaState, Role},
     transfer::{Pace, Transfer, TransferProgress},
-    tuning::LEASE_DURATION,
+};
+
+pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
+use self::checked_copy::{
+    discard_staged_files, mark_damaged_files, remove_index, restage_damaged_files, stage_files,
 };
 
 /// A restore gets zeros for a failed read, so it accepts damage only if it finds it again after each of these.
@@ -258,7 +258,7 @@ pub async fn back_up_store(
 }
 
 /// Copies a backup into a new data directory, or resumes doing so. The result does not serve by
-/// itself: see [`crate::accept_data_loss`]. Blocks while it opens the directories.
+/// itself: see [`xalog_replication::accept_data_loss`]. Blocks while it opens the directories.
 pub async fn restore_store(
     environment: &Environment,
     backup_directory: &Path,

@@ -4,8 +4,7 @@ use std::ops::RangeBounds;
 
 use xalog_engine::offline::find_earliest_log_end;
 use xalog_log::{LogError, LogPosition, Manifest, SegmentId};
-
-use crate::{error::Result, replica::Replica, snapshot::Snapshot};
+use xalog_replication::{error::Result, replica::Replica, snapshot::Snapshot};
 
 /// Whether the log has every record since its start. A cleaner drops values that only later records replace.
 fn has_whole_history(manifest: &Manifest) -> bool {

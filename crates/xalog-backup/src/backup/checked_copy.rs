@@ -11,15 +11,15 @@ use std::{
 use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
 use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::parallel::run_jobs;
-
-use super::REREAD_DELAYS;
-use crate::{
+use xalog_replication::{
     error::{MirrorError, Result},
     protocol::run_blocking,
     replica::Replica,
     snapshot::{FileEntry, Snapshot, StoreFiles},
     transfer::{Transfer, TransferProgress},
 };
+
+use super::REREAD_DELAYS;
 
 /// For each store. A fleet backup checks all of its stores at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;

@@ -16,7 +16,12 @@
 
   <modules>
     <module>test-support</module>
+    <module>decision-log</module>
     <module>client</module>
+    <module>jdbc-guards</module>
+    <module>narayana</module>
+    <module>atomikos</module>
+    <module>manager-tests</module>
     <module>spring-boot-starter</module>
     <module>example</module>
     <module>benchmark</module>
@@ -33,7 +38,27 @@
     <dependencies>
       <dependency>
         <groupId>io.xalog</groupId>
+        <artifactId>xalog-decision-log</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.xalog</groupId>
         <artifactId>xalog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.xalog</groupId>
+        <artifactId>xalog-jdbc-guards</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.xalog</groupId>
+        <artifactId>xalog-narayana</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.xalog</groupId>
+        <artifactId>xalog-atomikos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

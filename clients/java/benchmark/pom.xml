@@ -14,19 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.xalog</groupId>
-      <artifactId>xalog-client</artifactId>
+      <artifactId>xalog-narayana</artifactId>
     </dependency>
     <dependency>
       <groupId>io.xalog</groupId>
       <artifactId>xalog-test-support</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.jboss.narayana.jta</groupId>
-      <artifactId>narayana-jta</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.jboss.logging</groupId>
-      <artifactId>jboss-logging</artifactId>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

@@ -14,15 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.xalog</groupId>
-      <artifactId>xalog-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.jboss.narayana.jta</groupId>
-      <artifactId>narayana-jta</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.jboss.logging</groupId>
-      <artifactId>jboss-logging</artifactId>
+      <artifactId>xalog-narayana</artifactId>
     </dependency>
     <dependency>
       <groupId>io.xalog</groupId>

@@ -4,7 +4,7 @@ import com.atomikos.datasource.xa.XAResourceTransaction;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
-import io.xalog.client.PostgresBranches;
+import io.xalog.client.jdbc.PostgresBranches;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

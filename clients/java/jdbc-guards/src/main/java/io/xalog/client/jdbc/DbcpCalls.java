@@ -1,4 +1,4 @@
-package io.xalog.client;
+package io.xalog.client.jdbc;
 
 /**
  * For the managers' adapters. DBCP ignores the RollbackException of an enlistment in a rollback-only transaction, and

@@ -1,5 +1,6 @@
-package io.xalog.client;
+package io.xalog.client.jdbc;
 
+import io.xalog.client.ManagerAdapter;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
@@ -75,7 +76,7 @@ public final class PostgresBranches {
     /** One element for each connection of the driver that it finds. */
     private static List<String> listTransactionStates(XAResource resource, Xid xid) {
         List<String> states = new ArrayList<>();
-        if (resource instanceof XalogXaResource) {
+        if (ManagerAdapter.isXalogResource(resource)) {
             return states;
         }
         try {

@@ -8,7 +8,7 @@ import com.atomikos.icatch.SysException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.recovery.TxState;
-import io.xalog.client.DbcpCalls;
+import io.xalog.client.jdbc.DbcpCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -9,7 +9,7 @@ import com.atomikos.icatch.HeurMixedException;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
-import io.xalog.client.PostgresBranches;
+import io.xalog.client.jdbc.PostgresBranches;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;

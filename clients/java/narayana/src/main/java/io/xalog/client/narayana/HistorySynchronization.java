@@ -5,7 +5,7 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
-import io.xalog.client.PostgresBranches;
+import io.xalog.client.jdbc.PostgresBranches;
 import jakarta.transaction.Synchronization;
 import java.io.IOException;
 import java.io.UncheckedIOException;

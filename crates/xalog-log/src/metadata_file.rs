@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The version of everything in a data directory.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
-    IoAction, Log, LogError, LogPosition, Manifest, REPLICATED_PROPERTY, RecordBuffer, ReplicaSpace,
-    SegmentId, SegmentPin, StoreId, metadata_file,
+    IoAction, Log, LogError, LogPosition, Manifest, PinHolder, REPLICATED_PROPERTY, RecordBuffer,
+    ReplicaSpace, SegmentId, SegmentPin, StoreId, metadata_file,
 };
 use xalog_proto::Bytes;
 
@@ -230,7 +230,7 @@ impl Engine {
     }
 
     /// Returns `None` if a checkpoint is being published; the caller tries again. Blocks.
-    pub fn pin_store(&self) -> Result<Option<StorePin>, LogError> {
+    pub fn pin_store(&self, holder: PinHolder) -> Result<Option<StorePin>, LogError> {
         let node = self.get_node();
         let published = node.checkpointer.get_published();
         let path = node.checkpointer.index_directory.join(CHECKPOINT_FILE_NAME);
@@ -249,7 +249,7 @@ impl Engine {
         *shared_bytes = checkpoint.as_ref().map(Arc::downgrade).unwrap_or_default();
         drop(shared_bytes);
         let checkpoint = checkpoint.map(|bytes| Bytes::from_owner(SharedBytes(bytes)));
-        let segments = SegmentPin::new(node.log.get_directory());
+        let segments = SegmentPin::new(node.log.get_directory(), holder);
         // The segments that a checkpoint needs are removed only after the next one is published.
         let is_current = Arc::ptr_eq(&published, &node.checkpointer.get_published());
         let has_lost_checkpoint = published.position.is_some() && checkpoint.is_none();

@@ -32,7 +32,7 @@ use crate::{
         StoreId,
     },
     metadata_file,
-    pin::Pins,
+    pin::{Pins, UnpinnedFile},
     reader::SegmentReader,
     recycling::RecyclableFiles,
     segment::{Location, SegmentId},
@@ -43,7 +43,7 @@ use crate::{
 pub enum ReadError {
     /// Only with [`ReadMode::CachedOnly`].
     WouldBlock,
-    /// The manifest no longer lists the segment.
+    /// The manifest no longer lists the segment, and no snapshot keeps it.
     SegmentRemoved,
     Failed(LogError),
 }
@@ -403,11 +403,11 @@ impl LogDirectory {
 
     /// Recycles or deletes the files of removed segments, as soon as no pin keeps them.
     pub(crate) fn release_files(&self, removed_files: Vec<(SegmentId, u32)>) -> Result<(), LogError> {
-        for (segment, length) in self.take_unpinned_files(removed_files)? {
+        for UnpinnedFile { segment, length, is_recyclable } in self.take_unpinned_files(removed_files) {
             self.open_segments.remove(&segment);
             self.first_seeds.write().remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
-            if self.unrecyclable_segments.lock().remove(&segment) {
+            if self.unrecyclable_segments.lock().remove(&segment) || !is_recyclable {
                 // A failure must not abandon the remaining files, and the next start deletes this one.
                 self.discard_file(segment);
             } else {
@@ -424,16 +424,14 @@ impl LogDirectory {
         }
     }
 
-    /// Deletes the files that wait to be recycled or are pinned, and those that a crash left unlisted.
+    /// Deletes the files that wait to be recycled, and those that a crash left unlisted.
     pub fn delete_unused_files(&self) -> Result<(), LogError> {
         let mut segments = std::mem::take(&mut *self.unlisted_files.lock());
         segments
             .extend(self.recyclable_files.lock().take_all_files().into_iter().map(|(segment, _)| segment));
-        segments.extend(self.pins.lock().files.drain(..).map(|(segment, _)| segment));
         segments.into_iter().try_for_each(|segment| self.delete_file(segment))
     }
 
-    /// Unlike [`Self::delete_unused_files`], breaks no pin.
     pub fn delete_recyclable_files(&self) -> Result<(), LogError> {
         let files = self.recyclable_files.lock().take_all_files();
         files.into_iter().try_for_each(|(segment, _)| self.delete_file(segment))
@@ -468,13 +466,19 @@ impl LogDirectory {
         SegmentReader::new(file, self.get_segment_path(segment), segment, self.identity.salt)
     }
 
-    /// Only a listed segment enters the cache, so a removal's eviction is final.
+    /// Only a listed or pinned segment enters the cache, so the eviction at its release is final.
     fn open_segment(&self, segment: SegmentId, mode: ReadMode) -> io::Result<Arc<dyn File>> {
         let replacement_count = self.replacement_count.load(Ordering::SeqCst);
         let file = self.environment.file_system.open_in_mode(&self.get_segment_path(segment), mode)?;
         let manifest = self.manifest.read();
         if !manifest.segments.contains_key(&segment) {
-            return Err(io::ErrorKind::NotFound.into());
+            drop(manifest);
+            let pins = self.pins.lock();
+            if !pins.is_kept_for_snapshot(segment) {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            self.open_segments.insert(segment, file.clone());
+            return Ok(file);
         }
         // A replaced file has the bytes that this caller needs, but lacks later batches.
         if self.replacement_count.load(Ordering::SeqCst) == replacement_count {
@@ -519,7 +523,10 @@ impl LogDirectory {
             file?.read_at(buffer, location.offset.into(), mode)
         });
         let may_be_removed = result.is_err() || self.removal_count.load(Ordering::SeqCst) != removal_count;
-        if may_be_removed && !self.manifest.read().segments.contains_key(&segment) {
+        if may_be_removed
+            && !self.get_manifest().segments.contains_key(&segment)
+            && !self.pins.lock().is_kept_for_snapshot(segment)
+        {
             return Err(ReadError::SegmentRemoved);
         }
         match result {

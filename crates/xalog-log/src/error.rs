@@ -6,6 +6,8 @@ use std::{
 
 use rustix::io::Errno;
 
+use crate::pin::PinExpired;
+
 /// Whether the process or the machine lacks file descriptors or memory, which says nothing about the file.
 pub fn is_resource_exhausted(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
@@ -69,6 +71,8 @@ pub enum LogError {
     /// Another node has taken over, or the directory may not serve without its mirrors.
     #[error("{0}")]
     Superseded(String),
+    #[error(transparent)]
+    Expired(#[from] PinExpired),
     #[error("the log is closed")]
     Closed,
 }

@@ -42,7 +42,7 @@ pub use manifest::{
     CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
     REPLICATED_PROPERTY, StoreId, get_epoch_counter,
 };
-pub use pin::SegmentPin;
+pub use pin::{ExpiryCause, PinExpired, PinHolder, SegmentPin};
 pub use queue::Appended;
 pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};

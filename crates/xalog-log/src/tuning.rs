@@ -61,8 +61,8 @@ pub const MIN_RECYCLABLE_FILE_COUNT: usize = 3;
 pub const RECYCLING_CAPACITY_SECONDS: u64 = 6;
 /// For each tick, so that a short pause in the writes deletes no files.
 pub const RECYCLING_DECAY_FACTOR: f64 = 0.97;
-/// Pins may keep this many bytes, or as many as the log has. Beyond that they are broken.
-pub const MIN_PINNED_BYTES_LIMIT: u64 = 4 << 30;
+/// All pins together may keep this many bytes, or as many as the log has.
+pub const MIN_RETENTION_LIMIT: u64 = 4 << 30;
 
 // Background writes.
 

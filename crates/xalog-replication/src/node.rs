@@ -458,9 +458,10 @@ impl MirroredNode {
             request @ Request::ReadFile { .. } => {
                 let store = require_store()?;
                 store.renew_lease(call.epoch)?;
-                let data = store.connect().call(request).await?;
-                // Only an unexpired lease proves that the file was not recycled during the read.
-                return store.renew_lease(call.epoch).map(|()| (Response::Done, data));
+                let data = store.connect().call(request).await;
+                // Only an unexpired lease proves that the file was not recycled or deleted during the read.
+                store.renew_lease(call.epoch)?;
+                return Ok((Response::Done, data?));
             }
             _ => fail!(Refused, "this is a node, but the request is for a mirror"),
         }

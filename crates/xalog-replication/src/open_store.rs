@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
-use xalog_log::{LogError, LogTip};
+use xalog_log::{LogError, LogTip, PinHolder};
 
 use crate::{
     error::{MirrorError, Result, fail},
@@ -98,11 +98,11 @@ impl OpenStore {
         Link::new(LocalPeer::create(&self.files.environment, handler), 0)
     }
 
-    pub async fn pin_snapshot(&self) -> Result<(StorePin, Snapshot)> {
+    pub async fn pin_snapshot(&self, holder: PinHolder) -> Result<(StorePin, Snapshot)> {
         loop {
             let (engine, files) = (self.engine.clone(), self.files.clone());
             let job = move || {
-                let Some(pin) = engine.pin_store()? else { return Ok(None) };
+                let Some(pin) = engine.pin_store(holder)? else { return Ok(None) };
                 let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
                 let snapshot = files.describe_store(
                     log.get_identity(),
@@ -121,7 +121,7 @@ impl OpenStore {
 
     /// A snapshot without an index would make a mirror delete its own, including its copy of the lost table.
     pub async fn pin_snapshot_for_mirror(&self) -> Result<(StorePin, Snapshot)> {
-        let (pin, mut snapshot) = self.pin_snapshot().await?;
+        let (pin, mut snapshot) = self.pin_snapshot(PinHolder::Follower).await?;
         pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
         Ok((pin, snapshot))
     }
@@ -133,7 +133,7 @@ impl OpenStore {
     }
 
     pub async fn open_lease(self: &Arc<Self>) -> Result<Response> {
-        let (pin, snapshot) = self.pin_snapshot().await?;
+        let (pin, snapshot) = self.pin_snapshot(PinHolder::Backup).await?;
         self.confirm_tip(snapshot.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
@@ -158,6 +158,7 @@ impl OpenStore {
         let Some((pin, expiry)) = leases.get_mut(&lease) else {
             fail!(Unreachable, "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}")
         };
+        pin.segments.check_expiry().map_err(LogError::from)?;
         *expiry = Instant::now() + LEASE_DURATION;
         Ok(action(pin))
     }

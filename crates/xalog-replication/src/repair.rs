@@ -13,7 +13,7 @@ use tokio::{
 };
 use xalog_engine::TableSummary;
 use xalog_log::{
-    Batch, Location, Log, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
+    Batch, Location, Log, LogDirectory, LogError, PinHolder, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
@@ -141,7 +141,7 @@ impl MirrorSet {
     async fn repair_segment(self: &Arc<Self>, segment: SegmentId) -> Result<usize> {
         let log = self.engine.get_log();
         // Keeps the file from being recycled, which would turn a repair into damage.
-        let pin = SegmentPin::new(log.get_directory());
+        let pin = SegmentPin::new(log.get_directory(), PinHolder::Repair);
         let tip = log.get_tip();
         if !pin.get_manifest().segments.contains_key(&segment)
             || (segment.is_head() && segment > tip.last_batch.segment)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use xalog_engine::StoreError;
-use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
+use xalog_log::{LogError, LogTip, PinHolder, SegmentId, SegmentPin};
 
 use crate::{
     append_stream::{AppendSender, AppendStream},
@@ -129,7 +129,7 @@ impl Session<'_> {
         let (set, link) = (self.set, self.set.connect(self.address)?);
         let status = self.report_if_slow("handshake", set.obtain_promise(self.address, &link)).await?;
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
-        let pin = SegmentPin::new(set.engine.get_log().get_directory());
+        let pin = SegmentPin::new(set.engine.get_log().get_directory(), PinHolder::Follower);
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
         let is_near = move |tip: &LogTip| {
             !needs_snapshot
@@ -208,7 +208,8 @@ impl Session<'_> {
         self.update(|mirror| (mirror.sender, mirror.write_timeout_count) = (Arc::downgrade(&sender), 0));
         loop {
             let is_near = self.record_confirmation(confirmed_tip, &stream);
-            pin.take_if(|_| is_near);
+            // The follower may be past the files of an expired pin, and then continues under a new one.
+            pin.take_if(|pin| is_near || pin.check_expiry().is_err());
             sender.lock().segment_size = log.get_target_segment_size();
             let weak_sender = Arc::downgrade(&sender);
             let has_unsent_batch = move |state: &SetState| {
@@ -229,7 +230,7 @@ impl Session<'_> {
                 sender.lock().send_batches(batches, tip);
                 continue;
             }
-            pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
+            pin.get_or_insert_with(|| SegmentPin::new(log.get_directory(), PinHolder::Follower));
             let (directory, end) = (log.get_directory().clone(), log.get_tip().next_batch);
             let job = move || {
                 Ok(directory.read_batches_and_tip(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?)

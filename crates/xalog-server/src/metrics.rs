@@ -112,6 +112,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         live_bytes = status.live_bytes, "Estimated values, in-doubt prepare records and outcomes in the log";
         retained_outcome_bytes = status.retained_outcome_bytes, "Outcomes that the cleaner has copied, and that are neither released nor expired";
         pinned_bytes = status.pinned_bytes, "Tombstones and released decisions that cannot be dropped yet";
+        retained_segment_bytes = status.retained_segment_bytes, "Removed segments that are kept for followers, backups and snapshots";
         segments = status.segment_count, "Segments in the log";
         damaged_segments = status.damaged_segment_count, "Segments in which the cleaner or the scrubber found corruption";
         damaged_index_tables = status.index.damaged_table_count, "Index tables that await their repair";

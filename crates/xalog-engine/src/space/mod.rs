@@ -24,7 +24,7 @@ use std::{
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xalog_log::{Log, LogError, SegmentId};
+use xalog_log::{Log, LogError, PinHolder, SegmentId};
 use xalog_proto::{ErrorCode, RollbackCondition};
 
 pub use self::{
@@ -521,11 +521,16 @@ impl DiskSpace {
             _ => {}
         }
         self.applied_mirror_join_count.store(mirror_join_count, Release);
-        // If only the mirrors lack space, a broken pin would fail the snapshot that frees theirs.
+        // If only the mirrors lack space, an expired pin would fail the file transfer that frees theirs.
         if is_full || (log.is_out_of_space() && (lacks_inodes || usable_bytes < floor + segment_size)) {
+            log.expire_lowest_holder(PinHolder::Repair)?;
             log.delete_unused_files()?;
         } else if self.get_free_bytes_for_values() < 2 * compute_cleaning_margin(log) {
-            // A victim that waits to be recycled frees nothing. Pinned files stay until the volume is full.
+            // Snapshots expire before a value is refused. The other pins stay until the volume is full.
+            if available_bytes < required_bytes + 2 * compute_cleaning_margin(log) {
+                log.expire_lowest_holder(PinHolder::Snapshot)?;
+            }
+            // A victim that waits to be recycled frees nothing.
             log.get_directory().delete_recyclable_files()?;
         }
         *self.update_time.lock() = Instant::now();

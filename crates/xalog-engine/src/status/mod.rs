@@ -56,6 +56,8 @@ pub struct EngineStatus {
     pub retained_outcome_bytes: u64,
     /// Tombstones and released decisions that cannot be dropped yet.
     pub pinned_bytes: u64,
+    /// Removed segments whose files are kept for followers, backups and snapshots.
+    pub retained_segment_bytes: u64,
     pub segment_count: u64,
     pub damaged_segment_count: u64,
     pub damaged_read_count: u64,
@@ -141,6 +143,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         live_bytes: space.live_bytes,
         retained_outcome_bytes: space.outcome_bytes,
         pinned_bytes: space.pinned_bytes,
+        retained_segment_bytes: node.log.get_retained_bytes(),
         segment_count: manifest.segments.len() as u64,
         damaged_segment_count,
         scrubbed_bytes: load(&node.scrubber.checked_bytes),

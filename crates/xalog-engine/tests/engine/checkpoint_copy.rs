@@ -118,7 +118,7 @@ async fn transfers_that_start_at_different_checkpoints_hold_one_in_memory() {
     for round in 2..5 {
         node.overwrite_other_keys(round, 8000).await;
         node.engine.write_checkpoint().await.unwrap();
-        pins.push(node.engine.pin_store().unwrap().unwrap());
+        pins.push(node.engine.pin_store(xalog_log::PinHolder::Backup).unwrap().unwrap());
     }
     let mut buffers = Vec::from_iter(pins.iter().filter_map(|pin| Some(pin.checkpoint.as_ref()?.as_ptr())));
     buffers.dedup();

@@ -10,7 +10,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, RecoveryReport, Standby, mirroring::StorePin};
-use xalog_log::{FollowerLog, SegmentId, SegmentPin};
+use xalog_log::{FollowerLog, PinHolder, SegmentId, SegmentPin};
 use xalog_platform::{
     Environment,
     simulated_disk::{IoKind, SimulatedDisk},
@@ -54,8 +54,10 @@ impl Pair {
         let log = FollowerLog::open(&environment, Path::new(LOG_DIRECTORY), None).unwrap();
         let standby = Standby::start(environment.clone(), Path::new(DATA_DIRECTORY), options.clone());
         standby.report_installation(&log);
-        let (pin, random) =
-            (SegmentPin::new(leader.engine.get_log().get_directory()), SmallRng::seed_from_u64(seed));
+        let (pin, random) = (
+            SegmentPin::new(leader.engine.get_log().get_directory(), PinHolder::Follower),
+            SmallRng::seed_from_u64(seed),
+        );
         Self {
             leader,
             options,
@@ -118,13 +120,13 @@ impl Pair {
             self.log.append_batches(&batches, self.options.segment_size).unwrap().unwrap();
             self.standby.report_append(&self.log);
         }
-        self.pin = SegmentPin::new(source.get_directory());
+        self.pin = SegmentPin::new(source.get_directory(), PinHolder::Follower);
     }
 
     async fn stage_checkpoint(&mut self) -> StorePin {
         sleep(SETTLING_TIME).await;
         self.send_batches();
-        let pin = self.leader.engine.pin_store().unwrap().unwrap();
+        let pin = self.leader.engine.pin_store(PinHolder::Follower).unwrap().unwrap();
         self.standby.stage_checkpoint(pin.checkpoint.as_ref().unwrap());
         pin
     }

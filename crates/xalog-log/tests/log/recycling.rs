@@ -5,10 +5,11 @@ use std::{path::Path, sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use tokio::time::sleep;
 use xalog_log::{
-    Log, LogError, LogOptions, LogTip, Manifest, RecordBuffer, RecoveringLog, Replicator, SealedWriter,
-    SegmentId, create_log,
+    ExpiryCause, Location, Log, LogError, LogOptions, LogTip, Manifest, PinHolder, ReadError, RecordBuffer,
+    RecoveringLog, Replicator, SealedWriter, SegmentId, SegmentPin, create_log,
 };
 use xalog_platform::{
+    file_system::ReadMode,
     simulated_disk::{Fault, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };
@@ -177,4 +178,25 @@ async fn only_a_log_without_followers_recycles_short_files_as_head_segments() {
         let length = u64::from(log.get_manifest().segments[&new_head]);
         assert_eq!(length == log.get_target_segment_size(), is_replicated, "{new_head} has {length} bytes");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_reads_a_removed_segment_until_it_expires_and_a_follower_keeps_the_file() {
+    let (_disk, log) = create_idle_log(1).await;
+    let segment = write_sealed_segment(&log, 4).unwrap();
+    let [snapshot_pin, follower_pin] =
+        [PinHolder::Snapshot, PinHolder::Follower].map(|holder| SegmentPin::new(log.get_directory(), holder));
+    log.remove_segments(&[segment]).unwrap();
+    let (location, mut bytes) = (Location { segment, offset: 1000 }, [0; 8]);
+    log.read_at(location, &mut bytes, ReadMode::Blocking).unwrap();
+    assert_eq!(bytes, [4; 8]);
+
+    log.expire_lowest_holder(PinHolder::Repair).unwrap();
+    assert_eq!(snapshot_pin.check_expiry().unwrap_err().cause, ExpiryCause::LowSpace);
+    assert!(follower_pin.check_expiry().is_ok() && log.open_reader(segment).is_ok());
+
+    log.expire_lowest_holder(PinHolder::Repair).unwrap();
+    assert!(follower_pin.check_expiry().is_err() && log.open_reader(segment).is_err());
+    assert!(matches!(log.read_at(location, &mut bytes, ReadMode::Blocking), Err(ReadError::SegmentRemoved)));
+    assert_eq!((log.get_retained_bytes(), log.get_recyclable_bytes()), (0, 0));
 }

@@ -3,6 +3,7 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -128,6 +129,17 @@ public abstract class ManagerAdapter {
 
     final boolean isOrphan(XalogXid xid, BranchContext context) {
         return runs.isEarlierRun(context.runId()) && xid.getFormatId() == formatId && lacksRecord(xid);
+    }
+
+    /** Whether a JVM with this manager's name prepared the branch in a run that this log does not list. */
+    final boolean isOfUnknownRun(XalogXid xid, BranchContext context) {
+        return xid.getFormatId() == formatId && !context.runId().isEmpty()
+                && !context.runId().equals(runs.getCurrentRunId()) && !runs.isEarlierRun(context.runId())
+                && lacksRecord(xid);
+    }
+
+    final Path getLogPath() {
+        return log.getPath();
     }
 
     /** Returns null if no adapter is installed for the XID's format. */

@@ -66,6 +66,10 @@ final class OrphanResolver {
                     Orphan orphan = new Orphan(xid, encodedContext, findDoubt(xid, branch));
                     sendDecision(orphan, askSiblings(orphan, context.siblings(), unreachableStoreIds));
                 }
+            } else if (adapter.isOfUnknownRun(xid, context)) {
+                reportDoubt(new Orphan(xid, encodedContext, null), "a JVM with this manager's name prepared it, but "
+                        + adapter.getLogPath() + " does not list that JVM's run; restore its decision log, or decide"
+                        + " the branch with xalog commit or xalog rollback");
             }
         });
         if (!unreachableStoreIds.isEmpty()) {

@@ -10,9 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 public final class Ports {
-    // Below the ephemeral range, so that no outgoing connection takes the port while its server is down.
-    private static final int FIRST_PORT = 10_000;
-    private static final int END_PORT = 32_000;
+    /** The default is below the ephemeral range, so that no outgoing connection takes a stopped server's port. */
+    private static final String[] PORT_RANGE =
+            System.getenv().getOrDefault("TEST_PORT_RANGE", "10000-31999").split("-");
+    private static final int FIRST_PORT = Integer.parseInt(PORT_RANGE[0]);
+    private static final int END_PORT = Integer.parseInt(PORT_RANGE[1]) + 1;
     private static final int ATTEMPT_COUNT = 100;
     /** The UDP port with the same number reserves a TCP port against other JVMs too. */
     private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();

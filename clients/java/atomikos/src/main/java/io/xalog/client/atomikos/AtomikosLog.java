@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -36,9 +35,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private static final String KEY_PREFIX = "transaction/";
     /** Outlasts the delivery of an imported decision, so that the next start does not import it again. */
     private static final String IMPORTED_KEY_PREFIX = "imported-transaction/";
-    /** Atomikos's own IDs end with the time in milliseconds and a counter of five digits. */
-    private static final long NUMBERS_PER_MILLISECOND = 100_000;
-    /** The series of Atomikos's own IDs, which a previous log may have decided, and that of the generated ones. */
+    /** The series of Atomikos's own IDs, and that of the generated ones. */
     private static final String TIME_SERIES = "time";
     private static final String GENERATED_SERIES = "generated";
 
@@ -76,7 +73,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
         try {
             RunHistory.importPreviousLog(
-                    log, AtomikosSettings.resolveFile(".id"), hasDecisionToImport(log), () -> readPreviousLog(log));
+                    log, AtomikosSettings.resolveFile(".id"), hasDecisionToImport(log), AtomikosLog::readPreviousLog);
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();
@@ -97,27 +94,13 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
                         new AtomikosRecord(record, null).encodeRecord()));
     }
 
-    /**
-     * The files do not name their manager, so only a record with its name shows that it used them. They then stand for
-     * the transactions that began before the last such record expired, since an orphan has no record. They stand for
-     * none that begins after this import, as in a downgrade, and for none if a later log has been lost.
-     */
-    private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
-        Collection<PendingTransactionRecord> previousRecords = PreviousAtomikosLog.readRecordsExclusively();
+    private static Map<String, byte[]> readPreviousLog() throws IOException {
         Map<String, byte[]> records = new HashMap<>();
-        for (PendingTransactionRecord record : PreviousAtomikosLog.selectDecisions(previousRecords)) {
+        for (PendingTransactionRecord record
+                : PreviousAtomikosLog.selectDecisions(PreviousAtomikosLog.readRecordsExclusively())) {
             byte[] value = new AtomikosRecord(record, null).encodeRecord();
             records.put(KEY_PREFIX + record.id, value);
             records.put(IMPORTED_KEY_PREFIX + record.id, value);
-        }
-        Predicate<String> isOwnId = createOwnIdFilter();
-        OptionalLong lastExpiryMillis = previousRecords.stream()
-                .filter(record -> isOwnId.test(record.id))
-                .mapToLong(record -> record.expires)
-                .max();
-        if (lastExpiryMillis.isPresent() && !RunHistory.mayReplaceLostLog(log)) {
-            long endMillis = Math.min(lastExpiryMillis.getAsLong(), System.currentTimeMillis());
-            TransactionRanges.addImportedRange(records, TIME_SERIES, endMillis * NUMBERS_PER_MILLISECOND);
         }
         return records;
     }

@@ -22,8 +22,6 @@ public final class RunHistory {
     /** In hexadecimal digits. */
     public static final int RUN_ID_LENGTH = 16;
     private static final String KEY_PREFIX = "run/";
-    /** Marks a log that may replace a lost one, for the imports of its later runs. */
-    private static final String LOST_LOG_KEY = "replaces-lost-log";
     private static final byte[] EMPTY_VALUE = new byte[0];
 
     /** Reads a manager's own log, as release 0.2 used it. It must throw if it cannot read every record. */
@@ -48,32 +46,10 @@ public final class RunHistory {
     /**
      * Copies the records of previousLog if log is new, if isRequired, or if release 0.2 has run since and left its
      * idFile. The ID in that file starts the context of all its branches, so it counts as one run. previousLog itself
-     * stays unchanged, because another JVM may share it.
+     * stays unchanged, because another JVM may share it. It may be an old copy, so a record that it lacks is no
+     * evidence of a rollback, and the import adds nothing to the {@link TransactionRanges}.
      */
     public static void importPreviousLog(DecisionLog log, Path idFile, boolean isRequired, PreviousLog previousLog)
-            throws IOException {
-        if (mayReplaceLostLog(log)) {
-            log.writeRecords(Map.of(LOST_LOG_KEY, EMPTY_VALUE));
-        }
-        copyRecords(log, idFile, isRequired, previousLog);
-        Files.write(resolveImportMarker(log), EMPTY_VALUE);
-        LogFile.syncDirectory(log.getPath().getParent());
-    }
-
-    /**
-     * Whether log had no run at some import although an earlier one had finished. It may then replace a lost file,
-     * whose decisions the previous log lacks.
-     */
-    public static boolean mayReplaceLostLog(DecisionLog log) {
-        return log.findRecord(LOST_LOG_KEY) != null
-                || log.listRecords(KEY_PREFIX).isEmpty() && !Files.notExists(resolveImportMarker(log));
-    }
-
-    private static Path resolveImportMarker(DecisionLog log) {
-        return Path.of(log.getPath() + ".imported");
-    }
-
-    private static void copyRecords(DecisionLog log, Path idFile, boolean isRequired, PreviousLog previousLog)
             throws IOException {
         // The file is kept, because Atomikos's does not name its manager, and another may start first.
         Path importedIdFile = Path.of(idFile + ".imported");

@@ -17,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class TransactionRanges {
     private static final String KEY_PREFIX = "range/";
+    /** An earlier client's import estimated this range from clock times, so it is no evidence. */
+    private static final String IMPORTED_KEY_SUFFIX = "imported";
 
     /** Both bounds are inclusive. */
     private record Range(long first, long last) {
@@ -53,11 +55,6 @@ public final class TransactionRanges {
         }));
     }
 
-    /** Adds the range of a previous log, which ends at lastNumber, to the records of its import. */
-    public static void addImportedRange(Map<String, byte[]> records, String series, long lastNumber) {
-        records.put(buildKeyPrefix(series) + "imported", new Range(0, lastNumber).encodeRange());
-    }
-
     /** Does not wait. The log's next batch includes the transaction, which often saves a sync of its own. */
     public void addTransaction(String series, long sequenceNumber) {
         currentRanges.merge(buildCurrentKey(series), new Range(sequenceNumber, sequenceNumber), Range::mergeRange);
@@ -74,12 +71,9 @@ public final class TransactionRanges {
     }
 
     public boolean containsTransaction(String series, long sequenceNumber) {
-        return log.listRecords(buildKeyPrefix(series)).values().stream()
-                .anyMatch(value -> Range.decodeRange(value).containsNumber(sequenceNumber));
-    }
-
-    public boolean containsSeries(String series) {
-        return !log.listRecords(buildKeyPrefix(series)).isEmpty();
+        return log.listRecords(buildKeyPrefix(series)).entrySet().stream()
+                .filter(record -> !record.getKey().equals(IMPORTED_KEY_SUFFIX))
+                .anyMatch(record -> Range.decodeRange(record.getValue()).containsNumber(sequenceNumber));
     }
 
     private String buildCurrentKey(String series) {

@@ -1,12 +1,14 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.arjuna.ats.jta.xa.XidImple;
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.TxState;
 import com.google.protobuf.ByteString;
@@ -16,6 +18,8 @@ import io.xalog.client.NodeFixture;
 import io.xalog.client.Operations;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogXid;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.TransactionRanges;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.Completion;
@@ -40,7 +44,7 @@ abstract class ApplicationFixture extends NodeFixture {
     static final String LOG_ID = "0123456789abcdef";
 
     final List<XalogNode> nodes = new ArrayList<>();
-    private byte orphanCount;
+    private final List<Xid> orphanXids = new ArrayList<>();
 
     @BeforeEach
     void addFirstNode() {
@@ -100,20 +104,41 @@ abstract class ApplicationFixture extends NodeFixture {
 
     /** Returns when a new JVM's manager has scanned the second node, which must have one branch in doubt. */
     ChildProcess runRecoveryScan(Manager manager, String directoryName, String name) throws Exception {
-        // The rollback of this branch shows the scan. It names no log, as in release 0.1, and a manager claims it only
-        // after the import of a log that was used, which the ID file causes.
-        Path logDirectory = Files.createDirectories(directory.resolve(directoryName));
-        if (manager == Manager.NARAYANA) {
-            Files.createDirectories(logDirectory.resolve(FILE_STORE + "defaultStore/" + TRANSACTION_DIRECTORY));
-            Files.writeString(logDirectory.resolve(FILE_STORE + "xalog-" + name + ".id"), LOG_ID);
-        } else {
-            logFinishedTransaction(directoryName, name, System.currentTimeMillis());
-            Files.writeString(logDirectory.resolve("xalog-tmlog.id"), LOG_ID);
-        }
+        // The rollback of this branch shows the scan. It names no run, like a database's branch.
         Xid orphanXid = prepareOrphan(manager, name, "");
+        recordOrphans(manager, directoryName, name);
         ChildProcess jvm = startFrequentScans(manager, directoryName, manager.getRequiredProperties(name));
         waitUntil("the JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
         return jvm;
+    }
+
+    /** Records in a stopped manager's log that it has seen the run LOG_ID and each prepareOrphan's transaction. */
+    void recordOrphans(Manager manager, String directoryName, String name) throws IOException {
+        Path logDirectory = directory.resolve(directoryName);
+        Path idFile = logDirectory.resolve(
+                manager == Manager.NARAYANA ? FILE_STORE + "xalog-" + name + ".id" : "xalog-tmlog.id");
+        Files.createDirectories(idFile.getParent());
+        Files.writeString(idFile, LOG_ID);
+        try (DecisionLog log = openLog(manager, directoryName, name)) {
+            TransactionRanges ranges = new TransactionRanges(log);
+            for (Xid xid : orphanXids) {
+                if (manager == Manager.NARAYANA) {
+                    String uid = new XidImple(xid).getTransactionUid().stringForm();
+                    ranges.syncTransaction(uid.substring(0, uid.lastIndexOf(':')), 1);
+                } else {
+                    String id = new String(xid.getGlobalTransactionId(), UTF_8);
+                    long number = Long.parseLong(id.substring(id.length() - 18));
+                    ranges.addTransaction("time", number);
+                    // For an orphan that the test prepares while the manager runs.
+                    ranges.syncTransaction("time", number + 1);
+                }
+            }
+        }
+    }
+
+    DecisionLog openLog(Manager manager, String directoryName, String name) {
+        return DecisionLog.openLog(DecisionLog.resolveFile(directory.resolve(directoryName)
+                .resolve(manager == Manager.NARAYANA ? "PutObjectStoreDirHere" : ""), name));
     }
 
     /** Appends to Atomikos's own log, as a previous release with this manager's name would have. */
@@ -157,9 +182,10 @@ abstract class ApplicationFixture extends NodeFixture {
 
     Xid prepareOrphan(Manager manager, String name, String context, byte[] key) throws Exception {
         Xid template = recoverXids(resource).get(0);
+        int orphanCount = orphanXids.size() + 1;
         // Narayana's ID is a Uid of 28 bytes and the manager's name.
         byte[] globalId = ByteBuffer.allocate(28 + name.length())
-                .put(++orphanCount).put(27, (byte) 1).put(28, encode(name)).array();
+                .put((byte) orphanCount).put(27, (byte) 1).put(28, encode(name)).array();
         XalogXid orphanXid = manager == Manager.NARAYANA
                 ? new XalogXid(template.getFormatId(), globalId, template.getBranchQualifier())
                 : new XalogXid(template.getFormatId(), encode(name + "1".repeat(17) + orphanCount % 10),
@@ -172,6 +198,7 @@ abstract class ApplicationFixture extends NodeFixture {
                 .setCompletion(Completion.COMPLETION_PREPARE)
                 .setCoordinatorContext(ByteString.copyFromUtf8(context))
                 .build());
+        orphanXids.add(orphanXid);
         return orphanXid;
     }
 

@@ -1,12 +1,9 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.atomikos.recovery.PendingTransactionRecord;
@@ -15,6 +12,7 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -54,18 +52,49 @@ class LogImportTest extends ApplicationFixture {
 
     @ParameterizedTest
     @CsvSource({"NARAYANA," + FILE_STORE + "xalog-booking.id", "ATOMIKOS,xalog-tmlog.id"})
-    void loggedCommitIsDeliveredAndBranchOfTheLogIdIsRolledBack(Manager manager, String idFile) throws Exception {
+    void loggedCommitIsDeliveredAndUndecidedBranchStaysInDoubt(Manager manager, String idFile) throws Exception {
         crashWithOwnLog(manager);
         Files.writeString(directory.resolve("jvm").resolve(idFile), LOG_ID + "\n");
-        prepareOrphan(manager, "booking", LOG_ID + "/fedcba9876543210");
+        Xid orphanXid = prepareOrphan(manager, "booking", LOG_ID + "/fedcba9876543210");
         // The import has to outlast a run that delivers nothing.
         nodes.get(1).kill();
         startApplication(manager, "jvm", "booking").close();
         nodes.get(1).start();
 
+        assertRestartCommitsAndKeepsOrphan(manager, orphanXid);
+    }
+
+    private void assertRestartCommitsAndKeepsOrphan(Manager manager, Xid orphanXid) throws Exception {
         startApplication(manager, "jvm", "booking");
+        String expectedWarning = orphanXid + " may stay in doubt for an operator: the decision log has not seen";
+        waitUntil("the JVM warns", () -> Files.readString(directory.resolve("jvm/stderr")).contains(expectedWarning));
+        waitUntil("only the orphan is in doubt", () -> recoverXids(resource).equals(List.of(orphanXid)));
+        resource.rollback(orphanXid);
         waitForOutcome(VALUE);
-        assertNull(createClient(nodes.get(1)).get(OTHER_KEY));
+    }
+
+    /** The copy precedes the decision, and has new modification times. */
+    @Test
+    void importedCopyOfNarayanaStoreRollsBackNoLaterBooking() throws Exception {
+        crashWithOwnLog(Manager.NARAYANA);
+        Files.writeString(directory.resolve("jvm").resolve(FILE_STORE + "xalog-booking.id"), LOG_ID);
+        Files.delete(findFile(".*/AtomicAction/0_.*"));
+        assertLeftToOperator(Manager.NARAYANA, "jvm", Manager.NARAYANA.getRequiredProperties("booking"),
+                "has not seen its transaction begin");
+    }
+
+    /** With these records, the import of the previous release claimed every transaction up to a time. */
+    @ParameterizedTest
+    @EnumSource
+    void claimOfAnEarlierImportRollsBackNothing(Manager manager) throws Exception {
+        crashWithOwnLog(manager);
+        byte[] lastTime = ByteBuffer.allocate(8).putLong(Long.MAX_VALUE).array();
+        try (DecisionLog log = openLog(manager, "new", "booking")) {
+            log.writeRecords(Map.of("import-time", lastTime, "imported-write-time", lastTime,
+                    "range/time/imported", ByteBuffer.allocate(16).putLong(8, Long.MAX_VALUE).array()));
+        }
+        assertLeftToOperator(
+                manager, "new", manager.getRequiredProperties("booking"), "has not seen its transaction begin");
     }
 
     @ParameterizedTest
@@ -221,37 +250,11 @@ class LogImportTest extends ApplicationFixture {
         Map<String, String> properties = crashWithStore(STORE_PACKAGE + className);
         Files.write(findFile(".*/AtomicAction/(#\\d+#/)?0_.*"), new byte[0]);
         properties.put("xalog.previousObjectStoreType", STORE_PACKAGE + className);
-        importNarayanaStore(properties);
-        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
-        assertEquals(1, recoverXids(resource).size());
-    }
-
-    /** Returns whether the log then claims every process that started before the import. */
-    private boolean importNarayanaStore(Map<String, String> properties) throws Exception {
         try (ChildProcess jvm = startJvm(Manager.NARAYANA, "jvm", properties)) {
             assertEquals("ok", runCommands(jvm, "register"));
         }
-        try (DecisionLog log = DecisionLog.openLog(findFile(".*\\.decisions"))) {
-            return log.findRecord("import-time") != null;
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true,false,true", "false,false,false", "true,true,false"})
-    void namedStoreClaimsEarlierProcessesOnlyIfItWasUsedAndNoLogWasLost(
-            boolean wasUsed, boolean isLogLost, boolean expectedClaim) throws Exception {
-        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
-        if (wasUsed) {
-            Files.createDirectories(directory.resolve("jvm/PutObjectStoreDirHere/HashedStore/defaultStore")
-                    .resolve(TRANSACTION_DIRECTORY));
-        }
-        if (isLogLost) {
-            importNarayanaStore(properties);
-            Files.delete(findFile(".*\\.decisions"));
-            importNarayanaStore(properties);
-        }
-        properties.put("xalog.previousObjectStoreType", STORE_PACKAGE + "HashedStore");
-        assertEquals(expectedClaim, importNarayanaStore(properties));
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
+        assertEquals(1, recoverXids(resource).size());
     }
 
     /** The import lists two FIFOs as records, and both are deleted while it reads the first. */
@@ -325,12 +328,10 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
-    void knownBugImportedCopyOfAtomikosLogSplitsALaterBooking() throws Exception {
+    void importedCopyOfAtomikosLogRollsBackNoLaterBooking() throws Exception {
         logFinishedTransaction("new", "booking", Long.MAX_VALUE);
         crashWithOwnLog(Manager.ATOMIKOS);
-        expectFailure("old-log-rolls-back-database-branch", this::assertRestartLeavesBranchInDoubt);
-        assertArrayEquals(VALUE, createClient(nodes.get(0)).get(KEY));
-        assertNull(createClient(nodes.get(1)).get(KEY));
+        assertRestartLeavesBranchInDoubt();
     }
 
     /** The first version is a FIFO. While the start reads it, a checkpoint replaces both listed versions. */
@@ -380,25 +381,23 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
-    void voteOfASubtransactionWithoutADecisionIsRolledBack() throws Exception {
+    void voteOfASubtransactionWithoutADecisionIsNoCommit() throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);
         Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");
         Xid orphanXid = prepareOrphan(Manager.ATOMIKOS, "booking", LOG_ID + "/fedcba9876543210");
         PendingTransactionRecord vote = new PendingTransactionRecord(
                 new String(orphanXid.getGlobalTransactionId(), UTF_8), TxState.IN_DOUBT, 0, "booking", "lost-root");
         Files.writeString(findFile(".*/tmlog\\d+\\.log"), vote.toRecord(), APPEND);
-        startApplication(Manager.ATOMIKOS, "jvm", "booking");
-        waitForOutcome(VALUE);
+        assertRestartCommitsAndKeepsOrphan(Manager.ATOMIKOS, orphanXid);
     }
 
     @Test
     void logIdIsImportedAfterAJvmWithAnotherNameHasStartedInTheDirectory() throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);
         Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");
-        prepareOrphan(Manager.ATOMIKOS, "booking", LOG_ID + "/fedcba9876543210");
+        Xid orphanXid = prepareOrphan(Manager.ATOMIKOS, "booking", LOG_ID + "/fedcba9876543210");
         startApplication(Manager.ATOMIKOS, "jvm", "other").close();
-        startApplication(Manager.ATOMIKOS, "jvm", "booking");
-        waitForOutcome(VALUE);
+        assertRestartCommitsAndKeepsOrphan(Manager.ATOMIKOS, orphanXid);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.xalog.client.managers;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
@@ -35,6 +36,17 @@ class LostDecisionTest extends ApplicationFixture {
                 Files.copy(file, directory.resolve("copy").resolve(source.relativize(file)));
             }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void restartOnAnEmptyDirectoryWarnsOfThePredecessorsBranches(Manager manager) throws Exception {
+        crashInBooking(startApplication(manager, "jvm", "booking"), false);
+        String expectedWarning =
+                recoverXids(resource).get(0) + " may stay in doubt for an operator: a JVM with this manager's name";
+        assertLeftToOperator(manager, "empty", expectedWarning);
+        runRecoveryScan(manager, "other", "other");
+        assertFalse(Files.readString(directory.resolve("other/stderr")).contains(expectedWarning));
     }
 
     @ParameterizedTest

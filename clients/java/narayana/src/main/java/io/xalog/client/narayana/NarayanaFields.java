@@ -1,6 +1,5 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.CheckedAction;
 import com.arjuna.ats.arjuna.coordinator.Reapable;
@@ -16,7 +15,6 @@ import java.lang.reflect.Field;
 import java.util.Hashtable;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The private state of Narayana that the client needs. The constructor fails if a release has changed it. */
 final class NarayanaFields {
@@ -24,7 +22,6 @@ final class NarayanaFields {
     private final VarHandle heuristicList = findField(BasicAction.class, "heuristicList");
     private final VarHandle heuristicDecision = findField(BasicAction.class, "heuristicDecision");
     private final VarHandle recordTypes = findField(RecordTypeManager.class, "_map");
-    private final AtomicInteger uidCounter = (AtomicInteger) findField(Uid.class, "uidsCreated").get();
     private final VarHandle childThreads = findField(BasicAction.class, "_childThreads");
     private final VarHandle checkedAction = findField(BasicAction.class, "_checkedAction");
     private final VarHandle timeouts = findField(TransactionReaper.class, "_timeouts");
@@ -106,11 +103,6 @@ final class NarayanaFields {
     /** outcome is a TwoPhaseOutcome, and selects the exception of the caller's commit. */
     void setHeuristicDecision(BasicAction action, int outcome) {
         heuristicDecision.set(action, outcome);
-    }
-
-    /** Never lowers the counter, because Narayana orders resources and synchronizations by their Uids. */
-    void raiseUidCounter(int minimum) {
-        uidCounter.accumulateAndGet(minimum, Math::max);
     }
 
     /** RecordTypeManager.add appends, and the first entry of a type wins. */

@@ -15,21 +15,16 @@ import com.arjuna.ats.internal.arjuna.objectstore.ShadowingStore;
 import com.arjuna.common.internal.util.ClassloadingUtility;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
-import java.io.File;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /** Imports the records of the object store that an application used before {@link XalogObjectStore}. */
 final class PreviousObjectStore {
@@ -45,7 +40,8 @@ final class PreviousObjectStore {
         String type = System.getProperty(TYPE_PROPERTY);
         if (type == null) {
             Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
-            importFiles(log, null, directory.resolve(idFileName), appendRoot(directory, settings.getLocalOSRoot()));
+            importStore(log, null, directory.resolve(idFileName),
+                    () -> readFiles(appendRoot(directory, settings.getLocalOSRoot())));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -56,55 +52,13 @@ final class PreviousObjectStore {
         Path idDirectory =
                 store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
         Path idFile = idDirectory.resolve(idFileName);
-        if (store instanceof ShadowingStore files) {
-            importFiles(log, type, idFile, appendRoot(idDirectory, files.storeRoot()));
-        } else {
-            // It stands for no process: it skips a damaged record silently, and can outlive the log's directory.
-            importStore(log, type, idFile, () -> readStore(store));
-        }
+        importStore(log, type, idFile, () -> store instanceof ShadowingStore files
+                ? readFiles(appendRoot(idDirectory, files.storeRoot())) : readStore(store));
     }
 
     /** As ObjectStore.locateStore, which appends root even if it starts with a separator, unlike Path.resolve. */
     private static Path appendRoot(Path directory, String root) {
         return Path.of(directory.toString(), root == null || root.isEmpty() ? "defaultStore" : root);
-    }
-
-    /**
-     * For the stores that keep each record in a file below root. Such a store has the decisions of earlier processes
-     * only if this manager used it, and no later log has been lost.
-     */
-    private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
-        // Opening a store creates root, so only this directory shows that it has held decisions.
-        Path decisionDirectory = root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1));
-        boolean wasUsed = Files.exists(decisionDirectory);
-        importStore(log, type, idFile, () -> {
-            Map<String, byte[]> records = readFiles(root);
-            if (wasUsed && isOwnStore(log, idFile) && !RunHistory.mayReplaceLostLog(log)) {
-                ProcessHistory.addImportRecords(records, findLastWriteSeconds(decisionDirectory.toFile()));
-            }
-            return records;
-        });
-    }
-
-    /** Each record's creation and deletion modifies directory, or a child of it. An error gives an earlier time. */
-    private static long findLastWriteSeconds(File directory) {
-        long childMillis = Stream.ofNullable(directory.listFiles()).flatMap(Stream::of)
-                .mapToLong(File::lastModified)
-                .max().orElse(0);
-        return TimeUnit.MILLISECONDS.toSeconds(Math.max(directory.lastModified(), childMillis));
-    }
-
-    /** Release 0.1 left no ID file, so a store without one counts as this manager's unless it shows another. */
-    private static boolean isOwnStore(DecisionLog log, Path idFile) throws IOException {
-        return Files.exists(idFile) || !containsFile(idFile.getParent(), "xalog-*.{id,id.imported}")
-                && !containsFile(log.getPath().getParent(), "xalog-*.decisions.imported", log.getPath() + ".imported");
-    }
-
-    private static boolean containsFile(Path directory, String glob, String... ignoredPaths) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
-            return StreamSupport.stream(files.spliterator(), false)
-                    .anyMatch(file -> !List.of(ignoredPaths).contains(file.toString()));
-        }
     }
 
     /** type is null for the default store. Any other is imported once, even if it is named after the first start. */

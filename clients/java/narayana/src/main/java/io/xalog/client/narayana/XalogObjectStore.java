@@ -54,7 +54,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
             try {
                 PreviousObjectStore.importRecords(log, name);
-                ProcessHistory history = new ProcessHistory(log, sharedFields);
+                ProcessHistory history = new ProcessHistory(log);
                 ThreadActionData.addSetup(() -> HistorySynchronization.observeCurrentTransaction(history));
                 sharedHistory = history;
             } catch (IOException exception) {

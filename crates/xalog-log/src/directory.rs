@@ -27,10 +27,7 @@ use crate::{
     error::{IoAction, IoContext, LogError, retry_failed_read},
     exchanged_file::replace_by_exchange,
     hard_links::COPY_SEGMENT,
-    manifest::{
-        CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
-        StoreId,
-    },
+    manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
     pin::{Pins, UnpinnedFile},
     reader::SegmentReader,
@@ -68,15 +65,7 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     let generate_random = || environment.scheduler.generate_random();
     let store_id =
         StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
-    let manifest = Manifest {
-        store_id,
-        segments: Default::default(),
-        next_head_number: 0,
-        next_sealed_number: 0,
-        synced_sequence: 0,
-        incarnations: Vec::new(),
-        properties: [(CREATION_VERSION_PROPERTY.into(), metadata_file::FORMAT_VERSION.to_string())].into(),
-    };
+    let manifest = Manifest::new(store_id);
     metadata_file::replace(file_system, &manifest_path, &metadata_file::encode(&manifest))?;
     let identity = Identity { store_id, salt: generate_random() };
     metadata_file::replace(

@@ -79,6 +79,22 @@ impl Incarnation {
 }
 
 impl Manifest {
+    pub fn new(store_id: StoreId) -> Self {
+        Self {
+            store_id,
+            segments: Default::default(),
+            next_head_number: 0,
+            next_sealed_number: 0,
+            synced_sequence: 0,
+            incarnations: Vec::new(),
+            properties: [(
+                CREATION_VERSION_PROPERTY.into(),
+                crate::metadata_file::FORMAT_VERSION.to_string(),
+            )]
+            .into(),
+        }
+    }
+
     /// False for the manifest that an interrupted creation leaves.
     pub(crate) fn is_used(&self) -> bool {
         self.next_head_number > 0

@@ -10,11 +10,12 @@ mod linked_directories;
 mod log_writer;
 mod narayana;
 mod output;
+mod path_arguments;
 mod transaction_xid;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// A storage node whose database is an append-only log and which is an XA participant.
 #[derive(Parser)]
@@ -26,7 +27,8 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     xalog_index::set_hash_seed(rand::random());
-    match CommandLine::parse().command.run() {
+    let matches = path_arguments::refuse_urls(CommandLine::command()).get_matches();
+    match CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),
     }

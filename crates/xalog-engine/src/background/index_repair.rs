@@ -295,6 +295,7 @@ async fn read_lost_entries(
             memory_limit: store.options.rebuild_memory_bytes,
             thread_count,
             repair_plan: Some(plan),
+            damaged_segments: Default::default(),
         },
     )?;
     assert!(

@@ -3,6 +3,8 @@
 mod dump;
 mod file_check;
 mod overlay;
+mod record_runs;
+mod row_salvage;
 pub(crate) mod salvage;
 mod transactions;
 mod verify;
@@ -16,6 +18,7 @@ use std::{
 pub use dump::{DumpedKey, DumpedRecord};
 pub use file_check::{TableChecker, find_earliest_log_end, is_segment_intact};
 pub use overlay::create_overlay;
+pub use row_salvage::{SalvageOptions, SalvageReport, SalvagedValue, replace_lost_manifest};
 pub use verify::{Fault, Impact, Verification};
 use xalog_log::{
     IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, MANIFEST_FILE_NAME, Manifest,

@@ -104,19 +104,32 @@ struct Verifier<'a> {
     reported_faults: Mutex<HashSet<(PathBuf, u64)>>,
 }
 
-/// Visits the entries that point into the log.
-fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) -> Result<(), StoreError> {
+/// Visits the entries of the key spaces below `end_space`.
+pub(super) fn visit_pages<E: From<StoreError>>(
+    index: &Index,
+    end_space: u8,
+    mut visit: impl FnMut(&[(Key, Entry)]) -> Result<(), E>,
+) -> Result<(), E> {
     let mut start = Key::from(&[ROW_SPACE][..]);
     loop {
-        let entries = index.scan(&start, &[OUTCOME_SPACE], SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
+        let page = index.scan(&start, &[end_space], SCAN_PAGE_SIZE, ReadMode::Blocking);
+        let entries = page.map_err(StoreError::from)?.entries;
         let Some((last_key, _)) = entries.last() else { return Ok(()) };
         start = to_successor(last_key);
-        for (key, entry) in &entries {
+        visit(&entries)?;
+    }
+}
+
+/// Visits the entries that point into the log.
+fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) -> Result<(), StoreError> {
+    visit_pages(index, OUTCOME_SPACE, |entries| {
+        for (key, entry) in entries {
             if let Value::Location { segment, offset, .. } = entry.value {
                 visit(key, Location { segment: SegmentId(segment), offset }, entry.value);
             }
         }
-    }
+        Ok(())
+    })
 }
 
 impl Verifier<'_> {

@@ -4,7 +4,12 @@
 //! Segments are read in any order: for each key, the highest version wins. A prepare record and its
 //! decision are usually in one segment. The others are paired by an external sort.
 
-use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    path::Path,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use xalog_index::{Entry, IndexBuilder, IndexOptions, Key, RepairPlan, SortBuffer, SortOptions, Value};
@@ -43,6 +48,8 @@ pub struct LogSortOptions<'a> {
     pub thread_count: usize,
     /// Selects the keys. `None` selects all.
     pub repair_plan: Option<&'a RepairPlan>,
+    /// Their live lists are ignored, which may revive deleted rows.
+    pub damaged_segments: BTreeSet<SegmentId>,
 }
 
 /// What the threads share.
@@ -70,12 +77,15 @@ impl<'a> LogSort<'a> {
             IndexBuilder::new(file_system.clone(), path, options.index_options.clone(), sort_options)
         };
         let pairing_directory = options.index_directory.join(PAIRING_DIRECTORY_NAME);
+        let manifest = directory.get_manifest();
+        let intact_segments =
+            manifest.segments.keys().copied().filter(|segment| !options.damaged_segments.contains(segment));
         Ok(Self {
             repair_plan,
             thread_count,
             entries: create_builder(options.output_directory, memory_limit / 4 * 3, usize::MAX)?,
             unpaired: create_builder(&pairing_directory, memory_limit / 4, size_of::<u64>())?,
-            live_lists: LiveListReader::open(directory, directory.get_manifest().segments.keys().copied())?,
+            live_lists: LiveListReader::open(directory, intact_segments)?,
             segments: Mutex::default(),
             released: Mutex::default(),
         })

@@ -101,6 +101,7 @@ pub(crate) fn rebuild_state(
             memory_limit: options.get_startup_sort_bytes(),
             thread_count,
             repair_plan: None,
+            damaged_segments: Default::default(),
         },
     )?;
     let mut collectors = sort.create_collectors();

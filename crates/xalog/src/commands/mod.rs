@@ -17,6 +17,7 @@ mod mirror;
 mod recover;
 mod resolve;
 mod rows;
+mod salvage;
 mod serve;
 mod status;
 mod transaction;
@@ -67,6 +68,7 @@ pub enum Command {
     AcceptDataLoss(backup::AcceptArguments),
     Verify(verify::Arguments),
     Dump(dump::Arguments),
+    Salvage(salvage::Arguments),
     Import(transfer::import::Arguments),
     Export(transfer::export::Arguments),
     #[cfg(feature = "harness")]
@@ -108,6 +110,7 @@ impl Command {
             Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),
             Self::Verify(arguments) => block_on(async { verify::run(arguments) }),
             Self::Dump(arguments) => block_on(async { dump::run(arguments) }),
+            Self::Salvage(arguments) => block_on(async { salvage::run(arguments) }),
             Self::Import(arguments) => transfer::import::run(arguments),
             Self::Export(arguments) => transfer::export::run(arguments),
             #[cfg(feature = "harness")]

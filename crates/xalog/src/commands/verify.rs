@@ -61,18 +61,26 @@ pub fn open_offline_store(
     data_directory: &Path,
     expected: ExpectedContent<'_>,
 ) -> Result<(OfflineStore, Option<MirrorError>)> {
-    let overlay = create_overlay(&Environment::from_os());
+    open_overlaid_store(&create_overlay(&Environment::from_os()), data_directory, expected)
+}
+
+/// [`open_offline_store`] through the caller's overlay.
+pub fn open_overlaid_store(
+    overlay: &Environment,
+    data_directory: &Path,
+    expected: ExpectedContent<'_>,
+) -> Result<(OfflineStore, Option<MirrorError>)> {
     let refusal = match expected {
-        ExpectedContent::AnyStore => check_replica(&overlay, data_directory),
-        ExpectedContent::Backup => check_backup(&overlay, data_directory, None),
+        ExpectedContent::AnyStore => check_replica(overlay, data_directory),
+        ExpectedContent::Backup => check_backup(overlay, data_directory, None),
         ExpectedContent::FleetStore(_, store) => {
             let tip = (store.store_id.parse()?, store.incarnation, store.last_record);
-            check_backup(&overlay, data_directory, Some(tip))
+            check_backup(overlay, data_directory, Some(tip))
         }
     };
     let result = match refusal.err() {
         Some(MirrorError::Store(error @ StoreError::Log(LogError::InUse(_)))) => Err(error),
-        refusal => OfflineStore::open(&overlay, data_directory).map(|store| (store, refusal)),
+        refusal => OfflineStore::open(overlay, data_directory).map(|store| (store, refusal)),
     };
     result.map_err(|error| match error {
         StoreError::Log(LogError::InUse(_)) => {
@@ -86,7 +94,7 @@ pub fn open_offline_store(
     })
 }
 
-fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) -> String {
+pub fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) -> String {
     let impact = match impact {
         Impact::Log => "log",
         Impact::LiveValue => "live_value",
@@ -105,7 +113,7 @@ fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) 
     format!("{impact}: {} at offset {offset}{key}: {reason}", escape_bytes(path.as_bytes()))
 }
 
-fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) -> Result<usize> {
+pub fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) -> Result<usize> {
     Ok(match threads {
         Some(count) => count.get().min(store.list_segments().len().max(1)),
         None => thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT),

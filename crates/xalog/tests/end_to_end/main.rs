@@ -12,6 +12,8 @@ mod hard_links;
 mod mirror_reads;
 mod offline;
 mod operations;
+mod path_arguments;
+mod salvage;
 mod serve;
 mod store_identity;
 #[path = "../support/mod.rs"]

@@ -200,15 +200,20 @@ async fn a_backup_whose_last_segment_is_short_restores_its_earlier_records_and_n
     find_bytes(&fixture.node.process.data_directory, "segment", "first-key");
 }
 
-/// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
 #[tokio::test]
-#[should_panic(expected = "no segment is restored")]
-async fn a_backup_that_lacks_a_segment_restores_its_other_records() {
+async fn a_backup_that_lacks_its_first_segment_is_salvaged_instead_of_restored() {
     let mut fixture = Fixture::start_with_backup().await;
-    fs::remove_file(find_bytes(&fixture.backup_directory, "segment", "live-value").0).unwrap();
+    let (segment_path, _) = find_bytes(&fixture.backup_directory, "segment", "live-value");
+    let lost_text = String::from_utf8_lossy(&fs::read(&segment_path).unwrap()).into_owned();
+    fs::remove_file(segment_path).unwrap();
     assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
-    let second_segment = fixture.node.process.data_directory.join("log/head-000000000001.segment");
-    assert!(second_segment.exists(), "no segment is restored");
+    let output_directory = fixture.node.directory.path().join("salvaged");
+    let [source, destination] =
+        [&fixture.backup_directory, &output_directory].map(|path| path.to_str().unwrap());
+    run_xalog(&["salvage", "--backup-directory", source, destination]).assert_failure(8, "no other keys");
+    let read_output = |name| fs::read_to_string(output_directory.join(name)).unwrap();
+    assert_eq!(read_output("current.jsonl").lines().count(), 100 - lost_text.matches("row-").count());
+    assert!(read_output("unreadable.jsonl").contains("a-slot"));
 }
 
 #[tokio::test]

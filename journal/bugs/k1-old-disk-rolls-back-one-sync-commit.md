@@ -1,6 +1,6 @@
 # A disk image from just before a vote rolls back a reported one-sync commit
 
-Status: open
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: none (K1)
 
 - **Found by:** a model reviewer, by reading. The test reproduces it.

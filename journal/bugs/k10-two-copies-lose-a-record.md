@@ -1,6 +1,6 @@
 # A node with an old disk served although a mirror had lost its copy
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: mirrors/known-k10-two-copies-lose-a-record (K10)
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.

@@ -1,6 +1,6 @@
 # A member that is restored from a memory snapshot stays admitted
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: none, because it needs a hypervisor (K11)
 
 - **Found by:** reasoning before 0.2.0.

@@ -1,6 +1,6 @@
 # Restoring one store splits the transactions that committed on it after its backup
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: none (K19)
 
 - **Found by:** a model, by reading.

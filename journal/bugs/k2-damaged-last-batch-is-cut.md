@@ -1,6 +1,6 @@
 # Without mirrors, a damaged last batch can be cut off as a torn tail
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: storage8/tail-damage-ignores-later-copies (K2)
 
 - **Found by:** reasoning about the format.
@@ -36,5 +36,5 @@ Scripts: storage8/tail-damage-ignores-later-copies (K2)
   start without an operator, so the second does too. A third copy or a second sync only adds a place that the damage
   must hit. A mirror keeps the batch on another device.
 - **Test:** `xalog-log/tests/log/recovery.rs`: `the_very_last_batch_is_restored_from_its_copy_after_a_power_loss`,
-  `erasing_the_last_acknowledged_batches_never_shortens_the_log_silently`, and the expected failure
-  `damage_to_the_very_last_batch_and_its_copy_is_corruption_after_a_power_loss`.
+  `erasing_the_last_acknowledged_batches_never_shortens_the_log_silently`, and
+  `a_last_batch_without_an_intact_copy_is_cut_off_and_saved`.

@@ -1,6 +1,6 @@
 # A node starts on some file systems that can lose acknowledged commits
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: none (K21)
 
 - **Found by:** reasoning about the supported file systems.

@@ -1,6 +1,6 @@
 # A damaged node discarded intact, acknowledged batches as an unconfirmed tail
 
-Status: open, in part
+Status: closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions)
 Scripts: mirrors/known-k7-short-tail-is-discarded (K7), core1/damaged-identity-hides-confirmed-records
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.

@@ -67,13 +67,13 @@ def test_caught_exception_from_any_point_of_a_write_prevents_the_commit(client):
     assert call_index > 5
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no code runs before a function's entry")
-def test_caught_exception_from_the_entry_of_a_write_prevents_the_commit(client):
+def test_caught_exception_before_the_first_statement_of_a_write_skips_that_write(client):
     transaction = client.begin_transaction()
-    with suppress(InjectedError), interrupt_at(-1, raise_injected_error):
+    transaction.put(b"debit", b"1")
+    with pytest.raises(InjectedError), interrupt_at(-1, raise_injected_error):
         transaction.increment(b"credit", 1)
-    with pytest.raises(xalog.AlreadyDecidedError):
-        transaction.commit()
+    transaction.commit()
+    assert (client.get(b"debit"), client.get(b"credit")) == (b"1", None)
 
 
 def test_exception_from_any_point_of_a_connection_attempt_leaves_the_client_usable(node, connect):

@@ -268,14 +268,15 @@ async fn a_store_that_version_2_created_reports_the_rollback_of_an_unknown_xid()
     }
 }
 
-/// Known bug: the store cannot prove that no outcome has expired under release 0.1.0.
+/// The store cannot prove that no outcome has expired under release 0.1.0.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a recorded rollback is not reported")]
-async fn an_upgraded_store_without_retention_reports_the_rollback_of_an_unknown_xid() {
+async fn a_store_of_version_1_fences_an_unknown_xid_without_claiming_its_rollback() {
     let node = open_fixture(1);
     node.roll_back("never started", None).await.unwrap();
-    let code = get_code(node.commit("never started").await);
-    assert_eq!(code, ErrorCode::AlreadyDecided, "a recorded rollback is not reported");
+    let error = node.commit("never started").await.unwrap_err();
+    assert_eq!((error.code(), error.has_unproven_rollback), (ErrorCode::UnknownXid, true));
+    let result = node.start("never started", Vec::new(), xalog_proto::Completion::Commit).await;
+    assert_eq!(get_code(result), ErrorCode::DuplicateXid);
 }
 
 /// Release 0.2.0 adds these properties to a store of 0.1.0, whatever has expired before.

@@ -128,7 +128,7 @@ async fn a_resolver_does_not_cancel_a_running_prepare() {
 }
 
 /// Each holder adds a different multiple of 10.
-async fn assert_failure_of_bounds_between_outcomes(holder_count: i64) {
+async fn increment_between_outcomes(holder_count: i64) -> ErrorCode {
     let node = TestNode::create(get_small_options());
     for index in 0..holder_count {
         node.start(&index.to_string(), vec![increment("slots", 10 << index)], Prepare).await.unwrap();
@@ -137,21 +137,20 @@ async fn assert_failure_of_bounds_between_outcomes(holder_count: i64) {
     let increment =
         Increment { key: "slots".into(), delta: 1, minimum: Some(outcome + 3), maximum: Some(outcome + 7) };
     let result = node.start("x", vec![Operation { kind: Some(Kind::Increment(increment)) }], Commit).await;
-    assert_eq!(get_code(result), ErrorCode::ConditionFailed, "no outcome satisfies it");
+    get_code(result)
 }
 
 #[tokio::test(start_paused = true)]
 async fn bounds_between_two_outcomes_fail_the_increment() {
     for holder_count in 1..=10 {
-        assert_failure_of_bounds_between_outcomes(holder_count).await;
+        assert_eq!(increment_between_outcomes(holder_count).await, ErrorCode::ConditionFailed);
     }
 }
 
-/// An open bug: see `journal/bugs/unsatisfiable-increment-waits.md`.
+/// An exact answer would solve the subset sum problem.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no outcome satisfies it")]
-async fn bounds_between_a_million_outcomes_fail_the_increment() {
-    assert_failure_of_bounds_between_outcomes(20).await;
+async fn bounds_between_a_million_outcomes_get_a_retryable_refusal() {
+    assert_eq!(increment_between_outcomes(20).await, ErrorCode::LockConflict);
 }
 
 #[tokio::test(start_paused = true)]

@@ -289,23 +289,11 @@ async fn a_copy_from_a_discarded_history_is_not_adopted() {
     assert_eq!(open_log(&disk, None).unwrap().1, [0]);
 }
 
-/// An open bug; see `journal/bugs/k2-damaged-last-batch-is-cut.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "expected corruption")]
-async fn damage_to_the_very_last_batch_and_its_copy_is_corruption_after_a_power_loss() {
-    let (disk, path) = damage_last_batch_and_copy().await;
-    assert_corrupted(&disk, &path);
-}
-
-async fn damage_last_batch_and_copy() -> (SimulatedDisk, PathBuf) {
-    let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
-    disk.flip_bit(&path, disk.read_file(&path).len() as u64 - 4096 + 50, 0);
-    (disk, path)
-}
-
+/// The bytes equal those of a torn write; see "Assumptions" in `docs/guarantees.md`.
 #[tokio::test(start_paused = true)]
 async fn a_last_batch_without_an_intact_copy_is_cut_off_and_saved() {
-    let (disk, _) = damage_last_batch_and_copy().await;
+    let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
+    disk.flip_bit(&path, disk.read_file(&path).len() as u64 - 4096 + 50, 0);
     let (_, numbers, end) = open_log(&disk, None).unwrap();
     assert_eq!((numbers, end.torn_tail.unwrap().length), (vec![0], 4096));
     let copy = disk

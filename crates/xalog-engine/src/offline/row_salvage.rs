@@ -206,8 +206,8 @@ impl OfflineStore {
                 // The verification could read this part, and the proof of current rows relies on that.
                 Item::Damage(error) if !damage.segments.contains(&segment) => Err(error.into()),
                 Item::Record(_, LogRecord::LiveList(_)) | Item::Damage(_) | Item::BatchEnd(_) => Ok(()),
-                Item::Record(record, content) => {
-                    runs.add_record(record, &content);
+                Item::Record(record, _) => {
+                    runs.add_record(record);
                     collector.add_record(record)
                 }
             })

@@ -25,8 +25,7 @@ class MockNode:
         self.clock = clock
         self.advised_delays = iter(())
         self.requests = []
-        self.has_rollback_conditions = True
-        self.reports_expired_outcomes = True
+        self.protocol_version = 1
         handlers = {"Multiplex": grpc.stream_stream_rpc_method_handler(self.answer_requests)}
         service = grpc.method_handlers_generic_handler("xalog.v1.ResourceManager", handlers)
         self.server = grpc.server(ThreadPoolExecutor(1), [service])
@@ -40,8 +39,7 @@ class MockNode:
             if request.HasField("execute"):
                 response.error.CopyFrom(self.refuse_execute(request.execute))
             elif request.HasField("get_store_info"):
-                response.get_store_info.has_rollback_conditions = self.has_rollback_conditions
-                response.get_store_info.reports_expired_outcomes = self.reports_expired_outcomes
+                response.get_store_info.protocol_version = self.protocol_version
             elif request.HasField("rollback"):
                 self.clock.sleep(0.25)
             yield response.SerializeToString()
@@ -101,18 +99,10 @@ def test_attempts_without_advice_back_off_until_the_deadline(mock_node):
     assert 0.9 <= start_times[-1] < 1
 
 
-def test_node_that_does_not_report_expired_outcomes_gets_no_request(mock_node, connect):
-    mock_node.reports_expired_outcomes = False
+def test_node_with_an_older_protocol_version_gets_no_request(mock_node, connect):
+    mock_node.protocol_version = 0
     client = connect(mock_node.endpoint, store_id="0" * 32)
-    with pytest.raises(xalog.XalogError, match=r"runs xalog 0\.2\.0; upgrade nodes before clients"):
-        xalog.run_with_retries(lambda: add_one(client))
-    assert mock_node.requests == []
-
-
-def test_node_of_the_first_release_gets_no_request(mock_node, connect):
-    mock_node.has_rollback_conditions = False
-    client = connect(mock_node.endpoint, store_id="0" * 32)
-    with pytest.raises(xalog.XalogError, match="upgrade nodes before clients"):
+    with pytest.raises(xalog.XalogError, match=r"protocol version 0, .* upgrade nodes before clients"):
         xalog.run_with_retries(lambda: add_one(client))
     assert mock_node.requests == []
 

@@ -100,7 +100,7 @@ impl Branch {
     pub async fn prepare(&self, coordinator_context: Vec<u8>) -> Result<BranchState, ClientError> {
         self.check_not_rollback_only()?;
         let (xid, branch_token) = (Some(self.xid.clone()), self.branch_token.clone());
-        let request = PrepareRequest { xid, branch_token, coordinator_context };
+        let request = PrepareRequest { xid, branch_token, coordinator_context, new_xid: None };
         Ok(self.client.resend_after_failover(|| self.client.prepare(request.clone())).await?.state())
     }
 

@@ -23,7 +23,9 @@ use tokio::{
 };
 use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
-use xalog_proto::{ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, Request, Response};
+use xalog_proto::{
+    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, PROTOCOL_VERSION, Request, Response,
+};
 
 use crate::{
     ClientError, ClientOptions,
@@ -38,7 +40,8 @@ use crate::{
 };
 
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
-const OLD_RELEASE_REASON: &str = "it runs xalog 0.2.0; upgrade nodes before clients and coordinators";
+const OLD_RELEASE_REASON: &str =
+    "its protocol_version is older than this client's; upgrade nodes before clients and coordinators";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
 
 pub(crate) enum Phase {
@@ -311,12 +314,8 @@ impl Connection {
             })?
             .into_inner();
         match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
-            // That release ignores newer fields: it would scan forwards for `Scan::reverse`, and roll back
-            // a committed transaction's branch despite `RollbackRequest::condition`.
-            Some(Ok(Response::GetStoreInfo(response))) if !response.has_rollback_conditions => Err(self
-                .create_not_sent_error("it runs xalog 0.1.0; upgrade nodes before clients and coordinators")),
-            // Its answer for an expired commit would pass for the proof of a rollback.
-            Some(Ok(Response::GetStoreInfo(response))) if !response.reports_expired_outcomes => {
+            // It would ignore the request fields that it does not know.
+            Some(Ok(Response::GetStoreInfo(response))) if response.protocol_version < PROTOCOL_VERSION => {
                 Err(self.create_not_sent_error(OLD_RELEASE_REASON))
             }
             Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {

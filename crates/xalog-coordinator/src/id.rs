@@ -3,11 +3,13 @@
 use std::{fmt, str::FromStr};
 
 use smallvec::SmallVec;
-use xalog_proto::Xid;
+use xalog_proto::{ORDERED_FORMAT_ID, Xid};
 
 /// The `format_id` of every XID that this crate creates. A transaction has its XID before it is known
 /// to be marked.
 pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
+/// Only under these does a context mark its transaction.
+pub const MARKED_FORMAT_IDS: [i32; 2] = [FORMAT_ID, ORDERED_FORMAT_ID];
 /// That of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
 pub(crate) const LEGACY_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
 /// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.
@@ -128,6 +130,25 @@ impl CoordinatorId {
         let id = TransactionId { epoch: u64::from_be_bytes(epoch), sequence: u64::from_be_bytes(sequence) };
         (xid.format_id == id.get_format_id() && owner == self.0 && xid.branch_qualifier.is_empty())
             .then_some(id)
+    }
+}
+
+/// A transaction of an owner without a decision log, such as the Java client.
+#[derive(Clone, Copy, Debug)]
+pub struct OrderedId {
+    pub start_time_unix_ms: u64,
+    pub random_bits: u128,
+    pub sequence: u64,
+}
+
+impl OrderedId {
+    pub fn encode_xid(self) -> Xid {
+        let (time, sequence) = (self.start_time_unix_ms.to_be_bytes(), self.sequence.to_be_bytes());
+        Xid {
+            format_id: ORDERED_FORMAT_ID,
+            global_transaction_id: [&time[..], &self.random_bits.to_be_bytes(), &sequence].concat(),
+            branch_qualifier: Vec::new(),
+        }
     }
 }
 

@@ -44,7 +44,7 @@ pub(crate) enum CommitRule {
 pub(crate) enum Evidence {
     Committed,
     RolledBack,
-    /// A participant has no record of its branch, or the branch is active.
+    /// A participant has no record of its branch, or the branch is active or renamed.
     NotVoted,
     /// xalog's coordinator has released the outcome.
     Released,
@@ -62,7 +62,7 @@ impl Evidence {
             (BranchState::Committed, false) => Self::Committed,
             (BranchState::RolledBack, false) => Self::RolledBack,
             (BranchState::Prepared | BranchState::ReadOnly, _) => Self::Inconclusive,
-            (BranchState::Unspecified | BranchState::Active, _) => Self::NotVoted,
+            (BranchState::Unspecified | BranchState::Active | BranchState::Renamed, _) => Self::NotVoted,
         }
     }
 }
@@ -84,6 +84,19 @@ impl From<Evidence> for Answer {
 }
 
 impl Answer {
+    /// The branch is not in doubt, and the store no longer tells whether it has voted or committed.
+    pub const LOST: Self =
+        Self { evidence: Evidence::Inconclusive, is_listed: false, may_have_lost_records: true };
+
+    /// Returns `None` unless `error` says that the store has discarded the branch's outcome.
+    pub fn from_discarded_outcome(error: &ClientError) -> Option<Self> {
+        match error.get_code()? {
+            ErrorCode::OutcomeReleased => Some(Evidence::Released.into()),
+            ErrorCode::OutcomeExpired => Some(Self::LOST),
+            _ => None,
+        }
+    }
+
     /// Returns `None` if `GetBranch` got no answer.
     pub fn from_branch_result(result: Result<Response, ClientError>) -> Option<Self> {
         match result {
@@ -95,10 +108,8 @@ impl Answer {
                 is_listed: branch.in_doubt.is_some() || branch.heuristic.is_some(),
                 may_have_lost_records: branch.may_have_lost_records,
             }),
-            Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => {
-                Some(Evidence::Released.into())
-            }
-            _ => None,
+            Ok(_) => None,
+            Err(error) => Self::from_discarded_outcome(&error),
         }
     }
 

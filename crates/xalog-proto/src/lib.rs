@@ -1,11 +1,13 @@
 //! The messages of `proto/xalog/v1`, and the text form of an XID.
 
+mod id_formats;
 mod xid;
 
 use std::time::Duration;
 
 include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
+pub use id_formats::{COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry, decode_start_time_ms};
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;
 pub use prost::bytes::Bytes;
@@ -14,6 +16,8 @@ pub use xid::ParseXidError;
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// [`GetStoreInfoResponse::protocol_version`] of this release.
+pub const PROTOCOL_VERSION: u32 = 1;
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 /// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
@@ -77,7 +81,3 @@ impl Request {
         }
     }
 }
-
-/// The `format_id` of xalog's own coordinator: `xal2` in ASCII. Its outcomes are released, and never
-/// expire, because a resolver takes a missing outcome as proof that the branch has not voted.
-pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");

@@ -31,6 +31,8 @@ pub(crate) fn convert_to_status(mut error: Error) -> Status {
         | ErrorCode::AlreadyDecided
         | ErrorCode::InvalidState
         | ErrorCode::OutcomeReleased
+        | ErrorCode::OutcomeExpired
+        | ErrorCode::ClockMismatch
         | ErrorCode::StaleStore => Code::FailedPrecondition,
         ErrorCode::UnknownXid => Code::NotFound,
         ErrorCode::DuplicateXid => Code::AlreadyExists,

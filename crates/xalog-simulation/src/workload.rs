@@ -341,6 +341,7 @@ impl Workload {
                 &mut self.random,
                 &[None, None, None, Some(0), Some(10), Some(2000), Some(u32::MAX)],
             ),
+            new_xid: None,
         })
     }
 
@@ -373,6 +374,7 @@ impl Workload {
             format_id: self.format_ids[format_index],
             start_id: self.build_transaction_id(start_index),
             end_id: self.build_transaction_id(end_index.max(start_index + 1)),
+            gap_start_id: Vec::new(),
         })
     }
 
@@ -411,6 +413,7 @@ impl Workload {
                     xid: Some(model.get_xid(index)),
                     branch_token: model.get_token(index),
                     coordinator_context: self.generate_context(),
+                    new_xid: None,
                 })
             }
             ActionKind::Decide | ActionKind::DecideHeuristically => {

@@ -40,6 +40,7 @@ pub fn format_state(state: BranchState) -> &'static str {
         BranchState::Committed => "committed",
         BranchState::RolledBack => "rolled_back",
         BranchState::ReadOnly => "read_only",
+        BranchState::Renamed => "renamed",
     }
 }
 

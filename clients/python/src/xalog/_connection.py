@@ -30,6 +30,7 @@ _PROBE_CHECK_COUNT = 2
 _MAX_CHECK_COUNT = 4
 # One leader can outlast all of its followers, so the members are refreshed this often.
 _REFRESH_CHECK_COUNT = 20
+_PROTOCOL_VERSION = 1
 
 CLOSED_ERROR = proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message="the client is closed")
 
@@ -176,14 +177,14 @@ class _Worker:
             if not self._should_continue():
                 raise ConnectError(CLOSED_ERROR)
             response = stream.run_request(handshake, timeout)
-            if response.HasField("get_store_info") and not response.get_store_info.has_rollback_conditions:
-                # It ignores the fields that it does not know, so a reverse scan would return ascending rows.
+            version = response.get_store_info.protocol_version
+            if response.HasField("get_store_info") and version < _PROTOCOL_VERSION:
+                # It would ignore the request fields that it does not know.
                 response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
-                response.error.message = "it runs xalog 0.1.0; upgrade nodes before clients"
-            elif response.HasField("get_store_info") and not response.get_store_info.reports_expired_outcomes:
-                # Its answer for an expired commit would pass for the proof of a rollback.
-                response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
-                response.error.message = "it runs xalog 0.2.0; upgrade nodes before clients"
+                response.error.message = (
+                    f"it has protocol version {version}, and this client requires {_PROTOCOL_VERSION}; "
+                    "upgrade nodes before clients"
+                )
             if not response.HasField("error"):
                 members.reported_addresses = response.get_store_info.member_addresses
                 connection.store_id = response.get_store_info.point.store_id

@@ -19,6 +19,7 @@ class BranchState(enum.Enum):
     COMMITTED = proto.BRANCH_STATE_COMMITTED
     ROLLED_BACK = proto.BRANCH_STATE_ROLLED_BACK
     READ_ONLY = proto.BRANCH_STATE_READ_ONLY
+    RENAMED = proto.BRANCH_STATE_RENAMED
 
 
 @dataclass(frozen=True)

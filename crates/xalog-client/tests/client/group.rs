@@ -47,6 +47,7 @@ fn create_store_info(point: HistoryPoint, members: &[&ScriptedNode]) -> Response
         member_addresses,
         has_rollback_conditions: true,
         reports_expired_outcomes: true,
+        protocol_version: xalog_proto::PROTOCOL_VERSION,
     })
 }
 

@@ -65,7 +65,7 @@ async fn no_request_reaches_a_store_that_refuses_the_handshake() {
 }
 
 #[tokio::test]
-async fn no_request_reaches_a_node_of_the_previous_release() {
+async fn no_request_reaches_a_node_of_the_first_release() {
     let mut node = ScriptedNode::start();
     let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();
     let response = client.execute(create_execute("a"));
@@ -78,17 +78,25 @@ async fn no_request_reaches_a_node_of_the_previous_release() {
 }
 
 #[tokio::test]
-async fn no_request_reaches_a_node_that_does_not_report_expired_outcomes() {
+async fn no_request_reaches_a_node_without_a_protocol_version() {
     let mut node = ScriptedNode::start();
     let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();
     let response = client.execute(create_execute("a"));
     let mut stream = node.accept_stream().await;
     let point = Some(create_point(1, 10));
-    let store_info = GetStoreInfoResponse { point, has_rollback_conditions: true, ..Default::default() };
+    let store_info = GetStoreInfoResponse {
+        point,
+        has_rollback_conditions: true,
+        reports_expired_outcomes: true,
+        ..Default::default()
+    };
     stream.answer_handshake(Response::GetStoreInfo(store_info)).await;
     assert!(!matches!(stream.requests.message().await, Ok(Some(_))), "the node has got a request");
     let error = response.await.unwrap_err();
-    assert!(!error.is_outcome_unknown() && error.to_string().contains("runs xalog 0.2.0"), "{error}");
+    assert!(
+        !error.is_outcome_unknown() && error.to_string().contains("protocol_version is older"),
+        "{error}"
+    );
 }
 
 #[tokio::test]

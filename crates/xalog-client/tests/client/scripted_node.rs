@@ -70,6 +70,7 @@ impl ScriptedStream {
             point,
             has_rollback_conditions: true,
             reports_expired_outcomes: true,
+            protocol_version: xalog_proto::PROTOCOL_VERSION,
             ..Default::default()
         }))
         .await

@@ -345,6 +345,7 @@ impl BranchSet {
                 xid: Some(self.coordinator.get_id().encode_xid(self.id)),
                 branch_token: self.handles[handle_index].token.clone(),
                 coordinator_context: self.build_context(),
+                new_xid: None,
             };
             self.send_request(handle_index, &Request::Prepare(request));
             PendingRequest {

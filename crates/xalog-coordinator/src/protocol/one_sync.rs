@@ -16,14 +16,14 @@ use xalog_proto::{
 };
 
 use crate::{
-    Decision, FORMAT_ID, StoreKey,
-    id::decode_marked_context,
+    Decision, StoreKey,
+    id::{MARKED_FORMAT_IDS, decode_marked_context},
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
     messages::{Acknowledgement, build_decision_request},
     tuning::ROLLBACK_RETRY_DELAY,
 };
 pub use crate::{
-    id::{Voter, encode_marked_context},
+    id::{OrderedId, Voter, encode_marked_context},
     inquiry::Undecided,
 };
 
@@ -51,11 +51,11 @@ pub(crate) fn call_store(
 
 /// What the response to a conditional rollback shows. A vote in it is final: the owner can no longer withdraw it.
 fn extract_answer(result: &ResponseResult) -> Option<Answer> {
+    if let Some(answer) = result.as_ref().err().and_then(Answer::from_discarded_outcome) {
+        return Some(answer);
+    }
     let (state, is_heuristic) = match result {
         Ok(Response::Rollback(response)) => (response.state(), response.heuristic),
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => {
-            return Some(Evidence::Released.into());
-        }
         Err(ClientError::Node(error)) => (error.state(), error.heuristic),
         _ => return None,
     };
@@ -83,7 +83,8 @@ pub struct MarkedTransaction {
 impl MarkedTransaction {
     /// Returns `None` unless the branch belongs to a marked transaction.
     pub fn from_branch(xid: &Xid, coordinator_context: &[u8]) -> Option<Self> {
-        let voters = decode_marked_context(coordinator_context).filter(|_| xid.format_id == FORMAT_ID)?;
+        let voters = decode_marked_context(coordinator_context)
+            .filter(|_| MARKED_FORMAT_IDS.contains(&xid.format_id))?;
         Some(Self { xid: xid.clone(), voters })
     }
 
@@ -126,7 +127,7 @@ impl MarkedTransaction {
                     result = send_rollback().await;
                 }
                 // These answers have no order, so none shows a branch in doubt after a release.
-                (index, extract_answer(&result).map(|answer| Answer::from(answer.evidence)))
+                (index, extract_answer(&result).map(|answer| Answer { is_listed: false, ..answer }))
             });
         }
         Box::pin(async move {

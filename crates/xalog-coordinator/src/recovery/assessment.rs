@@ -148,23 +148,23 @@ impl TransactionDescription {
                 BranchState::RolledBack => "has rolled back",
                 BranchState::Prepared | BranchState::ReadOnly => "has voted",
                 BranchState::Active | BranchState::Unspecified => "has not voted",
+                BranchState::Renamed => return (Answer::LOST, "has voted under another XID"),
             };
             (Answer { evidence, is_listed: branch.in_doubt.is_some(), may_have_lost_records }, predicate)
         };
         let mut answers: Vec<_> = list_started_branches(response).map(convert_branch).collect();
         if answers.is_empty() {
-            let lost_answer = Answer { may_have_lost_records: true, ..Evidence::Inconclusive.into() };
             let are_participants_known = !self.participants.is_empty();
             answers.push(if response.is_released {
                 // xalog's coordinator releases a commit only after every acknowledgement. Others may not wait.
                 (
-                    if are_participants_known { Evidence::Released.into() } else { lost_answer },
+                    if are_participants_known { Evidence::Released.into() } else { Answer::LOST },
                     "has released the outcome",
                 )
             } else if may_have_lost_records {
-                (lost_answer, LOSS_PREDICATE)
+                (Answer::LOST, LOSS_PREDICATE)
             } else if self.format_id != FORMAT_ID && self.may_have_expired(response) {
-                (lost_answer, "may have discarded an expired outcome")
+                (Answer::LOST, "may have discarded an expired outcome")
             } else if are_participants_known {
                 (Evidence::NotVoted.into(), "has not voted")
             } else {

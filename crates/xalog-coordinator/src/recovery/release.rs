@@ -50,6 +50,7 @@ impl Store {
             format_id: range.start.get_format_id(),
             start_id: owner.encode_global_id(range.start),
             end_id: owner.encode_global_id(range.end),
+            gap_start_id: Vec::new(),
         })
     }
 }

@@ -12,8 +12,8 @@ use xalog_client::{Client, ClientError};
 use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
 
 use crate::{
-    CoordinatorId, CoordinatorOptions, Decision, FORMAT_ID, OpenError, StoreKey,
-    id::MARKED_CONTEXT_VERSION,
+    CoordinatorId, CoordinatorOptions, Decision, OpenError, StoreKey,
+    id::{MARKED_CONTEXT_VERSION, MARKED_FORMAT_IDS},
     messages::{create_unexpected_response_error, send_probe},
     one_sync::{MarkedTransaction, ResponseResult, Transport, Undecided, call_store},
     recovery::resolution::report_unprovable_transaction,
@@ -21,33 +21,44 @@ use crate::{
     tuning::{MIN_SCAN_INTERVAL, SCANS_PER_TIMEOUT},
 };
 
-/// Lists the marked transactions that have been prepared on `store` for `min_age`.
+/// The `BranchFilter::resolver_group` of every resolver that reaches exactly `stores`.
+pub fn compute_resolver_group(stores: impl IntoIterator<Item = StoreKey>) -> u64 {
+    stores.into_iter().map(|store| u64::from_be_bytes(store.0)).fold(0, u64::wrapping_add) | 1
+}
+
+/// Lists the marked transactions that have been prepared on `store` for `min_age`. Unless `resolver_group` is 0, the
+/// store omits those that it has just listed for another resolver of that group.
 pub async fn list_marked_transactions(
     transport: &dyn Transport,
     store: StoreKey,
     min_age: Duration,
+    resolver_group: u64,
 ) -> Result<Vec<MarkedTransaction>, ClientError> {
-    let filter = Some(BranchFilter {
-        format_id: FORMAT_ID,
-        coordinator_context_prefix: vec![MARKED_CONTEXT_VERSION],
-        min_age_ms: min_age.as_millis().try_into().unwrap_or(u32::MAX),
-    });
-    let (mut transactions, mut page_token) = (Vec::new(), Vec::new());
-    loop {
-        let request = Request::Recover(RecoverRequest { page_size: 0, page_token, filter: filter.clone() });
-        let Response::Recover(page) = call_store(transport, store, request).await? else {
-            return Err(create_unexpected_response_error());
-        };
-        for branch in page.branches {
-            let transaction =
-                MarkedTransaction::from_branch(&branch.xid.unwrap_or_default(), &branch.coordinator_context);
-            transactions.extend(transaction);
-        }
-        page_token = page.next_page_token;
-        if page_token.is_empty() {
-            return Ok(transactions);
+    let mut transactions = Vec::new();
+    for format_id in MARKED_FORMAT_IDS {
+        let filter = Some(BranchFilter {
+            format_id,
+            coordinator_context_prefix: vec![MARKED_CONTEXT_VERSION],
+            min_age_ms: min_age.as_millis().try_into().unwrap_or(u32::MAX),
+            resolver_group,
+        });
+        let mut page_token = Vec::new();
+        loop {
+            let request =
+                Request::Recover(RecoverRequest { page_size: 0, page_token, filter: filter.clone() });
+            let Response::Recover(page) = call_store(transport, store, request).await? else {
+                return Err(create_unexpected_response_error());
+            };
+            transactions.extend(page.branches.into_iter().filter_map(|branch| {
+                MarkedTransaction::from_branch(&branch.xid?, &branch.coordinator_context)
+            }));
+            page_token = page.next_page_token;
+            if page_token.is_empty() {
+                break;
+            }
         }
     }
+    Ok(transactions)
 }
 
 /// Resolves the transactions of every coordinator but `excluded_owner`, once a branch has been prepared
@@ -64,7 +75,7 @@ pub async fn run_resolver(
         (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
     let (mut resolutions, mut pending_xids) = (FuturesUnordered::new(), HashSet::<Xid>::default());
     let scan_store =
-        |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout).await) };
+        |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout, 0).await) };
     let resolve_transaction = |transaction: MarkedTransaction| async move {
         let result = transaction.find_decision(transport).await;
         if let Ok(decision) = result

@@ -16,6 +16,7 @@ mod proxy;
 mod recovery;
 mod release;
 mod reported_outcomes;
+mod shared_cases;
 mod silence;
 mod slow_start;
 mod transactions;

@@ -183,7 +183,7 @@ impl Node {
     }
 
     pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, RequestError> {
-        let ReleaseOutcomesRequest { format_id, start_id, end_id } = request;
+        let ReleaseOutcomesRequest { format_id, start_id, end_id, .. } = request;
         RequestError::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
         RequestError::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
         if format_id == -1 {

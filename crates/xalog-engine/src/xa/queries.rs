@@ -8,7 +8,7 @@ use std::{
 use xalog_log::{StoreId, get_epoch_counter};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
-    RecoverRequest, RecoverResponse, Response,
+    PROTOCOL_VERSION, RecoverRequest, RecoverResponse, Response,
 };
 
 use crate::{
@@ -174,6 +174,7 @@ impl Node {
                 point: Some(point),
                 has_rollback_conditions: true,
                 reports_expired_outcomes: true,
+                protocol_version: PROTOCOL_VERSION,
                 member_addresses: Vec::new(),
             }),
             0,

@@ -22,7 +22,12 @@ fn create_node() -> TestNode {
 
 async fn release_epoch(node: &TestNode, coordinator: u8, time_s: u64) {
     let [start_id, end_id] = [0, 1].map(|offset| encode_first_id(coordinator, time_s, offset));
-    let request = ReleaseOutcomesRequest { format_id: COORDINATOR_FORMAT_ID, start_id, end_id };
+    let request = ReleaseOutcomesRequest {
+        format_id: COORDINATOR_FORMAT_ID,
+        start_id,
+        end_id,
+        gap_start_id: Vec::new(),
+    };
     let response = node.engine.handle_durably(Request::ReleaseOutcomes(request), &"test".into()).await;
     assert!(matches!(response, Ok(Response::ReleaseOutcomes(_))), "{response:?}");
 }

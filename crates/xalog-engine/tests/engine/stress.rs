@@ -142,7 +142,12 @@ impl Client {
 
     async fn release_outcomes(&self, engine: &Engine) {
         let end_id = format!("{}{:010}", self.prefix, self.transaction_count + 1).into();
-        let request = ReleaseOutcomesRequest { format_id: 1, start_id: self.prefix.clone().into(), end_id };
+        let request = ReleaseOutcomesRequest {
+            format_id: 1,
+            start_id: self.prefix.clone().into(),
+            end_id,
+            gap_start_id: Vec::new(),
+        };
         send_request(engine, Request::ReleaseOutcomes(request)).await.unwrap();
     }
 

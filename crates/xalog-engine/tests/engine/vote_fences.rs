@@ -118,8 +118,12 @@ async fn filter_lists_the_old_branches_of_one_format_and_context() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     prepare_branch("1:recent:", "marked").await;
 
-    let filter =
-        Some(BranchFilter { format_id: 1, coordinator_context_prefix: "mark".into(), min_age_ms: 1000 });
+    let filter = Some(BranchFilter {
+        format_id: 1,
+        coordinator_context_prefix: "mark".into(),
+        min_age_ms: 1000,
+        resolver_group: 0,
+    });
     let mut request = RecoverRequest { page_size: 1, page_token: Vec::new(), filter };
     for expected_xid in ["1:a:", "1:z:"] {
         let page = node.send_recover(request.clone()).await;

@@ -213,7 +213,12 @@ impl TestNode {
         call!(
             self,
             ReleaseOutcomes,
-            ReleaseOutcomesRequest { format_id: 1, start_id: start_id.into(), end_id: end_id.into() }
+            ReleaseOutcomesRequest {
+                format_id: 1,
+                start_id: start_id.into(),
+                end_id: end_id.into(),
+                gap_start_id: Vec::new(),
+            }
         )
     }
 

@@ -62,7 +62,7 @@ impl Owner {
     /// It may also list a running booking, which stands for one of a predecessor that was only paused.
     async fn recover_store(&self, store: StoreKey) {
         for transaction in
-            list_marked_transactions(&self.link, store, Duration::ZERO).await.unwrap_or_default()
+            list_marked_transactions(&self.link, store, Duration::ZERO, 0).await.unwrap_or_default()
         {
             if let Ok(decision) = transaction.find_decision(&self.link).await {
                 self.link.cluster.count_event(&format!("the owner's recovery finds {decision}"));
@@ -87,8 +87,12 @@ impl Owner {
 
     fn release_outcomes(&self, transaction: &MarkedTransaction) {
         let start_id = transaction.xid.global_transaction_id.clone();
-        let request =
-            ReleaseOutcomesRequest { format_id: FORMAT_ID, end_id: [&start_id[..], &[0]].concat(), start_id };
+        let request = ReleaseOutcomesRequest {
+            format_id: FORMAT_ID,
+            end_id: [&start_id[..], &[0]].concat(),
+            start_id,
+            gap_start_id: Vec::new(),
+        };
         for voter in &transaction.voters {
             drop(self.link.call_store(voter.store, Request::ReleaseOutcomes(request.clone())));
         }
@@ -192,6 +196,7 @@ impl Owner {
                 xid: Some(xid.clone()),
                 branch_token: response.branch_token,
                 coordinator_context: context.clone(),
+                new_xid: None,
             })
         };
         Ok(self.call_voters(transaction, requests).await?.into_iter().map(build_prepare).collect())

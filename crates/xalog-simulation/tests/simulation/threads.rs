@@ -125,7 +125,12 @@ impl Client {
             2 => {
                 let [start_id, end_id] =
                     [0, self.transaction_count + 1].map(|number| number.to_be_bytes().into());
-                let request = ReleaseOutcomesRequest { format_id: self.index.into(), start_id, end_id };
+                let request = ReleaseOutcomesRequest {
+                    format_id: self.index.into(),
+                    start_id,
+                    end_id,
+                    gap_start_id: Vec::new(),
+                };
                 send_request(engine, Request::ReleaseOutcomes(request)).await?;
             }
             _ => {}

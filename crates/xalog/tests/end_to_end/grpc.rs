@@ -43,7 +43,12 @@ async fn every_unary_call_works() {
     assert!(stub.rollback(request).await.unwrap().get_ref().was_unknown);
     let point = stub.get_store_info(GetStoreInfoRequest::default()).await.unwrap().into_inner().point;
     assert_eq!(point.unwrap().store_id.len(), 16);
-    let request = ReleaseOutcomesRequest { format_id: 1, start_id: b"a".into(), end_id: b"b".into() };
+    let request = ReleaseOutcomesRequest {
+        format_id: 1,
+        start_id: b"a".into(),
+        end_id: b"b".into(),
+        gap_start_id: Vec::new(),
+    };
     stub.release_outcomes(request).await.unwrap();
     assert_status(
         stub.commit(create_commit("a")).await,
@@ -196,8 +201,12 @@ async fn each_branch_state_answers_as_the_protocol_page_says() {
         ("read-only", [None, Some(AlreadyDecided), Some(AlreadyDecided)]),
         ("released", [Some(OutcomeReleased); 3]),
     ];
-    let request =
-        ReleaseOutcomesRequest { format_id: 1, start_id: b"released".into(), end_id: b"releasee".into() };
+    let request = ReleaseOutcomesRequest {
+        format_id: 1,
+        start_id: b"released".into(),
+        end_id: b"releasee".into(),
+        gap_start_id: Vec::new(),
+    };
     client.release_outcomes(request).await.unwrap();
     for (state, errors) in expected_errors {
         for (call, expected) in ["prepare", "commit", "rollback"].into_iter().zip(errors) {

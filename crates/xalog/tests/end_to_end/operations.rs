@@ -154,8 +154,12 @@ async fn metrics_report_the_oldest_active_branch_and_retained_outcomes() {
     node.run_command(&["clean"]).assert_success();
     let outcome_bytes = get_metric("xalog_retained_outcome_bytes");
     assert!((1000.0..20_000.0).contains(&outcome_bytes), "{outcome_bytes}");
-    let request =
-        xalog_proto::ReleaseOutcomesRequest { format_id: 1, start_id: "a".into(), end_id: "z".into() };
+    let request = xalog_proto::ReleaseOutcomesRequest {
+        format_id: 1,
+        start_id: "a".into(),
+        end_id: "z".into(),
+        gap_start_id: Vec::new(),
+    };
     client.release_outcomes(request).await.unwrap();
     assert_eq!(get_metric("xalog_retained_outcome_bytes"), 0.0);
 }

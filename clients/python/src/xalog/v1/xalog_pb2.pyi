@@ -15,6 +15,7 @@ class BranchState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     BRANCH_STATE_COMMITTED: _ClassVar[BranchState]
     BRANCH_STATE_ROLLED_BACK: _ClassVar[BranchState]
     BRANCH_STATE_READ_ONLY: _ClassVar[BranchState]
+    BRANCH_STATE_RENAMED: _ClassVar[BranchState]
 
 class Completion(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -46,12 +47,15 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
     ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
     ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
+    ERROR_CODE_OUTCOME_EXPIRED: _ClassVar[ErrorCode]
+    ERROR_CODE_CLOCK_MISMATCH: _ClassVar[ErrorCode]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
 BRANCH_STATE_COMMITTED: BranchState
 BRANCH_STATE_ROLLED_BACK: BranchState
 BRANCH_STATE_READ_ONLY: BranchState
+BRANCH_STATE_RENAMED: BranchState
 COMPLETION_UNSPECIFIED: Completion
 COMPLETION_PREPARE: Completion
 COMPLETION_COMMIT: Completion
@@ -74,6 +78,8 @@ ERROR_CODE_DATA_CORRUPTED: ErrorCode
 ERROR_CODE_UNAVAILABLE: ErrorCode
 ERROR_CODE_NOT_LEADER: ErrorCode
 ERROR_CODE_PERMISSION_DENIED: ErrorCode
+ERROR_CODE_OUTCOME_EXPIRED: ErrorCode
+ERROR_CODE_CLOCK_MISMATCH: ErrorCode
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
@@ -190,7 +196,7 @@ class OperationResult(_message.Message):
     def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
-    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream")
+    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream", "new_xid")
     XID_FIELD_NUMBER: _ClassVar[int]
     BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -201,6 +207,7 @@ class ExecuteRequest(_message.Message):
     TRANSACTION_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     REMAINING_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     BIND_TO_STREAM_FIELD_NUMBER: _ClassVar[int]
+    NEW_XID_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     branch_token: bytes
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
@@ -211,7 +218,8 @@ class ExecuteRequest(_message.Message):
     transaction_age_ms: int
     remaining_time_ms: int
     bind_to_stream: bool
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., transaction_age_ms: _Optional[int] = ..., remaining_time_ms: _Optional[int] = ..., bind_to_stream: _Optional[bool] = ...) -> None: ...
+    new_xid: Xid
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., transaction_age_ms: _Optional[int] = ..., remaining_time_ms: _Optional[int] = ..., bind_to_stream: _Optional[bool] = ..., new_xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class ExecuteResponse(_message.Message):
     __slots__ = ("results", "state", "branch_token")
@@ -224,14 +232,16 @@ class ExecuteResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ..., state: _Optional[_Union[BranchState, str]] = ..., branch_token: _Optional[bytes] = ...) -> None: ...
 
 class PrepareRequest(_message.Message):
-    __slots__ = ("xid", "branch_token", "coordinator_context")
+    __slots__ = ("xid", "branch_token", "coordinator_context", "new_xid")
     XID_FIELD_NUMBER: _ClassVar[int]
     BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    NEW_XID_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     branch_token: bytes
     coordinator_context: bytes
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+    new_xid: Xid
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., coordinator_context: _Optional[bytes] = ..., new_xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class PrepareResponse(_message.Message):
     __slots__ = ("state",)
@@ -292,14 +302,16 @@ class RecoverRequest(_message.Message):
     def __init__(self, page_size: _Optional[int] = ..., page_token: _Optional[bytes] = ..., filter: _Optional[_Union[BranchFilter, _Mapping]] = ...) -> None: ...
 
 class BranchFilter(_message.Message):
-    __slots__ = ("format_id", "coordinator_context_prefix", "min_age_ms")
+    __slots__ = ("format_id", "coordinator_context_prefix", "min_age_ms", "resolver_group")
     FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_CONTEXT_PREFIX_FIELD_NUMBER: _ClassVar[int]
     MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    RESOLVER_GROUP_FIELD_NUMBER: _ClassVar[int]
     format_id: int
     coordinator_context_prefix: bytes
     min_age_ms: int
-    def __init__(self, format_id: _Optional[int] = ..., coordinator_context_prefix: _Optional[bytes] = ..., min_age_ms: _Optional[int] = ...) -> None: ...
+    resolver_group: int
+    def __init__(self, format_id: _Optional[int] = ..., coordinator_context_prefix: _Optional[bytes] = ..., min_age_ms: _Optional[int] = ..., resolver_group: _Optional[int] = ...) -> None: ...
 
 class InDoubtBranch(_message.Message):
     __slots__ = ("xid", "prepare_time_unix_ms", "coordinator_context")
@@ -326,14 +338,16 @@ class HeuristicBranch(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., state: _Optional[_Union[BranchState, str]] = ..., reason: _Optional[str] = ..., decision_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
 
 class RecoverResponse(_message.Message):
-    __slots__ = ("branches", "next_page_token", "heuristic_branches")
+    __slots__ = ("branches", "next_page_token", "heuristic_branches", "is_skipped")
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    IS_SKIPPED_FIELD_NUMBER: _ClassVar[int]
     branches: _containers.RepeatedCompositeFieldContainer[InDoubtBranch]
     next_page_token: bytes
     heuristic_branches: _containers.RepeatedCompositeFieldContainer[HeuristicBranch]
-    def __init__(self, branches: _Optional[_Iterable[_Union[InDoubtBranch, _Mapping]]] = ..., next_page_token: _Optional[bytes] = ..., heuristic_branches: _Optional[_Iterable[_Union[HeuristicBranch, _Mapping]]] = ...) -> None: ...
+    is_skipped: bool
+    def __init__(self, branches: _Optional[_Iterable[_Union[InDoubtBranch, _Mapping]]] = ..., next_page_token: _Optional[bytes] = ..., heuristic_branches: _Optional[_Iterable[_Union[HeuristicBranch, _Mapping]]] = ..., is_skipped: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("operations", "lock_timeout_ms")
@@ -350,14 +364,16 @@ class ReadResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
 
 class ReleaseOutcomesRequest(_message.Message):
-    __slots__ = ("format_id", "start_id", "end_id")
+    __slots__ = ("format_id", "start_id", "end_id", "gap_start_id")
     FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
     START_ID_FIELD_NUMBER: _ClassVar[int]
     END_ID_FIELD_NUMBER: _ClassVar[int]
+    GAP_START_ID_FIELD_NUMBER: _ClassVar[int]
     format_id: int
     start_id: bytes
     end_id: bytes
-    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ...) -> None: ...
+    gap_start_id: bytes
+    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ..., gap_start_id: _Optional[bytes] = ...) -> None: ...
 
 class ReleaseOutcomesResponse(_message.Message):
     __slots__ = ()
@@ -394,16 +410,18 @@ class Session(_message.Message):
     def __init__(self, owner_id: _Optional[bytes] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class GetStoreInfoResponse(_message.Message):
-    __slots__ = ("point", "has_rollback_conditions", "member_addresses", "reports_expired_outcomes")
+    __slots__ = ("point", "has_rollback_conditions", "member_addresses", "reports_expired_outcomes", "protocol_version")
     POINT_FIELD_NUMBER: _ClassVar[int]
     HAS_ROLLBACK_CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     MEMBER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     REPORTS_EXPIRED_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     point: HistoryPoint
     has_rollback_conditions: bool
     member_addresses: _containers.RepeatedScalarFieldContainer[str]
     reports_expired_outcomes: bool
-    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ..., member_addresses: _Optional[_Iterable[str]] = ..., reports_expired_outcomes: _Optional[bool] = ...) -> None: ...
+    protocol_version: int
+    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ..., member_addresses: _Optional[_Iterable[str]] = ..., reports_expired_outcomes: _Optional[bool] = ..., protocol_version: _Optional[int] = ...) -> None: ...
 
 class GetBranchRequest(_message.Message):
     __slots__ = ("xid",)

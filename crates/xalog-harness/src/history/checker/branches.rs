@@ -413,7 +413,7 @@ fn get_reported_state(response: &Response) -> Option<State> {
         _ => return None,
     };
     Some(match state {
-        BranchState::Unspecified => State::Unknown,
+        BranchState::Unspecified | BranchState::Renamed => State::Unknown,
         BranchState::Active => State::Active,
         BranchState::Prepared => State::Prepared,
         BranchState::Committed => State::Committed,

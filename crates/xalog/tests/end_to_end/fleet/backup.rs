@@ -153,7 +153,12 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         fleet.prepare_branch(name, 1).await.commit().await.unwrap();
     }
     let client = fleet.create_client(1);
-    let release = ReleaseOutcomesRequest { format_id: 1, start_id: "r".into(), end_id: "s".into() };
+    let release = ReleaseOutcomesRequest {
+        format_id: 1,
+        start_id: "r".into(),
+        end_id: "s".into(),
+        gap_start_id: Vec::new(),
+    };
     client.release_outcomes(release).await.unwrap();
     wait_until("the outcome has been discarded", async || {
         for index in 0..20 {

@@ -185,8 +185,12 @@ impl Script {
     }
 
     pub fn release(&mut self, start_id: &str, end_id: &str) -> &mut Self {
-        let request =
-            ReleaseOutcomesRequest { format_id: 1, start_id: start_id.into(), end_id: end_id.into() };
+        let request = ReleaseOutcomesRequest {
+            format_id: 1,
+            start_id: start_id.into(),
+            end_id: end_id.into(),
+            gap_start_id: Vec::new(),
+        };
         self.call(Request::ReleaseOutcomes(request), Response::ReleaseOutcomes(ReleaseOutcomesResponse {}))
     }
 

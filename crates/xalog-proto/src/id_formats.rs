@@ -1,0 +1,33 @@
+//! The format IDs for which `docs/protocol.md` defines when outcomes expire.
+
+/// The `format_id` of a coordinator with a decision log: `xal2` in ASCII.
+pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");
+/// The `format_id` of ordered IDs, which begin with their owner's start time: `xal3` in ASCII.
+pub const ORDERED_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal3");
+
+/// When a node discards an outcome that is not released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutcomeExpiry {
+    /// A missing record therefore proves that the branch has not voted.
+    Never,
+    /// A missing record proves the same, because an XID below the watermark gets `OUTCOME_EXPIRED` instead.
+    BelowWatermark,
+    /// After `--outcome-retention`, if that is set. A missing record may be an expired outcome.
+    AfterRetention,
+}
+
+impl OutcomeExpiry {
+    pub fn from_format_id(format_id: i32) -> Self {
+        match format_id {
+            COORDINATOR_FORMAT_ID => Self::Never,
+            ORDERED_FORMAT_ID => Self::BelowWatermark,
+            _ => Self::AfterRetention,
+        }
+    }
+}
+
+/// Returns the start time of an ordered ID in Unix milliseconds, or `None` if `global_id` is too short for one.
+pub fn decode_start_time_ms(global_id: &[u8]) -> Option<u64> {
+    let (time, remainder) = global_id.split_first_chunk()?;
+    (!remainder.is_empty()).then(|| u64::from_be_bytes(*time))
+}

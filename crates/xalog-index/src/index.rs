@@ -168,6 +168,7 @@ impl Index {
     }
 
     pub(crate) fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
+        shard.copy_for_views();
         shard.caches.rows.update(key, hash, &entry);
         let added_bytes = shard.memtable.insert(key, hash, entry);
         if added_bytes.is_some() {
@@ -227,7 +228,7 @@ impl Index {
         self.fill_caches(shard, |caches| caches.rows.fill(key, hash, entry));
     }
 
-    fn search_snapshot(
+    pub(crate) fn search_snapshot(
         &self,
         snapshot: &Snapshot,
         key: &[u8],
@@ -295,6 +296,7 @@ impl Index {
         if shards.iter().all(|shard| shard.memtable.is_empty()) {
             return;
         }
+        shards.iter_mut().for_each(|shard| shard.copy_for_views());
         let generation = self.get_generation().0;
         let memtable = FrozenMemtable {
             generation,

@@ -61,6 +61,8 @@ pub(crate) struct KeyOrder {
     unsorted_shards: ShardMask,
     sorted: RwLock<SortedKeys>,
     memory_bytes: AtomicUsize,
+    /// The first scan sorts every key. No insert waits for that.
+    is_for_view: bool,
 }
 
 /// Keeps the first `limit` keys of a range, which may arrive in any order.
@@ -95,6 +97,13 @@ impl Selection<'_> {
 }
 
 impl KeyOrder {
+    /// For the shards that a view has copied, none of whose keys is sorted yet.
+    pub fn for_view() -> Self {
+        let order = Self { is_for_view: true, ..Self::default() };
+        (0..SHARD_COUNT).for_each(|shard_index| order.mark_unsorted(shard_index));
+        order
+    }
+
     /// Must be called for every new key, while its shard is locked.
     #[inline]
     pub fn mark_unsorted(&self, shard_index: usize) {
@@ -150,7 +159,8 @@ impl KeyOrder {
         let newest_offset = &mut sorted.newest_offsets[shard_index];
         let mut offsets = shard.list_offsets(*newest_offset).peekable();
         let mut new_keys = Vec::new();
-        for offset in offsets.by_ref().take(MAX_SORTED_COUNT_PER_SCAN) {
+        let max_count = if self.is_for_view { usize::MAX } else { MAX_SORTED_COUNT_PER_SCAN };
+        for offset in offsets.by_ref().take(max_count) {
             new_keys.push(Key::from(shard.get_key(offset)));
             *newest_offset = Some(offset);
         }

@@ -31,6 +31,7 @@ mod tree;
 mod tuning;
 mod value_cache;
 mod verify;
+mod view;
 
 use std::{io, path::PathBuf};
 
@@ -47,6 +48,7 @@ pub use state::{IndexState, PinnedState};
 pub use storage::is_table_file_name;
 pub use sweep::{KeySpaceSize, Sweep};
 pub use verify::TableSummary;
+pub use view::{IndexView, PendingView};
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
 pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;

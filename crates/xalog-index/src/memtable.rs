@@ -34,7 +34,7 @@ pub(crate) fn get_typical_record<T>(bytes: &[T]) -> &[T] {
     &bytes[..bytes.len().min(HEADER_SIZE + 32)]
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Shard {
     /// Linear probing, at most five eighths full. Unlike a library's table, it exposes the one cache
     /// line that a lookup will need.

@@ -6,7 +6,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
-    Direction, Entry, Generation, Index, IndexError, Key,
+    Direction, Entry, Generation, Index, IndexError, IndexView, Key,
     cursor::MergeCursor,
     deleted_ranges::{Gap, RangeList},
     key::hash_key,
@@ -38,6 +38,8 @@ pub struct ScanWitness {
 
 struct Scan<'a> {
     index: &'a Index,
+    /// The active memtable and the deleted ranges describe the present, so a scan of a view ignores them.
+    view: Option<&'a IndexView>,
     first_bound: &'a [u8],
     direction: Direction,
     limit: usize,
@@ -71,7 +73,7 @@ impl<'a> Scan<'a> {
     #[inline]
     fn close_gap(&mut self, get_last_bound: impl FnOnce() -> Key) {
         let tombstone_count = mem::take(&mut self.gap_tombstone_count);
-        if tombstone_count >= MIN_RECORDED_TOMBSTONE_COUNT {
+        if tombstone_count >= MIN_RECORDED_TOMBSTONE_COUNT && self.view.is_none() {
             let tombstone_key = self.gap_first_key.clone();
             let (start, end) = self.direction.orient_pair(self.get_covered_bound(), get_last_bound());
             let gap =
@@ -110,8 +112,10 @@ impl<'a> Scan<'a> {
         batch_size: usize,
     ) -> Result<Key, IndexError> {
         let (mut last_bound, direction) = (Key::from(last_bound), self.direction);
-        let snapshot = self.index.snapshot.load();
-        let lock_shard = |index| self.index.lock_active_shard(&snapshot, index);
+        let current_snapshot = self.index.snapshot.load();
+        // A view's `key_order` is empty.
+        let snapshot = self.view.map_or(&**current_snapshot, |view| &view.0);
+        let lock_shard = |index| self.index.lock_active_shard(snapshot, index);
         let Some(active_keys) =
             snapshot.key_order.list_keys(lock_shard, first_bound, &mut last_bound, direction, batch_size)
         else {
@@ -147,7 +151,7 @@ impl<'a> Scan<'a> {
                     let hash = hash_key(key);
                     let entry = match frozen_memtable {
                         Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
-                        None => self.index.get_active_entry(&snapshot, key),
+                        None => self.index.get_active_entry(snapshot, key),
                     };
                     let Some(entry) = entry else { return Ok(direction.get_bound_before(key)) };
                     if frozen_memtable.is_none() {
@@ -191,11 +195,26 @@ impl Index {
         limit: usize,
         mode: ReadMode,
     ) -> Result<ScanPage, IndexError> {
+        self.scan_in_view(None, start, end, direction, limit, mode)
+    }
+
+    /// [`Self::scan_in_direction`] as of `view`, or of the present without one. A view's page has no valid witness.
+    pub fn scan_in_view(
+        &self,
+        view: Option<&IndexView>,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        limit: usize,
+        mode: ReadMode,
+    ) -> Result<ScanPage, IndexError> {
         let (first_bound, last_bound) = direction.orient_pair(start, end);
         let generation = self.get_generation();
-        let deleted_ranges = &self.deleted_ranges.load_list();
+        let (current_ranges, no_ranges) = (self.deleted_ranges.load_list(), RangeList::default());
+        let deleted_ranges = if view.is_some() { &no_ranges } else { &**current_ranges };
         let mut scan = Scan {
             index: self,
+            view,
             first_bound,
             direction,
             limit,

@@ -13,6 +13,7 @@ use crate::{
     memtable::{self, SHARD_COUNT, get_shard_index},
     row_cache::RowCache,
     value_cache::{Label, ValueCache},
+    view::PendingCopy,
 };
 
 /// More keys than this would exceed the misses that a processor can have outstanding.
@@ -22,6 +23,7 @@ pub const MAX_PREFETCHED_KEY_COUNT: usize = 8;
 pub(crate) struct Caches {
     /// The same for all shards.
     pub key_order: Arc<KeyOrder>,
+    pub pending_copies: Vec<PendingCopy>,
     pub rows: RowCache,
     pub values: ValueCache,
 }
@@ -39,6 +41,7 @@ impl ActiveShard {
         let (row_bytes, value_bytes) = options.get_cache_shares();
         let caches = Caches {
             key_order,
+            pending_copies: Vec::new(),
             rows: RowCache::new(row_bytes / SHARD_COUNT),
             values: ValueCache::new(value_bytes / SHARD_COUNT),
         };

@@ -2,8 +2,8 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{
-    Direction, Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState,
-    Replacement, Value,
+    Direction, Entry, Generation, Index, IndexError, IndexOptions, IndexState, IndexView, Key, KeyUse,
+    PendingView, PinnedState, Replacement, Value,
 };
 use xalog_platform::{
     file_system::ReadMode,
@@ -38,6 +38,8 @@ struct Simulation {
     observations: Vec<Observation>,
     /// Each with the version at which it was taken.
     generations: Vec<(Generation, u64)>,
+    pending_view: Option<(PendingView, Model)>,
+    view: Option<(IndexView, Model)>,
 }
 
 fn is_released(entry: &Entry, released_version: u64) -> bool {
@@ -80,6 +82,8 @@ impl Simulation {
             flushed_model: Model::new(),
             observations: Vec::new(),
             generations: Vec::new(),
+            pending_view: None,
+            view: None,
         }
     }
 
@@ -254,6 +258,28 @@ impl Simulation {
         }
     }
 
+    /// One call starts a view, the next finishes it, and the third checks it.
+    fn advance_views(&mut self) {
+        if let Some((view, model)) = self.view.take() {
+            for direction in [Direction::Ascending, Direction::Descending] {
+                let page = read_in_any_mode(|mode| {
+                    self.index.scan_in_view(Some(&view), &[], END_KEY, direction, usize::MAX, mode)
+                });
+                assert_eq!(
+                    self.get_visible_entries(&page.entries.into_iter().collect()),
+                    self.get_visible_entries(&model)
+                );
+            }
+            for key in self.model.keys() {
+                let entry = read_in_any_mode(|mode| self.index.get_in_view(&view, key, mode));
+                let is_visible = |entry: &Entry| self.is_visible(entry);
+                assert_eq!(entry.filter(is_visible), model.get(key).copied().filter(is_visible), "{key:?}");
+            }
+        }
+        let previous_view = self.pending_view.replace((self.index.start_view(), self.model.clone()));
+        self.view = previous_view.map(|(view, model)| (self.index.finish_view(view), model));
+    }
+
     /// Sometimes makes a write fail. Returns whether `operation` succeeded.
     fn run_with_fault(
         &mut self,
@@ -301,10 +327,14 @@ impl Simulation {
         (self.frozen_model, self.flushed_model, self.model) = (model.clone(), model.clone(), model);
         self.observations.clear();
         self.generations.clear();
+        (self.pending_view, self.view) = (None, None);
     }
 
     fn run_operations(&mut self, operation_count: usize) {
-        for _ in 0..operation_count {
+        for operation_index in 0..operation_count {
+            if operation_index % 150 == 0 {
+                self.advance_views();
+            }
             match self.random.random_range(0..1000) {
                 0..500 => self.insert_entry(),
                 500..504 if self.delete_probability > 0.0 => self.delete_range(),
@@ -351,6 +381,7 @@ impl Simulation {
         );
 
         self.pins.clear();
+        (self.pending_view, self.view) = (None, None);
         self.index.delete_obsolete_tables().unwrap();
         let statistics = self.index.get_statistics();
         assert_eq!(self.disk.list_files(DIRECTORY).len(), statistics.table_count);

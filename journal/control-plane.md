@@ -34,7 +34,7 @@ There is one control message. At every tick, and at once after a change, each me
 
 ### Elections
 
-4. `PRE_VOTE`. A voter campaigns if the followers that have lost their leader would be an election quorum. It stores its own promise first (`OWN_PROMISE_FIRST`).
+4. `PRE_VOTE`. A voter (of the new side) campaigns if the followers that have lost their leader would be an election quorum. It stores its own promise first (`OWN_PROMISE_FIRST`).
 5. A follower votes if the *candidate's* membership has its ID as a voter, the counter exceeds its promise's (`SINGLE_VOTE`), and its own version is no later (`VERSION_CHECK`). It stores the promise and that membership. Its own membership may still call it a learner.
 6. `VOTE_CONFIRMATION`. Only votes count that the same process has shown again, in reply to a heartbeat sent after the last vote arrived. That holds for two votes too.
 7. The winner adopts its voters' latest log (`LOG_ADOPTION`), is admitted, stores the version (epoch, 0) (`VERSION_RENEWAL`), and serves once a write quorum has its first batch (`FIRST_BATCH`).
@@ -47,12 +47,12 @@ There is one control message. At every tick, and at once after a change, each me
 
 ### Membership changes
 
-11. The leader stores each membership before it uses or sends it, and is a voter on both sides. To leave, it first transfers the leadership.
+11. The leader stores each membership before it uses or sends it, and begins only changes that keep it a voter. To leave, it first transfers the leadership.
 12. A change that leaves the voter set and w alone is one step. Any other goes through a joint membership (`JOINT_MEMBERSHIP`), and is never abandoned. A new leader inherits and finishes it. The next change may begin at once.
 13. `RETAINED_LOG`. The leader reads its sent tip once the joint rule governs acknowledgements. The change ends when admitted write quorums of both sides show the joint version and that tip. The leader counts by its synced tip.
 14. **Demotion.** A voter that has been silent for 3 s, or at whose address another directory answers, leaves the voter set if every answering voter finds it silent too. w stays the majority of the intended voters, so a pair is never reduced.
 15. **Promotion.** A demoted directory is a voter again as soon as it has stored the current version, admitted or not. A new ID is listed as a learner, at an address whose previous ID is in no voter set, and is promoted once it is admitted. A replacement swaps both in one joint change.
-16. A leader lists only a directory that has no membership, or one with an ID in common with its own. An accepted loss gives a directory a new ID and no other members, so epochs of different timelines are never compared.
+16. A leader lists only a directory that has no membership, or one with an ID in common with its own. An accepted loss gives a directory a new ID and no other members, so epochs of different timelines are never compared. A directory on another timeline is not listed either, because batches do not carry timelines.
 
 ### One voter
 

@@ -7,6 +7,7 @@ mod append_connection;
 mod append_stream;
 mod authorization;
 mod condition;
+pub mod control;
 pub mod error;
 mod exhaustion;
 mod former_mirror;

@@ -1,6 +1,6 @@
 //! The tuning constants of mirrors, groups and backups.
 
-use std::time::Duration;
+use std::{ops::Mul, time::Duration};
 
 use xalog_log::MAX_UNCONFIRMED_BYTES;
 
@@ -8,7 +8,7 @@ use xalog_log::MAX_UNCONFIRMED_BYTES;
 const MAX_DOUBLING_COUNT: u32 = 5;
 
 /// For a step that starts from the beginning after each timeout, and so would never end on a slow disk.
-pub fn extend_timeout(timeout: Duration, failure_count: u32) -> Duration {
+pub fn extend_timeout<T: Mul<u32>>(timeout: T, failure_count: u32) -> T::Output {
     timeout * (1 << failure_count.min(MAX_DOUBLING_COUNT))
 }
 
@@ -115,3 +115,28 @@ pub const PREPARATION_TIMEOUT_TICKS: u32 = 100;
 pub const RECOVERY_TIMEOUT_TICKS: u32 = 200;
 /// The same if it admits no branch, because a checkpoint is overdue. Doubles each time, in one process.
 pub const CHECKPOINT_TIMEOUT_TICKS: u32 = 200;
+/// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].
+pub const VOTE_TIMEOUT_TICKS: u32 = 60;
+/// A follower whose log has been busy for longer does not become a candidate.
+pub const MAX_UNOBSERVED_TICKS: u32 = 2;
+/// After a write of the state file has found the volume full.
+pub const STORE_RETRY_TICKS: u32 = 10;
+/// A sole voter that the leader of a larger group has called waits this long for the next call, which covers an election.
+pub const RIVAL_TIMEOUT_TICKS: u32 = 200;
+
+// Leadership transfers. Each timeout doubles while the leadership keeps returning.
+
+pub const LEAVING_LEADER_TICKS: u32 = 4;
+/// A voter with a higher priority must have kept up for this long.
+pub const OUTRANKED_LEADER_TICKS: u32 = 40;
+/// Longer than a cleaning pass and its checkpoint usually take, which may free enough.
+pub const FULL_LEADER_TICKS: u32 = 100;
+/// Members that pass the leadership around have similar timeouts, so it returns to each within far fewer than this many.
+pub const TRANSFER_BACKOFF_RESET_FACTOR: u32 = 32;
+
+// Memberships
+
+/// Until the demotion, a restart of another voter stops a group of three. See `journal/control-plane.md`.
+pub const DEMOTION_TIMEOUT_TICKS: u32 = 60;
+/// Every member sends the whole membership to every other at each tick.
+pub const MAX_MEMBER_COUNT: usize = 16;

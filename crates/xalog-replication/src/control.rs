@@ -1,0 +1,400 @@
+//! The control plane of one member: elections, readmission and membership changes.
+//!
+//! [`Machine::step`] has no I/O, clock or random source. Time is counted in ticks of the member's own thread, so a
+//! member that was paused or starved does not take its own delay for the silence of another. No promise depends on them.
+//!
+//! `journal/control-plane.md` specifies the protocol, and the names in capitals are its rules.
+
+mod changes;
+mod commands;
+mod election;
+mod follower;
+mod leader;
+mod leader_health;
+mod membership;
+mod messages;
+mod peers;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use self::{
+    commands::{Command, CommandError},
+    leader::{FollowerPlan, ReplicationPlan, Successor},
+    leader_health::LogPhase,
+    membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
+    messages::{Heartbeat, MemberRole, StoredState, Tip},
+    report::{LeaderHint, MemberList, MemberPhase, MemberReport, MemberSummary, VotingRole},
+};
+use self::{
+    election::{Campaign, ElectionTimers},
+    follower::LagMonitor,
+    leader::Leadership,
+    leader_health::LeaderTimeouts,
+    peers::Peers,
+};
+
+#[derive(Clone, Default)]
+pub struct Config {
+    /// Random for each start. A disk cannot be rolled back while this stays the same.
+    pub process_id: u64,
+    /// Empty if the other members could not connect to it.
+    pub own_address: String,
+    /// Those of `--peer`, until the membership has a second voter.
+    pub peer_addresses: Vec<String>,
+    pub leader_priority: u32,
+}
+
+/// The log of a directory that no engine has open.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogReport {
+    /// `None` if the log is missing, damaged or without a batch.
+    pub tip: Option<Tip>,
+    /// A new epoch must exceed it.
+    pub epoch_floor: u64,
+    /// `None` without a manifest.
+    pub timeline_id: Option<u64>,
+}
+
+/// The open engine of a leader.
+#[derive(Clone, Copy, Debug)]
+pub struct EngineReport {
+    pub synced_tip: Tip,
+    pub sent_tip: Tip,
+    /// Of the [`ReplicationPlan`] that was in force before `sent_tip` was read.
+    pub plan_version: Version,
+    pub log_phase: LogPhase,
+    pub is_checkpoint_overdue: bool,
+    /// Its volume is full, and a successor would admit the values that it refuses.
+    pub lacks_space: bool,
+}
+
+/// An observation's `serial_number` is that of [`Machine::get_serial_number`] before it began.
+#[derive(Clone, Debug)]
+pub enum Event {
+    Tick,
+    /// The reply is [`Machine::create_heartbeat`] after the step.
+    HeartbeatReceived(Heartbeat),
+    /// `reply` is `None` if the call with the heartbeat of `serial_number` has failed.
+    HeartbeatAnswered {
+        address: String,
+        serial_number: u64,
+        reply: Option<Heartbeat>,
+    },
+    /// At the start, and after each leadership. `has_synced_tip` says that the log has lost nothing of the last one.
+    FollowerOpened {
+        stored: StoredState,
+        log: LogReport,
+        has_synced_tip: bool,
+    },
+    /// A sole voter has opened its engine without an election. See [`Machine::may_lead_alone`].
+    EngineOpenedAlone {
+        stored: StoredState,
+        log: LogReport,
+    },
+    LogObserved {
+        serial_number: u64,
+        log: LogReport,
+    },
+    EngineObserved {
+        serial_number: u64,
+        engine: EngineReport,
+    },
+    /// A follower reads `log` after the write, so no earlier epoch can extend it.
+    StateStored {
+        stored: StoredState,
+        log: Option<LogReport>,
+    },
+    /// The disk still has the previous state.
+    StoreFailed,
+    /// `log` is `None` after a failure.
+    AdoptionEnded {
+        epoch: u64,
+        log: Option<LogReport>,
+    },
+    /// The leader knows of a confirmation by this process that its log lacks.
+    RecordsLost,
+    StepDown {
+        reason: &'static str,
+        successor_id: Option<u64>,
+    },
+    Command(Command),
+}
+
+/// At most one of `StoreState`, `AdoptLog` and `OpenEngine` is in progress.
+#[derive(Clone, Debug)]
+pub enum Action {
+    SendHeartbeat {
+        address: String,
+        heartbeat: Box<Heartbeat>,
+    },
+    StoreState(StoredState),
+    /// Copies the log that ends at `tip` from one of `sources`, unless the leadership of `epoch` ends first.
+    AdoptLog {
+        epoch: u64,
+        tip: Tip,
+        sources: Vec<String>,
+    },
+    /// Closes the follower. The engine stays open while [`Machine::is_leader`] holds.
+    OpenEngine,
+    /// Replaces the previous plan of this leadership.
+    Replicate(ReplicationPlan),
+    /// Drains the log, and then reports [`Event::StepDown`].
+    TransferLeadership {
+        address: Option<String>,
+        reason: &'static str,
+    },
+    /// The answer to [`Event::Command`], which has succeeded otherwise.
+    RejectCommand(CommandError),
+}
+
+enum Phase {
+    /// The directory is not open, so the member neither votes nor confirms.
+    Closed,
+    Follower,
+    Candidate(Campaign),
+    /// It has won, and adopts the latest log and renews the membership's version.
+    Elected,
+    Leader(Box<Leadership>),
+}
+
+pub struct Machine {
+    config: Config,
+    phase: Phase,
+    stored: StoredState,
+    /// Being written. Nobody learns of it until it is stored.
+    pending_state: Option<StoredState>,
+    /// Until the next attempt after a failed write.
+    store_delay_tick_count: u32,
+    log: LogReport,
+    /// An observation that began earlier is older than `log`.
+    log_serial_number: u64,
+    /// `VOLATILE_ADMISSION`: this process is known to lack no promise or confirmation of its predecessors.
+    is_admitted: bool,
+    /// Counts the steps, and so orders heartbeats and observations.
+    serial_number: u64,
+    peers: Peers,
+    timers: ElectionTimers,
+    lag: LagMonitor,
+    leader_timeouts: LeaderTimeouts,
+    step_down_reason: &'static str,
+    /// Of the current step.
+    actions: Vec<Action>,
+    needs_broadcast: bool,
+}
+
+impl Machine {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            phase: Phase::Closed,
+            stored: StoredState::default(),
+            pending_state: None,
+            store_delay_tick_count: 0,
+            log: LogReport::default(),
+            log_serial_number: 0,
+            is_admitted: false,
+            serial_number: 0,
+            peers: Peers::default(),
+            timers: ElectionTimers::default(),
+            lag: LagMonitor::default(),
+            leader_timeouts: LeaderTimeouts::default(),
+            step_down_reason: "",
+            actions: Vec::new(),
+            needs_broadcast: false,
+        }
+    }
+
+    pub fn step(&mut self, event: Event) -> Vec<Action> {
+        self.serial_number += 1;
+        let urgent_state = self.get_urgent_state();
+        self.apply_event(event);
+        match self.phase {
+            Phase::Follower => self.campaign_if_due(),
+            Phase::Leader(_) => self.lead_group(),
+            _ => {}
+        }
+        self.count_votes();
+        if std::mem::take(&mut self.needs_broadcast) || urgent_state != self.get_urgent_state() {
+            self.broadcast_heartbeat();
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    fn apply_event(&mut self, event: Event) {
+        match event {
+            Event::Tick => self.advance_tick(),
+            Event::HeartbeatReceived(heartbeat) => {
+                if let Some(latest) = self.peers.record_request(heartbeat, &self.stored.membership) {
+                    self.obey_heartbeat(&latest);
+                    self.record_leader_call(&latest);
+                }
+            }
+            Event::HeartbeatAnswered { address, serial_number, reply } => {
+                if let Some(latest) = self.peers.record_reply(&address, serial_number, reply) {
+                    self.obey_heartbeat(&latest);
+                }
+            }
+            Event::FollowerOpened { stored, log, has_synced_tip } => {
+                self.is_admitted &= has_synced_tip;
+                self.open_directory(Phase::Follower, stored, log);
+            }
+            Event::EngineOpenedAlone { stored, log } => {
+                self.is_admitted = true;
+                self.open_directory(Phase::Leader(Box::default()), stored, log);
+            }
+            Event::LogObserved { serial_number, log } if serial_number >= self.log_serial_number => {
+                self.set_log(log)
+            }
+            Event::EngineObserved { serial_number, engine } => self.observe_engine(serial_number, engine),
+            Event::StateStored { stored, log } if self.pending_state.as_ref() == Some(&stored) => {
+                self.set_stored_state(stored);
+                log.into_iter().for_each(|log| self.set_log(log));
+                if matches!(self.phase, Phase::Elected) {
+                    self.phase = Phase::Leader(Box::default());
+                    self.actions.push(Action::OpenEngine);
+                }
+            }
+            Event::StoreFailed => {
+                (self.pending_state, self.store_delay_tick_count) = (None, crate::tuning::STORE_RETRY_TICKS);
+                self.abandon_election();
+            }
+            Event::AdoptionEnded { epoch, log } => self.finish_adoption(epoch, log),
+            Event::RecordsLost => self.is_admitted &= self.is_leader(),
+            Event::StepDown { reason, successor_id } => self.step_down(reason, successor_id),
+            Event::Command(command) => {
+                let error = self.run_command(command).err();
+                self.actions.extend(error.map(Action::RejectCommand));
+            }
+            Event::LogObserved { .. } | Event::StateStored { .. } => {}
+        }
+    }
+
+    fn advance_tick(&mut self) {
+        self.needs_broadcast = true;
+        self.store_delay_tick_count = self.store_delay_tick_count.saturating_sub(1);
+        self.peers.advance_tick();
+        self.lag.advance_tick(self.log.tip, self.timers.leader_id.is_some());
+        self.advance_election_timers();
+        self.check_leader_health();
+    }
+
+    fn open_directory(&mut self, phase: Phase, stored: StoredState, log: LogReport) {
+        self.phase = phase;
+        self.set_stored_state(stored);
+        self.set_log(log);
+    }
+
+    fn set_stored_state(&mut self, stored: StoredState) {
+        // The first heartbeat of a new leader may follow the promise.
+        if stored.promised_epoch != self.stored.promised_epoch {
+            self.timers.leaderless_tick_count = 0;
+        }
+        if stored.membership.list_voter_ids().len() > 1 {
+            self.config.peer_addresses.clear();
+        }
+        self.is_admitted &= stored.membership.contains_id(stored.id);
+        (self.stored, self.pending_state) = (stored, None);
+    }
+
+    fn set_log(&mut self, log: LogReport) {
+        (self.log, self.log_serial_number, self.timers.unobserved_tick_count) = (log, self.serial_number, 0);
+        self.is_admitted &= log.tip.is_some();
+        self.lag.observe_tip(log.tip, self.is_admitted);
+    }
+
+    fn can_store_state(&self) -> bool {
+        self.pending_state.is_none() && self.store_delay_tick_count == 0
+    }
+
+    fn store_state(&mut self, state: StoredState) {
+        self.actions.push(Action::StoreState(state.clone()));
+        assert!(self.pending_state.replace(state).is_none(), "a write of the state is in progress");
+    }
+
+    /// A change of this value is sent without waiting for the next tick.
+    fn get_urgent_state(&self) -> impl Eq + use<> {
+        (self.get_role(), self.stored.get_view(), self.is_admitted, self.grants_pre_vote())
+    }
+
+    /// A directory that is no longer a member still asks the members for their leader.
+    fn broadcast_heartbeat(&mut self) {
+        let members = self.list_other_members().map(|member| &member.address);
+        let addresses = members.chain(&self.config.peer_addresses).cloned().collect();
+        self.peers.set_addresses(&addresses);
+        for address in addresses {
+            self.actions.push(Action::SendHeartbeat { address, heartbeat: self.create_heartbeat().into() });
+        }
+    }
+
+    pub fn create_heartbeat(&self) -> Heartbeat {
+        let silent_members =
+            self.list_other_members().filter(|member| self.peers.find_responsive(member).is_none());
+        Heartbeat {
+            stored: self.stored.clone(),
+            process_id: self.config.process_id,
+            serial_number: self.serial_number,
+            role: self.get_role().into(),
+            is_admitted: self.is_admitted,
+            tip: self.log.tip,
+            timeline_id: self.log.timeline_id,
+            grants_pre_vote: self.grants_pre_vote(),
+            requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),
+            admissions: self.list_admissions(),
+            has_caught_up: self.has_caught_up(),
+            silent_ids: silent_members.map(|member| member.id).collect(),
+            leader_id: self.timers.leader_id,
+            successor_id: self.timers.successor_id,
+            leader_priority: self.config.leader_priority,
+            slow_recovery_tick_count: self.leader_timeouts.slow_recovery_tick_count,
+            min_format: *messages::SUPPORTED_FORMATS.start(),
+            max_format: *messages::SUPPORTED_FORMATS.end(),
+        }
+    }
+
+    pub fn get_serial_number(&self) -> u64 {
+        self.serial_number
+    }
+
+    pub fn get_role(&self) -> MemberRole {
+        match self.phase {
+            Phase::Closed => MemberRole::Opening,
+            Phase::Follower => MemberRole::Follower,
+            Phase::Candidate(_) => MemberRole::Candidate,
+            Phase::Elected | Phase::Leader(_) => MemberRole::Leader,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.get_role() == MemberRole::Leader
+    }
+
+    pub fn leads_epoch(&self, epoch: u64) -> bool {
+        self.is_leader() && self.stored.promised_epoch == epoch
+    }
+
+    pub fn get_step_down_reason(&self) -> &'static str {
+        self.step_down_reason
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.is_admitted && (self.lag.is_current || self.is_leader())
+    }
+
+    fn list_other_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.stored.membership.members.iter().filter(|member| member.id != self.stored.id)
+    }
+
+    /// The latest heartbeats of the other members that answer.
+    fn list_responsive_peers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
+        self.list_other_members().filter_map(|member| self.peers.find_responsive(member))
+    }
+
+    fn list_followers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
+        self.list_responsive_peers().filter(|peer| peer.role() == MemberRole::Follower)
+    }
+
+    fn find_responsive_peer(&self, id: u64) -> Option<&Heartbeat> {
+        self.list_responsive_peers().find(|peer| peer.stored.id == id)
+    }
+}

@@ -1,0 +1,185 @@
+//! The leader's changes of the membership. Each follows from the stored membership and the latest heartbeats, so a new
+//! leader resumes where the last one stopped.
+
+use super::{
+    Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, MemberRole, Membership, Phase, StoredState,
+    Version, VoterSet,
+};
+use crate::tuning::DEMOTION_TIMEOUT_TICKS;
+
+impl Machine {
+    pub(super) fn change_membership(&mut self) {
+        let current = &self.stored.membership;
+        if !self.can_store_state() {
+            return;
+        }
+        let planned = match current.old_voters {
+            Some(_) if self.is_joint_membership_complete() => {
+                Membership { old_voters: None, ..current.clone() }
+            }
+            Some(_) => return,
+            None => self.plan_membership(),
+        };
+        // A sole voter has had no election. It stores nothing while it has no member to tell of its epoch.
+        let needs_renewal = current.version.epoch != self.stored.promised_epoch && current.members.len() > 1;
+        if planned != *current || needs_renewal {
+            self.store_membership(planned);
+        }
+    }
+
+    /// Gives `membership` this leader's next version. It takes effect once it is stored.
+    pub(super) fn store_membership(&mut self, mut membership: Membership) {
+        let (id, epoch, version) =
+            (self.stored.id, self.stored.promised_epoch, self.stored.membership.version);
+        let change_count = if version.epoch == epoch { version.change_count + 1 } else { 0 };
+        membership.version = Version { epoch, change_count };
+        // A sole voter may move. A node of format 3 did not store its own address.
+        if let Some(own) = membership.members.iter_mut().find(|member| member.id == id)
+            && (self.stored.is_sole_voter() || own.address.is_empty())
+            && !self.config.own_address.is_empty()
+        {
+            own.address.clone_from(&self.config.own_address);
+        }
+        membership.members.sort_by(|left, right| left.address.cmp(&right.address));
+        self.store_state(StoredState { membership, ..self.stored.clone() });
+    }
+
+    /// `RETAINED_LOG`: the old voters can elect nobody without the new ones, which have every acknowledged record.
+    fn is_joint_membership_complete(&self) -> bool {
+        let (Phase::Leader(leadership), membership) = (&self.phase, &self.stored.membership) else {
+            return false;
+        };
+        let Some(retained_tip) = leadership.retained_tip else { return false };
+        membership.is_write_quorum(|id| {
+            let peer = membership.find_by_id(id).and_then(|member| self.peers.find_latest(member));
+            let peer_tip =
+                peer.filter(|peer| peer.is_admitted && self.has_own_view(peer)).and_then(|peer| peer.tip);
+            (if id == self.stored.id { self.log.tip } else { peer_tip }) >= Some(retained_tip)
+        })
+    }
+
+    fn plan_membership(&self) -> Membership {
+        let current = &self.stored.membership;
+        let mut planned = current.clone();
+        planned.members.retain(|member| member.kind() != MemberKind::Leaving || current.is_voter(member.id));
+        self.list_new_directories(&mut planned);
+        self.finish_joins(&mut planned);
+        let voters = self.plan_voters(&planned, true);
+        if voters != current.voters && self.can_change_to(&voters) {
+            planned.old_voters = Some(std::mem::replace(&mut planned.voters, voters));
+        }
+        planned
+    }
+
+    /// Lists the peers of a new group, and the directories that have taken the address of a member without a vote.
+    fn list_new_directories(&self, planned: &mut Membership) {
+        let members = planned.members.iter().filter(|member| !planned.is_voter(member.id));
+        let new_addresses =
+            self.config.peer_addresses.iter().filter(|address| planned.find_by_address(address).is_none());
+        let new_members = new_addresses.map(|address| Member::new(address, 0, MemberKind::Joining));
+        for mut member in members.cloned().chain(new_members).collect::<Vec<_>>() {
+            let Some(peer) = self.peers.find_responsive_at(&member.address) else { continue };
+            if !planned.contains_id(peer.stored.id) && self.find_join_objection(peer).is_none() {
+                member.id = peer.stored.id;
+                if member.kind() == MemberKind::Voter {
+                    member.set_kind(MemberKind::Joining);
+                }
+                planned.members.retain(|other| other.address != member.address);
+                planned.members.push(member);
+            }
+        }
+    }
+
+    /// Returns why the directory of `peer`, which is not listed at its address, cannot become a member.
+    pub(super) fn find_join_objection(&self, peer: &Heartbeat) -> Option<String> {
+        if self.stored.membership.contains_id(peer.stored.id) {
+            return Some(
+                "it has another member's directory, or a copy of it; start it on an empty one".into(),
+            );
+        }
+        let is_led_by_other = peer.role() == MemberRole::Leader || !self.can_be_followed_by(peer);
+        let reason =
+            "it leads this store, or follows a later leader; start it with --peer on an empty directory";
+        self.find_foreign_history(peer).or_else(|| is_led_by_other.then(|| reason.into()))
+    }
+
+    /// Epochs and tips order only the copies of one history. A member ID in common shows an unbroken chain of elections.
+    pub(super) fn find_foreign_history(&self, peer: &Heartbeat) -> Option<String> {
+        let membership = &peer.stored.membership;
+        let has_common_member =
+            membership.members.iter().any(|member| self.stored.membership.contains_id(member.id));
+        if let Some((own_id, id)) = self.stored.get_store_id().zip(peer.stored.get_store_id())
+            && own_id != id
+        {
+            Some(format!(
+                "it belongs to store {id}, not to store {own_id}; run `xalog init` on one member only"
+            ))
+        } else if let Some((own_id, id)) = self.log.timeline_id.zip(peer.timeline_id)
+            && own_id != id
+        {
+            Some(format!(
+                "it is on timeline {id:016x}, not on timeline {own_id:016x}; move its directory aside"
+            ))
+        } else if membership.version != Version::default() && !has_common_member {
+            Some("it belongs to another group of this store; see \"Two histories of one store\" in docs/runbook.md".into())
+        } else {
+            None
+        }
+    }
+
+    fn finish_joins(&self, planned: &mut Membership) {
+        let mut replaced_addresses = Vec::new();
+        for member in &mut planned.members {
+            if self
+                .peers
+                .find_responsive(member)
+                .is_some_and(|peer| peer.has_caught_up && self.has_own_view(peer))
+            {
+                replaced_addresses.extend(member.replaced_address.take());
+                if member.kind() == MemberKind::Joining {
+                    member.set_kind(MemberKind::Voter);
+                }
+            }
+        }
+        for member in planned.members.iter_mut().filter(|member| replaced_addresses.contains(&member.address))
+        {
+            member.set_kind(MemberKind::Leaving);
+        }
+    }
+
+    /// One cut link must not remove failover, so every other voter that answers must find `member` silent too.
+    fn should_demote(&self, member: &Member) -> bool {
+        let mut voters =
+            self.list_responsive_peers().filter(|peer| self.stored.membership.is_voter(peer.stored.id));
+        self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
+            && voters.all(|peer| peer.silent_ids.contains(&member.id))
+    }
+
+    /// The voter set that the kinds in `planned` call for. With `keeps_leader`, a leaving leader stays in it.
+    pub(super) fn plan_voters(&self, planned: &Membership, keeps_leader: bool) -> VoterSet {
+        let current = &self.stored.membership.voters;
+        let is_intended = |member: &&Member| {
+            member.kind() == MemberKind::Voter || (keeps_leader && member.id == self.stored.id)
+        };
+        let intended_voters = planned.members.iter().filter(is_intended);
+        // A demoted directory returns before it catches up, because it is a witness and a vote already.
+        let is_available = |member: &&Member| match current.ids.contains(&member.id) {
+            true => member.id == self.stored.id || !self.should_demote(member),
+            false => self.peers.find_responsive(member).is_some_and(|peer| self.has_own_view(peer)),
+        };
+        let ids: Vec<u64> = intended_voters.clone().filter(is_available).map(|member| member.id).collect();
+        // A demotion never lowers the write quorum.
+        let write_quorum =
+            (intended_voters.count() / 2 + 1).min(ids.len().max(current.write_quorum as usize));
+        VoterSet::new(ids, write_quorum)
+    }
+
+    /// A change cannot be abandoned, so it begins only while the members that count could finish it.
+    pub(super) fn can_change_to(&self, voters: &VoterSet) -> bool {
+        let old_voters = Some(self.stored.membership.voters.clone());
+        let joint = Membership { voters: voters.clone(), old_voters, ..Membership::default() };
+        let is_counting =
+            |id| id == self.stored.id || self.find_responsive_peer(id).is_some_and(|peer| peer.has_caught_up);
+        voters.ids.len() <= MAX_VOTER_COUNT && joint.is_write_quorum(is_counting)
+    }
+}

@@ -1,0 +1,216 @@
+//! The leader's readmission of members, and what it tells the data plane.
+
+use std::collections::BTreeMap;
+
+use super::{
+    Action, EngineReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership, Phase, Tip,
+    Version, messages::Admission,
+};
+use crate::tuning::ELECTION_TIMEOUT_TICKS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FollowerPlan {
+    pub id: u64,
+    /// The only process that may be sent batches and files. It has stored a membership of this epoch.
+    pub process_id: Option<u64>,
+    /// `APPEND_ADMISSION` and `READ_ADMISSION`: that process is an admitted voter.
+    pub is_counting: bool,
+}
+
+/// To whom a leader sends its log, and whose confirmations make a record durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicationPlan {
+    pub leader_id: u64,
+    pub membership: Membership,
+    /// `SOLE_VOTER_PEERS`
+    pub needs_second_voter: bool,
+    /// Every other member, by address.
+    pub followers: BTreeMap<String, FollowerPlan>,
+}
+
+impl ReplicationPlan {
+    /// Whether the leader and the followers for which `has_confirmed` holds are a write quorum.
+    pub fn is_write_quorum(&self, has_confirmed: impl Fn(u64) -> bool) -> bool {
+        !self.needs_second_voter
+            && self.membership.is_write_quorum(|id| id == self.leader_id || has_confirmed(id))
+    }
+
+    pub fn needs_followers(&self) -> bool {
+        !self.is_write_quorum(|_| false)
+    }
+}
+
+/// A voter that would be the first candidate after a transfer to it.
+#[derive(Clone, Debug)]
+pub struct Successor {
+    pub address: String,
+    pub id: u64,
+    pub leader_priority: u32,
+    pub has_caught_up: bool,
+}
+
+struct Readmission {
+    /// Of the step in which the process first showed this leader's view.
+    serial_number: u64,
+    /// Set once the witnesses have answered.
+    required_tip: Option<Tip>,
+}
+
+#[derive(Default)]
+pub(super) struct Leadership {
+    /// The latest observation, with its serial number. `None` until the engine is open.
+    pub engine: Option<(u64, EngineReport)>,
+    plan: Option<ReplicationPlan>,
+    /// The version to which the next two fields belong.
+    version: Version,
+    /// By process ID.
+    readmissions: BTreeMap<u64, Readmission>,
+    /// `RETAINED_LOG`: whatever the old voters alone have confirmed is within this tip.
+    pub retained_tip: Option<Tip>,
+}
+
+impl Machine {
+    pub(super) fn lead_group(&mut self) {
+        let (plan, version) = (self.create_plan(), self.stored.membership.version);
+        let Phase::Leader(leadership) = &mut self.phase else { return };
+        if leadership.plan.as_ref() != Some(&plan) {
+            self.actions.push(Action::Replicate(leadership.plan.insert(plan).clone()));
+        }
+        if leadership.version != version {
+            (leadership.version, leadership.readmissions, leadership.retained_tip) =
+                (version, BTreeMap::new(), None);
+        }
+        let Some((serial_number, engine)) = leadership.engine else { return };
+        if engine.plan_version == version {
+            leadership.retained_tip.get_or_insert(engine.sent_tip);
+        }
+        let readmissions = std::mem::take(&mut leadership.readmissions);
+        self.advance_readmissions(readmissions, serial_number, engine.sent_tip);
+        self.change_membership();
+    }
+
+    fn create_plan(&self) -> ReplicationPlan {
+        let (epoch, membership) = (self.stored.promised_epoch, &self.stored.membership);
+        let plan_follower = |member: &Member| {
+            let follows = |peer: &&Heartbeat| {
+                [peer.stored.promised_epoch, peer.stored.membership.version.epoch] == [epoch; 2]
+            };
+            let peer = self.peers.find_latest(member).filter(follows);
+            let is_counting = membership.is_voter(member.id) && peer.is_some_and(|peer| peer.is_admitted);
+            (
+                member.address.clone(),
+                FollowerPlan { id: member.id, process_id: peer.map(|peer| peer.process_id), is_counting },
+            )
+        };
+        ReplicationPlan {
+            leader_id: self.stored.id,
+            membership: membership.clone(),
+            needs_second_voter: self.needs_second_voter(),
+            followers: self.list_other_members().map(plan_follower).collect(),
+        }
+    }
+
+    pub(super) fn needs_second_voter(&self) -> bool {
+        let find_kind = |address| self.stored.membership.find_by_address(address).map(Member::kind);
+        self.config.peer_addresses.iter().any(|address| find_kind(address) != Some(MemberKind::Learner))
+    }
+
+    pub(super) fn has_own_view(&self, peer: &Heartbeat) -> bool {
+        peer.stored.get_view() == self.stored.get_view()
+    }
+
+    /// `READMISSION_WITNESS`: the member with `subject_id` may have voted for a successor and lost that promise before
+    /// the step with `serial_number`. One of the witnesses would know.
+    fn has_witnesses(&self, subject_id: u64, serial_number: u64) -> bool {
+        let membership = &self.stored.membership;
+        membership.is_witness_quorum(|id| {
+            let peer = membership
+                .find_by_id(id)
+                .and_then(|member| self.peers.find_later_than(member, serial_number));
+            id == self.stored.id || (id != subject_id && peer.is_some_and(|peer| self.has_own_view(peer)))
+        })
+    }
+
+    /// `sent_tip` was read after the step with `tip_serial_number`.
+    fn advance_readmissions(
+        &mut self,
+        mut previous: BTreeMap<u64, Readmission>,
+        tip_serial_number: u64,
+        sent_tip: Tip,
+    ) {
+        let (mut readmissions, mut has_news) = (BTreeMap::new(), false);
+        let peers = self.list_other_members().filter_map(|member| self.peers.find_latest(member));
+        for peer in peers.filter(|peer| !peer.is_admitted && self.has_own_view(peer)) {
+            let mut readmission = previous.remove(&peer.process_id).unwrap_or_else(|| {
+                has_news = true;
+                Readmission { serial_number: self.serial_number, required_tip: None }
+            });
+            // The tip then covers every batch that an earlier process can have confirmed.
+            if readmission.required_tip.is_none()
+                && tip_serial_number >= readmission.serial_number
+                && self.has_witnesses(peer.stored.id, readmission.serial_number)
+            {
+                (readmission.required_tip, has_news) = (Some(sent_tip), true);
+            }
+            readmissions.insert(peer.process_id, readmission);
+        }
+        self.needs_broadcast |= has_news;
+        if let Phase::Leader(leadership) = &mut self.phase {
+            leadership.readmissions = readmissions;
+        }
+    }
+
+    pub(super) fn list_admissions(&self) -> Vec<Admission> {
+        let Phase::Leader(leadership) = &self.phase else { return Vec::new() };
+        let readmissions = leadership.readmissions.iter();
+        readmissions
+            .filter_map(|(&process_id, readmission)| {
+                Some(Admission { process_id, tip: readmission.required_tip? })
+            })
+            .collect()
+    }
+
+    pub(super) fn observe_engine(&mut self, serial_number: u64, engine: EngineReport) {
+        let Phase::Leader(leadership) = &mut self.phase else { return };
+        if engine.synced_tip.epoch != self.stored.promised_epoch {
+            return;
+        }
+        let previous = leadership.engine.replace((serial_number, engine));
+        self.leader_timeouts.observe_engine(previous.map(|(_, previous)| previous), engine);
+        (self.log.tip, self.is_admitted, self.lag.is_current) = (Some(engine.synced_tip), true, true);
+        self.reset_failure_counts();
+    }
+
+    /// Does nothing unless this member leads.
+    pub(super) fn step_down(&mut self, reason: &'static str, successor_id: Option<u64>) {
+        match self.phase {
+            Phase::Elected => self.abandon_election(),
+            Phase::Leader(_) => self.phase = Phase::Closed,
+            _ => return,
+        }
+        if successor_id.is_some() {
+            self.leader_timeouts.record_transfer();
+        }
+        (self.step_down_reason, self.timers.successor_id) = (reason, successor_id);
+        self.timers.leaderless_tick_count = ELECTION_TIMEOUT_TICKS;
+    }
+
+    pub fn list_successors(&self) -> Vec<Successor> {
+        let describe_successor = |member: &Member| {
+            let peer = self.peers.find_responsive(member)?;
+            let is_ready = member.kind() == MemberKind::Voter
+                && self.stored.membership.is_stable_voter(member.id)
+                && (peer.role(), peer.leader_id) == (MemberRole::Follower, Some(self.stored.id))
+                && peer.is_admitted
+                && self.has_own_view(peer);
+            let Heartbeat { leader_priority, has_caught_up, .. } = *peer;
+            is_ready.then(|| Successor {
+                address: member.address.clone(),
+                id: member.id,
+                leader_priority,
+                has_caught_up,
+            })
+        };
+        self.list_other_members().filter_map(describe_successor).collect()
+    }
+}

@@ -1,0 +1,219 @@
+//! Who belongs to a group, and which of them are a quorum.
+
+use std::collections::BTreeSet;
+
+use prost::{Enumeration, Message};
+
+/// The models cover no more.
+pub const MAX_VOTER_COUNT: usize = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Version {
+    /// Of the leader that stored it first.
+    #[prost(fixed64, tag = 1)]
+    pub epoch: u64,
+    /// That leader's earlier changes.
+    #[prost(uint64, tag = 2)]
+    pub change_count: u64,
+}
+
+/// What the operator intends. The leader changes the voter set to match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum MemberKind {
+    /// It is *demoted* while the voter set lacks it.
+    Voter = 0,
+    /// A new directory, which becomes a voter once it has caught up.
+    Joining = 1,
+    Learner = 2,
+    /// It stays listed until no voter set has it.
+    Leaving = 3,
+}
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct Member {
+    #[prost(string, tag = 1)]
+    pub address: String,
+    /// Of its directory. An emptied directory has a new one, because the old one may still run elsewhere.
+    #[prost(fixed64, tag = 2)]
+    pub id: u64,
+    #[prost(enumeration = "MemberKind", tag = 3)]
+    pub kind: i32,
+    /// The member that leaves once this one has caught up.
+    #[prost(string, optional, tag = 4)]
+    pub replaced_address: Option<String>,
+}
+
+impl Member {
+    pub fn new(address: &str, id: u64, kind: MemberKind) -> Self {
+        Self { address: address.into(), id, kind: kind.into(), replaced_address: None }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct VoterSet {
+    /// Sorted.
+    #[prost(fixed64, repeated, tag = 1)]
+    pub ids: Vec<u64>,
+    /// At least a majority of `ids`.
+    #[prost(uint32, tag = 2)]
+    pub write_quorum: u32,
+}
+
+impl VoterSet {
+    pub fn new(mut ids: Vec<u64>, write_quorum: usize) -> Self {
+        ids.sort_unstable();
+        Self { ids, write_quorum: write_quorum as u32 }
+    }
+
+    fn count_voters(&self, is_counted: impl Fn(u64) -> bool) -> u32 {
+        self.ids.iter().filter(|id| is_counted(**id)).count() as u32
+    }
+
+    /// This many voters include one of every write quorum.
+    fn get_blocking_count(&self) -> u32 {
+        (self.ids.len() as u32 + 1).saturating_sub(self.write_quorum)
+    }
+}
+
+/// What a voter has shown after its promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Vote {
+    pub is_admitted: bool,
+    pub has_log: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct Membership {
+    #[prost(message, required, tag = 1)]
+    pub version: Version,
+    /// Sorted by address. No address or ID occurs twice.
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<Member>,
+    /// Empty in a directory that has not joined a group.
+    #[prost(message, required, tag = 3)]
+    pub voters: VoterSet,
+    /// `JOINT_MEMBERSHIP`: during a change, every quorum must be one of these voters too.
+    #[prost(message, optional, tag = 4)]
+    pub old_voters: Option<VoterSet>,
+}
+
+impl Membership {
+    pub fn from_sole_voter(id: u64) -> Self {
+        let members = vec![Member::new("", id, MemberKind::Voter)];
+        Self { members, voters: VoterSet::new(vec![id], 1), ..Self::default() }
+    }
+
+    fn holds_on_each_side(&self, condition: impl Fn(&VoterSet) -> bool) -> bool {
+        !self.voters.ids.is_empty() && condition(&self.voters) && self.old_voters.iter().all(condition)
+    }
+
+    pub fn is_write_quorum(&self, has_confirmed: impl Fn(u64) -> bool) -> bool {
+        self.holds_on_each_side(|side| side.count_voters(&has_confirmed) >= side.write_quorum)
+    }
+
+    /// `VOTER_ADMISSION`: a voter that is not admitted may have lost promises and records. Only one has, so one
+    /// further vote makes up for it. A voter without a log is that one.
+    pub(super) fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
+        self.holds_on_each_side(|side| {
+            let count_votes =
+                |is_counted: fn(Vote) -> bool| side.count_voters(|id| find_vote(id).is_some_and(is_counted));
+            let blocking_count = side.get_blocking_count();
+            let unadmitted_quorum = (blocking_count + 1).min(side.ids.len() as u32).max(side.write_quorum);
+            count_votes(|vote| vote.is_admitted) >= side.write_quorum
+                || (count_votes(|_| true) >= unadmitted_quorum
+                    && count_votes(|vote| vote.has_log) >= blocking_count)
+        })
+    }
+
+    /// Whether the other voters are too few to have elected a successor.
+    pub(super) fn is_witness_quorum(&self, is_witness: impl Fn(u64) -> bool) -> bool {
+        self.holds_on_each_side(|side| side.count_voters(&is_witness) >= side.get_blocking_count())
+    }
+
+    /// Of both sides.
+    pub fn list_voter_ids(&self) -> BTreeSet<u64> {
+        self.old_voters.iter().chain([&self.voters]).flat_map(|side| side.ids.iter().copied()).collect()
+    }
+
+    /// On either side.
+    pub fn is_voter(&self, id: u64) -> bool {
+        self.old_voters.iter().chain([&self.voters]).any(|side| side.ids.contains(&id))
+    }
+
+    /// On both sides.
+    pub fn is_stable_voter(&self, id: u64) -> bool {
+        self.holds_on_each_side(|side| side.ids.contains(&id))
+    }
+
+    pub fn is_sole_voter(&self, id: u64) -> bool {
+        self.holds_on_each_side(|side| side.ids == [id])
+    }
+
+    pub fn contains_id(&self, id: u64) -> bool {
+        self.find_by_id(id).is_some()
+    }
+
+    pub fn find_by_id(&self, id: u64) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn find_by_address(&self, address: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.address == address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_membership(voter_count: u64, write_quorum: usize) -> Membership {
+        Membership {
+            voters: VoterSet::new((0..voter_count).collect(), write_quorum),
+            ..Membership::default()
+        }
+    }
+
+    #[test]
+    fn each_voter_set_has_the_modelled_quorum_sizes() {
+        for (voter_count, write_quorum, unadmitted_count, witness_count) in
+            [(1, 1, 1, 1), (2, 2, 2, 1), (3, 2, 3, 2), (3, 3, 3, 1), (4, 3, 3, 2), (5, 3, 4, 3)]
+        {
+            let membership = create_membership(voter_count, write_quorum as usize);
+            let find_min_count =
+                |is_quorum: &dyn Fn(u64) -> bool| (0..=voter_count).find(|count| is_quorum(*count));
+            let is_elected = |count, is_admitted| {
+                membership
+                    .is_election_quorum(|id| (id < count).then_some(Vote { is_admitted, has_log: true }))
+            };
+            assert_eq!(
+                find_min_count(&|count| membership.is_write_quorum(|id| id < count)),
+                Some(write_quorum)
+            );
+            assert_eq!(find_min_count(&|count| is_elected(count, true)), Some(write_quorum));
+            assert_eq!(find_min_count(&|count| is_elected(count, false)), Some(unadmitted_count));
+            assert_eq!(
+                find_min_count(&|count| membership.is_witness_quorum(|id| id < count)),
+                Some(witness_count)
+            );
+        }
+    }
+
+    #[test]
+    fn a_joint_membership_needs_both_sides_and_an_empty_one_has_no_quorum() {
+        let joint =
+            Membership { old_voters: Some(VoterSet::new(vec![0, 1, 3], 2)), ..create_membership(3, 2) };
+        assert!(joint.is_write_quorum(|id| id < 2));
+        assert!(!joint.is_write_quorum(|id| id == 0 || id == 2));
+        assert!(!joint.is_write_quorum(|id| id == 0 || id == 3));
+        assert!(!Membership::default().is_write_quorum(|_| true));
+    }
+
+    #[test]
+    fn three_voters_elect_with_one_damaged_log_but_not_with_two() {
+        let is_elected = |log_count| {
+            create_membership(3, 2)
+                .is_election_quorum(|id| Some(Vote { is_admitted: false, has_log: id < log_count }))
+        };
+        assert!(is_elected(2) && !is_elected(1));
+    }
+}

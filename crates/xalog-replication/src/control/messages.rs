@@ -1,0 +1,146 @@
+//! What a member stores, and the one message that it sends. Both are protobuf, so a later release can add fields.
+
+use std::ops::RangeInclusive;
+
+use prost::{Enumeration, Message};
+use xalog_log::{LogTip, StoreId, metadata_file::FORMAT_VERSION};
+
+use super::membership::{Membership, Version, Vote};
+
+/// The formats in which this binary can replicate a store.
+pub const SUPPORTED_FORMATS: RangeInclusive<u32> = FORMAT_VERSION..=FORMAT_VERSION;
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct StoredState {
+    /// Of the directory. 0 until it is open.
+    #[prost(fixed64, tag = 1)]
+    pub id: u64,
+    /// Empty until a new directory joins a group.
+    #[prost(bytes = "vec", tag = 2)]
+    pub store_id: Vec<u8>,
+    /// It accepts batches and files of this epoch only.
+    #[prost(fixed64, tag = 3)]
+    pub promised_epoch: u64,
+    #[prost(message, required, tag = 4)]
+    pub membership: Membership,
+}
+
+impl StoredState {
+    /// Members with equal views follow the same leader, and know of its same changes.
+    pub(super) fn get_view(&self) -> (u64, Version) {
+        (self.promised_epoch, self.membership.version)
+    }
+
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        self.store_id[..].try_into().ok().map(StoreId)
+    }
+
+    pub fn is_sole_voter(&self) -> bool {
+        self.membership.is_sole_voter(self.id)
+    }
+
+    pub(super) fn is_of_other_store(&self, other: &Self) -> bool {
+        self.get_store_id().zip(other.get_store_id()).is_some_and(|(own_id, other_id)| own_id != other_id)
+    }
+}
+
+/// A [`LogTip`], with the same order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Tip {
+    #[prost(fixed64, tag = 1)]
+    pub epoch: u64,
+    #[prost(uint64, tag = 2)]
+    pub segment_number: u64,
+    #[prost(uint32, tag = 3)]
+    pub offset: u32,
+    #[prost(uint64, tag = 4)]
+    pub sequence: u64,
+}
+
+impl From<LogTip> for Tip {
+    fn from(LogTip { incarnation, last_batch, sequence, .. }: LogTip) -> Self {
+        Self {
+            epoch: incarnation,
+            segment_number: last_batch.segment.get_number(),
+            offset: last_batch.offset,
+            sequence,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum MemberRole {
+    /// It opens its directory, and cannot vote yet.
+    Opening = 0,
+    Follower = 1,
+    Candidate = 2,
+    /// From its quorum on, so also while it adopts a log and opens its engine.
+    Leader = 3,
+}
+
+/// `READMISSION_NONCE`: lets one process admit itself, once it has the sender's view and `tip`.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Admission {
+    #[prost(fixed64, tag = 1)]
+    pub process_id: u64,
+    #[prost(message, required, tag = 2)]
+    pub tip: Tip,
+}
+
+/// What each member sends to the others at every tick, and what they answer. It describes the sender, so it may be
+/// lost, repeated or late.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct Heartbeat {
+    #[prost(message, required, tag = 1)]
+    pub stored: StoredState,
+    #[prost(fixed64, tag = 2)]
+    pub process_id: u64,
+    /// Orders the heartbeats of one process.
+    #[prost(uint64, tag = 3)]
+    pub serial_number: u64,
+    #[prost(enumeration = "MemberRole", tag = 4)]
+    pub role: i32,
+    #[prost(bool, tag = 5)]
+    pub is_admitted: bool,
+    /// Synced. It may be a tick old, but is not older than the promise.
+    #[prost(message, optional, tag = 6)]
+    pub tip: Option<Tip>,
+    #[prost(fixed64, optional, tag = 7)]
+    pub timeline_id: Option<u64>,
+    /// `PRE_VOTE`: the sender is a follower that has lost its leader.
+    #[prost(bool, tag = 8)]
+    pub grants_pre_vote: bool,
+    /// `OWN_PROMISE_FIRST`: the sender is the candidate of its promised epoch.
+    #[prost(bool, tag = 9)]
+    pub requests_votes: bool,
+    #[prost(message, repeated, tag = 10)]
+    pub admissions: Vec<Admission>,
+    /// It is admitted, and its log keeps up with the leader's.
+    #[prost(bool, tag = 11)]
+    pub has_caught_up: bool,
+    /// The members that do not answer the sender.
+    #[prost(fixed64, repeated, tag = 12)]
+    pub silent_ids: Vec<u64>,
+    /// The leader whose step-down the sender would notice without a timeout.
+    #[prost(fixed64, optional, tag = 13)]
+    pub leader_id: Option<u64>,
+    /// The member that the last leader chose when it stepped down.
+    #[prost(fixed64, optional, tag = 14)]
+    pub successor_id: Option<u64>,
+    #[prost(uint32, tag = 15)]
+    pub leader_priority: u32,
+    /// The duration of the sender's recovery that has timed out. 0 once a leader has recovered.
+    #[prost(uint32, tag = 16)]
+    pub slow_recovery_tick_count: u32,
+    /// The sender's [`SUPPORTED_FORMATS`].
+    #[prost(uint32, tag = 17)]
+    pub min_format: u32,
+    #[prost(uint32, tag = 18)]
+    pub max_format: u32,
+}
+
+impl Heartbeat {
+    pub(super) fn get_vote(&self) -> Vote {
+        Vote { is_admitted: self.is_admitted, has_log: self.tip.is_some() }
+    }
+}

@@ -1,0 +1,108 @@
+//! The latest heartbeat from each address, and the failure detector.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Heartbeat, Member, Membership};
+use crate::tuning::ELECTION_TIMEOUT_TICKS;
+
+#[derive(Default)]
+struct Peer {
+    heartbeat: Option<Heartbeat>,
+    /// `heartbeat` is later than this member's step with this number, because its process has answered a heartbeat of
+    /// that step.
+    answered_serial_number: u64,
+    /// Since the last reply, which shows that both directions of the link work.
+    silent_tick_count: u32,
+    has_answered_last_call: bool,
+}
+
+impl Peer {
+    fn get_responsive_heartbeat(&self) -> Option<&Heartbeat> {
+        let is_responsive = self.has_answered_last_call && self.silent_tick_count < ELECTION_TIMEOUT_TICKS;
+        self.heartbeat.as_ref().filter(|_| is_responsive)
+    }
+
+    /// Returns the latest heartbeat of its process.
+    fn record_heartbeat(&mut self, heartbeat: Heartbeat) -> Heartbeat {
+        match self.heartbeat.as_ref().filter(|known| known.process_id == heartbeat.process_id) {
+            Some(known) if known.serial_number >= heartbeat.serial_number => return known.clone(),
+            Some(_) => {}
+            None => self.answered_serial_number = 0,
+        }
+        self.heartbeat.insert(heartbeat).clone()
+    }
+}
+
+/// By address.
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<String, Peer>);
+
+impl Peers {
+    pub fn set_addresses(&mut self, addresses: &BTreeSet<String>) {
+        self.0.retain(|address, _| addresses.contains(address));
+        for address in addresses {
+            self.0.entry(address.clone()).or_default();
+        }
+    }
+
+    pub fn advance_tick(&mut self) {
+        for peer in self.0.values_mut() {
+            peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
+        }
+    }
+
+    /// Returns the sender's latest heartbeat, or `None` if the sender is to be ignored.
+    pub fn record_request(&mut self, heartbeat: Heartbeat, membership: &Membership) -> Option<Heartbeat> {
+        let member = membership.find_by_id(heartbeat.stored.id);
+        let Some(peer) = member.and_then(|member| self.0.get_mut(&member.address)) else {
+            return Some(heartbeat);
+        };
+        // A copy of a member's directory has its ID too. The member is the process that answers at its address.
+        let is_copy =
+            peer.get_responsive_heartbeat().is_some_and(|known| known.process_id != heartbeat.process_id);
+        (!is_copy).then(|| peer.record_heartbeat(heartbeat))
+    }
+
+    /// Returns the sender's latest heartbeat. A process that has not opened its directory counts as silent.
+    pub fn record_reply(
+        &mut self,
+        address: &str,
+        serial_number: u64,
+        reply: Option<Heartbeat>,
+    ) -> Option<Heartbeat> {
+        let peer = self.0.get_mut(address).filter(|peer| serial_number > peer.answered_serial_number)?;
+        let reply = reply.filter(|reply| reply.stored.id != 0);
+        peer.has_answered_last_call = reply.is_some();
+        let latest = peer.record_heartbeat(reply?);
+        (peer.answered_serial_number, peer.silent_tick_count) = (serial_number, 0);
+        Some(latest)
+    }
+
+    /// Of whichever directory answers at `address`.
+    pub fn find_responsive_at(&self, address: &str) -> Option<&Heartbeat> {
+        self.0.get(address)?.get_responsive_heartbeat()
+    }
+
+    pub fn find_responsive(&self, member: &Member) -> Option<&Heartbeat> {
+        self.find_responsive_at(&member.address).filter(|heartbeat| heartbeat.stored.id == member.id)
+    }
+
+    /// The latest heartbeat of `member`, if that is later than this member's step with `serial_number`.
+    pub fn find_later_than(&self, member: &Member, serial_number: u64) -> Option<&Heartbeat> {
+        let peer = self.0.get(&member.address).filter(|peer| peer.answered_serial_number >= serial_number)?;
+        peer.heartbeat.as_ref().filter(|heartbeat| heartbeat.stored.id == member.id)
+    }
+
+    /// The latest heartbeat of `member`, however old.
+    pub fn find_latest(&self, member: &Member) -> Option<&Heartbeat> {
+        self.find_later_than(member, 0)
+    }
+
+    /// Also true if another directory answers at the address of `member`.
+    pub fn is_silent_for(&self, member: &Member, tick_count: u32) -> bool {
+        self.0.get(&member.address).is_some_and(|peer| {
+            peer.silent_tick_count >= tick_count
+                || peer.get_responsive_heartbeat().is_some_and(|heartbeat| heartbeat.stored.id != member.id)
+        })
+    }
+}

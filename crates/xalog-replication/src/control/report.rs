@@ -1,0 +1,219 @@
+//! What a member shows to clients and operators.
+
+use prost::{Enumeration, Message};
+use xalog_log::StoreId;
+
+use super::{Heartbeat, Machine, Member, MemberKind, MemberRole, Membership};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaderHint {
+    pub address: String,
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct MemberReport {
+    pub role: MemberRole,
+    /// `None` while its directory is empty or not open yet.
+    pub store_id: Option<StoreId>,
+    pub is_admitted: bool,
+    /// Its log keeps up, and it votes unless it is meant to be a learner.
+    pub has_caught_up: bool,
+    pub promised_epoch: u64,
+    /// Of its last synced record.
+    pub last_sequence: u64,
+    /// Another member.
+    pub leader: Option<LeaderHint>,
+    /// The elections that this process has started.
+    pub election_count: u64,
+    pub voter_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum MemberPhase {
+    Unreachable = 0,
+    CatchingUp = 1,
+    /// A learner that keeps up.
+    Following = 2,
+    /// A voter that keeps up, and whose confirmations count.
+    Counting = 3,
+    Leading = 4,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+pub enum VotingRole {
+    Voter = 0,
+    Demoted = 1,
+    Joining = 2,
+    Learner = 3,
+    Leaving = 4,
+}
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct MemberSummary {
+    #[prost(string, tag = 1)]
+    pub address: String,
+    #[prost(enumeration = "VotingRole", tag = 2)]
+    pub role: i32,
+    #[prost(enumeration = "MemberPhase", tag = 3)]
+    pub phase: i32,
+    #[prost(uint64, tag = 4)]
+    pub lag_record_count: u64,
+    #[prost(string, optional, tag = 5)]
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct MemberList {
+    /// Empty while the directory is not open, or has not joined a group.
+    #[prost(message, repeated, tag = 1)]
+    pub members: Vec<MemberSummary>,
+    /// Any other member may be cut off from healthy ones.
+    #[prost(bool, tag = 2)]
+    pub is_from_leader: bool,
+}
+
+impl Membership {
+    fn get_voting_role(&self, member: &Member) -> VotingRole {
+        match member.kind() {
+            MemberKind::Voter if self.is_stable_voter(member.id) => VotingRole::Voter,
+            MemberKind::Voter if !self.voters.ids.contains(&member.id) => VotingRole::Demoted,
+            MemberKind::Voter | MemberKind::Joining => VotingRole::Joining,
+            MemberKind::Learner => VotingRole::Learner,
+            MemberKind::Leaving => VotingRole::Leaving,
+        }
+    }
+
+    /// Of a member whose log keeps up.
+    fn get_current_phase(&self, member: &Member) -> MemberPhase {
+        match member.kind() {
+            MemberKind::Learner => MemberPhase::Following,
+            _ if self.is_stable_voter(member.id) => MemberPhase::Counting,
+            _ => MemberPhase::CatchingUp,
+        }
+    }
+}
+
+impl Machine {
+    pub fn find_leader(&self) -> Option<LeaderHint> {
+        let describe_leader = |member: &Member| {
+            let peer = self.peers.find_responsive(member).filter(|peer| self.is_current_leader(peer))?;
+            Some(LeaderHint { address: member.address.clone(), epoch: peer.stored.promised_epoch })
+        };
+        self.list_other_members().filter_map(describe_leader).max_by_key(|leader| leader.epoch)
+    }
+
+    pub fn create_report(&self) -> MemberReport {
+        let membership = &self.stored.membership;
+        let phase = membership.find_by_id(self.stored.id).map(|member| membership.get_current_phase(member));
+        MemberReport {
+            role: self.get_role(),
+            store_id: self.stored.get_store_id(),
+            is_admitted: self.is_admitted,
+            has_caught_up: self.has_caught_up() && phase != Some(MemberPhase::CatchingUp),
+            promised_epoch: self.stored.promised_epoch,
+            last_sequence: self.log.tip.map_or(0, |tip| tip.sequence),
+            leader: self.find_leader(),
+            election_count: self.timers.election_count,
+            voter_count: membership.voters.ids.len(),
+        }
+    }
+
+    /// The members, and the peers that a sole voter has not listed yet.
+    fn list_known_members(&self) -> Vec<Member> {
+        let mut members = self.stored.membership.members.clone();
+        for member in members.iter_mut().filter(|member| member.address.is_empty()) {
+            member.address.clone_from(&self.config.own_address);
+        }
+        let is_new = |address: &&String| {
+            self.stored.is_sole_voter() && self.stored.membership.find_by_address(address).is_none()
+        };
+        let new_addresses = self.config.peer_addresses.iter().filter(is_new);
+        members.extend(new_addresses.map(|address| Member::new(address, 0, MemberKind::Joining)));
+        members
+    }
+
+    /// Of the members that may lead. Empty while a sole voter acknowledges alone.
+    pub fn list_voter_addresses(&self) -> Vec<String> {
+        let is_replicated = !self.stored.is_sole_voter() || self.needs_second_voter();
+        let members = self.list_known_members().into_iter();
+        members
+            .filter(|member| is_replicated && member.kind() != MemberKind::Learner)
+            .map(|member| member.address)
+            .collect()
+    }
+
+    /// Returns why `member`, whose latest heartbeat is `peer` if it answers, makes no progress.
+    fn find_obstacle(&self, member: &Member, peer: Option<&Heartbeat>) -> Option<String> {
+        let membership = &self.stored.membership;
+        if !self.is_leader() {
+            let is_awaited =
+                self.stored.is_sole_voter() && self.config.peer_addresses.contains(&member.address);
+            return self.find_peer_objection(&member.address).filter(|_| is_awaited);
+        }
+        let Some(peer) = peer else {
+            return match self.peers.find_responsive_at(&member.address) {
+                Some(directory) => self.find_join_objection(directory),
+                None => Some("it does not answer heartbeats".into()),
+            };
+        };
+        let is_witness =
+            |id| id == self.stored.id || (id != member.id && self.find_responsive_peer(id).is_some());
+        if peer.stored.membership.distrusts_sole_voter(membership) {
+            Some("it knows of other voters, so the sole voter's disk may be old; if it is not, empty this directory".into())
+        } else if !peer.is_admitted && !membership.is_witness_quorum(is_witness) {
+            Some("it is admitted only after more voters confirm this leader".into())
+        } else {
+            None
+        }
+    }
+
+    /// All members, as their heartbeats describe them.
+    pub fn list_members(&self) -> MemberList {
+        let (own_heartbeat, membership) = (self.create_heartbeat(), &self.stored.membership);
+        let heartbeats = self.list_responsive_peers().chain([&own_heartbeat]);
+        let get_sequence = |heartbeat: &Heartbeat| heartbeat.tip.map_or(0, |tip| tip.sequence);
+        let last_sequence = heartbeats.clone().map(get_sequence).max().unwrap_or(0);
+        let describe_member = |member: &Member| {
+            let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.stored.id == member.id);
+            let phase = match heartbeat {
+                None => MemberPhase::Unreachable,
+                Some(heartbeat) if heartbeat.role() == MemberRole::Leader => MemberPhase::Leading,
+                Some(heartbeat) if heartbeat.has_caught_up => membership.get_current_phase(member),
+                Some(_) => MemberPhase::CatchingUp,
+            };
+            let sequence = heartbeat.or(self.peers.find_latest(member)).map_or(0, get_sequence);
+            MemberSummary {
+                address: member.address.clone(),
+                role: membership.get_voting_role(member).into(),
+                phase: phase.into(),
+                lag_record_count: last_sequence.saturating_sub(sequence),
+                last_error: self.find_obstacle(member, heartbeat),
+            }
+        };
+        MemberList {
+            members: self.list_known_members().iter().map(describe_member).collect(),
+            is_from_leader: self.is_leader(),
+        }
+    }
+
+    /// Returns why the store might stop serving if this member stopped now.
+    pub fn find_stop_objection(&self) -> Option<String> {
+        let membership = &self.stored.membership;
+        let is_counting = |id| {
+            self.find_responsive_peer(id).is_some_and(|peer| peer.has_caught_up && self.has_own_view(peer))
+        };
+        let has_leader = self.is_leader() || self.find_leader().is_some();
+        let counting_count = membership.voters.ids.iter().filter(|id| is_counting(**id)).count();
+        let reason = match membership.old_voters {
+            _ if !has_leader => "this member knows no leader".into(),
+            Some(_) => "the voters are changing".into(),
+            None if membership.is_write_quorum(is_counting) => return None,
+            None => format!(
+                "a commit needs {} voters, and {counting_count} others count",
+                membership.voters.write_quorum
+            ),
+        };
+        Some(reason)
+    }
+}

@@ -1,0 +1,262 @@
+mod cluster;
+mod random_faults;
+
+use self::cluster::{Cluster, Disk};
+use super::*;
+use crate::tuning::{
+    CHECKPOINT_TIMEOUT_TICKS, DEMOTION_TIMEOUT_TICKS, ELECTION_TIMEOUT_TICKS, FULL_LEADER_TICKS,
+    OUTRANKED_LEADER_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS,
+};
+
+/// One second.
+const FAILOVER_TICKS: u32 = 20;
+
+fn list_roles(cluster: &Cluster) -> Vec<VotingRole> {
+    cluster.list_members().iter().map(MemberSummary::role).collect()
+}
+
+fn list_addresses(cluster: &Cluster) -> Vec<String> {
+    cluster.list_members().into_iter().map(|member| member.address).collect()
+}
+
+fn count_elections(cluster: &Cluster) -> u64 {
+    cluster.nodes.iter().filter_map(|node| Some(node.process.as_ref()?.machine.timers.election_count)).sum()
+}
+
+fn kill_and_demote(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].process = None;
+    cluster.run_ticks(DEMOTION_TIMEOUT_TICKS + FAILOVER_TICKS);
+    assert_eq!(list_roles(cluster)[index], VotingRole::Demoted);
+}
+
+#[track_caller]
+fn assert_no_commit(cluster: &mut Cluster) {
+    cluster.run_ticks(2);
+    let length = cluster.acknowledged_log.len();
+    cluster.run_ticks(300);
+    assert_eq!(cluster.acknowledged_log.len(), length);
+}
+
+#[test]
+fn either_or_both_survivors_restart_beside_a_dead_member() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    kill_and_demote(&mut cluster, 2);
+    for indexes in [&[0][..], &[1], &[0, 1]] {
+        indexes.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_for_commit(FAILOVER_TICKS);
+    }
+    cluster.restart_node(2);
+    cluster.wait_until_healthy();
+    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
+}
+
+#[test]
+fn a_restart_before_the_demotion_waits_for_the_operator() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[2].process = None;
+    cluster.restart_node(1);
+    assert_no_commit(&mut cluster);
+    cluster.step_machine(1, Event::Command(Command::ForceAdmission)).unwrap();
+    cluster.wait_for_commit(FAILOVER_TICKS);
+}
+
+#[test]
+fn five_voters_survive_any_two_failures_and_a_dead_member_beside_an_old_disk() {
+    for (dead_index, other_index) in
+        (0..25).map(|index| (index / 5, index % 5)).filter(|(left, right)| left != right)
+    {
+        for has_old_disk in [false, true] {
+            let mut cluster = Cluster::new(1, 5, 5);
+            let image = cluster.nodes[other_index].disk.clone();
+            cluster.wait_for_commit(FAILOVER_TICKS);
+            (cluster.nodes[dead_index].process, cluster.nodes[other_index].process) = (None, None);
+            if has_old_disk {
+                cluster.nodes[other_index].disk = image;
+                cluster.restart_node(other_index);
+            }
+            cluster.wait_for_commit(FAILOVER_TICKS);
+        }
+    }
+}
+
+#[test]
+fn an_emptied_voter_rejoins_as_a_new_member() {
+    for (voter_count, index) in [(3, 0), (3, 2), (4, 1), (5, 0)] {
+        let mut cluster = Cluster::new(1, voter_count, voter_count);
+        cluster.nodes[index].disk = Disk::default();
+        cluster.restart_node(index);
+        cluster.wait_until_healthy();
+        assert_eq!(list_roles(&cluster), vec![VotingRole::Voter; voter_count]);
+    }
+}
+
+#[test]
+fn a_replacement_resumes_after_any_crash_at_any_time() {
+    for indexes in [&[0][..], &[1], &[2], &[3], &[0, 1], &[0, 1, 2, 3]] {
+        for (seed, old_index) in (0..24).zip([0, 2].into_iter().cycle()) {
+            let mut cluster = Cluster::new(seed, 3, 4);
+            cluster.run_command(cluster.create_replacement(old_index, 3)).unwrap();
+            cluster.run_ticks(1 + seed as u32 / 2);
+            indexes.iter().for_each(|index| cluster.restart_node(*index));
+            cluster.wait_until_healthy();
+            let addresses = list_addresses(&cluster);
+            assert!(addresses.len() == 3 && !addresses.contains(&old_index.to_string()), "{addresses:?}");
+        }
+    }
+}
+
+#[test]
+fn a_group_grows_from_one_voter_to_five_and_shrinks_to_another_one() {
+    let mut cluster = Cluster::new(1, 1, 6);
+    for index in 1..5 {
+        cluster.run_command(cluster.create_addition(index, false)).unwrap();
+        cluster.wait_until_healthy();
+    }
+    assert!(matches!(cluster.run_command(cluster.create_addition(5, false)), Err(CommandError::Refused(_))));
+    for index in 0..4 {
+        cluster.run_command(Command::RemoveMember { address: index.to_string() }).unwrap();
+        cluster.wait_until_healthy();
+    }
+    assert_eq!(list_addresses(&cluster), ["4"]);
+}
+
+#[test]
+fn a_learner_neither_confirms_nor_leads() {
+    let mut cluster = Cluster::new(1, 2, 3);
+    cluster.run_command(cluster.create_addition(2, true)).unwrap();
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_machine(2).find_stop_objection(), None);
+    cluster.nodes[1].process = None;
+    assert_no_commit(&mut cluster);
+    assert_eq!(cluster.find_leader(), None);
+}
+
+#[test]
+fn only_a_member_of_every_write_quorum_may_force_a_removal() {
+    let command = Event::Command(Command::ForceRemoval { address: "1".into(), new_id: 99 });
+    for is_third_demoted in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        if is_third_demoted {
+            kill_and_demote(&mut cluster, 2);
+        }
+        (cluster.nodes[1].process, cluster.nodes[2].process) = (None, None);
+        assert_no_commit(&mut cluster);
+        assert_eq!(cluster.step_machine(0, command.clone()).is_ok(), is_third_demoted);
+        if is_third_demoted {
+            cluster.wait_for_commit(FAILOVER_TICKS);
+            cluster.restart_node(2);
+            cluster.wait_until_healthy();
+            assert_eq!(list_addresses(&cluster), ["0", "2"]);
+        }
+    }
+}
+
+#[test]
+fn an_image_of_the_sole_voter_with_peers_follows_its_group() {
+    let mut cluster = Cluster::new(1, 1, 3);
+    let image = cluster.nodes[0].disk.clone();
+    for index in [1, 2] {
+        cluster.run_command(cluster.create_addition(index, false)).unwrap();
+        cluster.wait_until_healthy();
+    }
+    (cluster.nodes[0].disk, cluster.nodes[0].config.peer_addresses) = (image, vec!["1".into(), "2".into()]);
+    cluster.restart_node(0);
+    cluster.isolate_node(0);
+    cluster.run_ticks(100);
+    assert!(!cluster.get_machine(0).is_leader());
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_member_is_safe_to_stop_only_while_the_others_are_a_write_quorum() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let is_safe = |cluster: &Cluster, index| cluster.get_machine(index).find_stop_objection().is_none();
+    cluster.wait_until(2, |cluster| (0..3).all(|index| is_safe(cluster, index)));
+    cluster.nodes[2].process = None;
+    cluster.run_ticks(ELECTION_TIMEOUT_TICKS + 1);
+    assert!(!is_safe(&cluster, 0) && !is_safe(&cluster, 1));
+    assert!(!is_safe(&Cluster::new(1, 1, 1), 0));
+}
+
+#[test]
+fn a_cut_link_causes_no_election_and_no_demotion() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.cut_links = vec![(0, 2), (2, 0)];
+    cluster.run_ticks(300);
+    assert_eq!((count_elections(&cluster), list_roles(&cluster)), (1, vec![VotingRole::Voter; 3]));
+}
+
+#[test]
+fn an_isolated_leader_steps_down_and_one_election_replaces_it() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.isolate_node(0);
+    cluster.run_ticks(ELECTION_TIMEOUT_TICKS - 2);
+    assert_eq!(count_elections(&cluster), 1);
+    cluster.wait_for_commit(QUORUM_TIMEOUT_TICKS);
+    cluster.wait_until(QUORUM_TIMEOUT_TICKS / 2, |cluster| !cluster.get_machine(0).is_leader());
+    assert_eq!(count_elections(&cluster), 2);
+}
+
+#[test]
+fn a_copy_of_the_leaders_directory_does_not_depose_it() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.nodes[3].disk = cluster.nodes[0].disk.clone();
+    cluster.restart_node(3);
+    cluster.run_ticks(100);
+    assert_eq!(count_elections(&cluster), 1);
+}
+
+#[test]
+fn a_transfer_elects_the_successor_without_a_timeout() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 5, 5);
+        cluster.run_ticks(2);
+        let successor = cluster.get_machine(0).list_successors().remove(seed as usize % 4);
+        cluster.step_machine(0, Event::StepDown { reason: "", successor_id: Some(successor.id) }).unwrap();
+        cluster.wait_until(2, |cluster| cluster.find_leader() == successor.address.parse().ok());
+    }
+}
+
+#[test]
+fn the_leadership_returns_to_the_highest_priority() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[2].config.leader_priority = 1;
+    cluster.restart_node(2);
+    cluster.wait_until(OUTRANKED_LEADER_TICKS + FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(2));
+    cluster.run_ticks(300);
+    assert_eq!(count_elections(&cluster), 2);
+}
+
+#[test]
+fn a_leader_with_an_overdue_checkpoint_steps_down_only_if_the_followers_can_replace_it() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    (cluster.nodes[0].is_checkpoint_overdue, cluster.nodes[2].process) = (true, None);
+    cluster.run_ticks(2 * CHECKPOINT_TIMEOUT_TICKS);
+    assert_eq!(count_elections(&cluster), 1);
+    cluster.restart_node(2);
+    cluster.wait_until(FAILOVER_TICKS, |cluster| count_elections(cluster) == 2);
+}
+
+#[test]
+fn elections_become_rare_if_every_member_is_slow_or_full() {
+    for (lacks_space, timeout) in [(false, CHECKPOINT_TIMEOUT_TICKS), (true, FULL_LEADER_TICKS)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        for node in &mut cluster.nodes {
+            (node.lacks_space, node.is_checkpoint_overdue) = (lacks_space, !lacks_space);
+        }
+        cluster.run_ticks(40 * timeout);
+        let election_count = count_elections(&cluster);
+        assert!((5..=13).contains(&election_count), "{election_count} elections");
+    }
+}
+
+#[test]
+fn a_member_serves_although_every_recovery_exceeds_the_timeout() {
+    for recovery_tick_count in [3, 5, 20].map(|factor| factor * RECOVERY_TIMEOUT_TICKS / 2) {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.recovery_tick_count = recovery_tick_count;
+        cluster.step_machine(0, Event::StepDown { reason: "", successor_id: None }).unwrap();
+        cluster.wait_for_commit(3 * recovery_tick_count);
+    }
+}

@@ -1,0 +1,442 @@
+//! Machines with a model of their disks, their network and the data plane, all driven by one seed.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::control::*;
+
+const TICK_MS: u64 = 50;
+const STORE_ID: [u8; 16] = [7; 16];
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub stored: StoredState,
+    /// The epoch of each batch.
+    log: Vec<u64>,
+}
+
+fn get_tip(log: &[u64]) -> Option<Tip> {
+    Some(Tip { epoch: *log.last()?, sequence: log.len() as u64, ..Tip::default() })
+}
+
+impl Disk {
+    fn describe_log(&self) -> LogReport {
+        LogReport {
+            tip: get_tip(&self.log),
+            epoch_floor: self.log.last().copied().unwrap_or(0),
+            timeline_id: None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Engine {
+    sent_log: Vec<u64>,
+    /// By process ID.
+    confirmed_lengths: BTreeMap<u64, usize>,
+}
+
+pub struct Process {
+    pub machine: Machine,
+    engine: Option<Engine>,
+    plan: ReplicationPlan,
+    is_follower_open: bool,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: Disk,
+    pub process: Option<Process>,
+    pub config: Config,
+    pub log_phase: Option<LogPhase>,
+    pub is_checkpoint_overdue: bool,
+    pub lacks_space: bool,
+}
+
+enum Task {
+    Tick,
+    Step(Event),
+    Request { sender: (usize, u64), heartbeat: Heartbeat },
+    OpenFollower,
+    Write(StoredState),
+    Adopt { epoch: u64, tip: Tip, source_index: usize },
+    OpenEngine,
+    Append { leader: (usize, u64), log: Vec<u64> },
+    Confirmation { process_id: u64, tip: Tip },
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub random: SmallRng,
+    pub acknowledged_log: Vec<u64>,
+    /// Pairs of a sender and a recipient.
+    pub cut_links: Vec<(usize, usize)>,
+    /// Of a lost message, a long delay and a failed write.
+    pub fault_probability: f64,
+    pub recovery_tick_count: u32,
+    time_ms: u64,
+    task_count: u64,
+    /// By time. A task with a process ID is dropped if that process has ended.
+    tasks: BTreeMap<(u64, u64), (usize, Option<u64>, Task)>,
+}
+
+impl Cluster {
+    /// Node 0 has a new store, and the next nodes up to `voter_count` as its peers. An address is a node's index.
+    pub fn new(seed: u64, voter_count: usize, node_count: usize) -> Self {
+        let mut cluster = Self {
+            nodes: (0..node_count).map(|_| Node::default()).collect(),
+            random: SmallRng::seed_from_u64(seed),
+            acknowledged_log: Vec::new(),
+            cut_links: Vec::new(),
+            fault_probability: 0.0,
+            recovery_tick_count: 0,
+            time_ms: 0,
+            task_count: 0,
+            tasks: BTreeMap::new(),
+        };
+        cluster.nodes[0].disk.stored = StoredState {
+            id: 1,
+            store_id: STORE_ID.into(),
+            promised_epoch: 0,
+            membership: Membership::from_sole_voter(1),
+        };
+        cluster.nodes[0].config.peer_addresses = (1..voter_count).map(|index| index.to_string()).collect();
+        (0..node_count).for_each(|index| cluster.restart_node(index));
+        cluster.wait_until_healthy();
+        cluster
+    }
+
+    pub fn restart_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        (node.config.process_id, node.config.own_address) = (self.random.random(), index.to_string());
+        let machine = Machine::new(node.config.clone());
+        node.process = Some(Process {
+            machine,
+            engine: None,
+            plan: ReplicationPlan::default(),
+            is_follower_open: false,
+        });
+        self.schedule_locally(index, Task::Tick);
+        self.schedule_locally(index, Task::OpenFollower);
+    }
+
+    pub fn get_machine(&self, index: usize) -> &Machine {
+        &self.nodes[index].process.as_ref().expect("the node runs").machine
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        let has_engine = |index: &usize| {
+            self.nodes[*index].process.as_ref().is_some_and(|process| process.engine.is_some())
+        };
+        (0..self.nodes.len())
+            .filter(has_engine)
+            .max_by_key(|index| self.nodes[*index].disk.stored.promised_epoch)
+    }
+
+    pub fn list_members(&self) -> Vec<MemberSummary> {
+        self.find_leader().map_or(Vec::new(), |index| self.get_machine(index).list_members().members)
+    }
+
+    /// Whether every member keeps up in its intended role.
+    pub fn is_healthy(&self) -> bool {
+        let is_settled = |member: &MemberSummary| {
+            matches!(member.role(), VotingRole::Voter | VotingRole::Learner)
+                && member.phase >= MemberPhase::Following.into()
+        };
+        self.list_members().iter().all(is_settled)
+            && self
+                .find_leader()
+                .is_some_and(|index| self.get_machine(index).stored.membership.old_voters.is_none())
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, max_tick_count: u32, condition: impl Fn(&Self) -> bool) -> u32 {
+        for tick_count in 0..=max_tick_count {
+            if condition(self) {
+                return tick_count;
+            }
+            self.run_ticks(1);
+        }
+        for process in self.nodes.iter().filter_map(|node| node.process.as_ref()) {
+            eprintln!("{}: {:x?}", process.machine.config.own_address, process.machine.create_heartbeat());
+        }
+        panic!("the condition does not hold after {max_tick_count} ticks");
+    }
+
+    #[track_caller]
+    pub fn wait_for_commit(&mut self, max_tick_count: u32) {
+        let length = self
+            .nodes
+            .iter()
+            .map(|node| node.disk.log.len())
+            .max()
+            .unwrap_or(0)
+            .min(self.acknowledged_log.len() + 2);
+        self.wait_until(max_tick_count, |cluster| cluster.acknowledged_log.len() > length + 1);
+    }
+
+    #[track_caller]
+    pub fn wait_until_healthy(&mut self) {
+        self.wait_for_commit(600);
+        self.wait_until(600, Self::is_healthy);
+    }
+
+    pub fn run_ticks(&mut self, tick_count: u32) {
+        let end_ms = self.time_ms + u64::from(tick_count) * TICK_MS;
+        while let Some(entry) = self.tasks.first_entry().filter(|entry| entry.key().0 <= end_ms) {
+            let ((time_ms, _), (index, process_id, task)) = entry.remove_entry();
+            self.time_ms = time_ms;
+            if self.nodes[index].process.is_some()
+                && process_id.is_none_or(|id| id == self.nodes[index].config.process_id)
+            {
+                self.run_task(index, task);
+            }
+        }
+        self.time_ms = end_ms;
+    }
+
+    fn schedule_task(&mut self, delay_ms: u64, index: usize, process_id: Option<u64>, task: Task) {
+        self.task_count += 1;
+        self.tasks.insert((self.time_ms + delay_ms, self.task_count), (index, process_id, task));
+    }
+
+    fn draw_delay_ms(&mut self) -> u64 {
+        let max_delay_ms = if self.random.random_bool(self.fault_probability) { 3000 } else { 5 };
+        self.random.random_range(0..max_delay_ms)
+    }
+
+    fn schedule_locally(&mut self, index: usize, task: Task) {
+        let delay_ms = self.draw_delay_ms();
+        self.schedule_task(delay_ms, index, Some(self.nodes[index].config.process_id), task);
+    }
+
+    fn send_message(&mut self, sender_index: usize, index: usize, process_id: Option<u64>, task: Task) {
+        if !self.cut_links.contains(&(sender_index, index))
+            && !self.random.random_bool(self.fault_probability)
+        {
+            let delay_ms = self.draw_delay_ms();
+            self.schedule_task(delay_ms, index, process_id, task);
+        }
+    }
+
+    pub fn step_machine(&mut self, index: usize, event: Event) -> Result<(), CommandError> {
+        let process_id = self.nodes[index].config.process_id;
+        let process = self.nodes[index].process.as_mut().expect("the node runs");
+        let (actions, mut result) = (process.machine.step(event), Ok(()));
+        if !process.machine.is_leader() && process.engine.take().is_some() {
+            self.schedule_locally(index, Task::OpenFollower);
+        }
+        for action in actions {
+            let process = self.nodes[index].process.as_mut().expect("the node runs");
+            match action {
+                Action::SendHeartbeat { address, heartbeat } => {
+                    let task = Task::Request { sender: (index, process_id), heartbeat: *heartbeat };
+                    self.send_message(index, address.parse().unwrap(), None, task);
+                }
+                Action::StoreState(state) => self.schedule_locally(index, Task::Write(state)),
+                Action::AdoptLog { epoch, tip, sources } => self.schedule_locally(
+                    index,
+                    Task::Adopt { epoch, tip, source_index: sources[0].parse().unwrap() },
+                ),
+                Action::OpenEngine => {
+                    process.is_follower_open = false;
+                    self.schedule_task(
+                        u64::from(self.recovery_tick_count) * TICK_MS,
+                        index,
+                        Some(process_id),
+                        Task::OpenEngine,
+                    );
+                }
+                Action::Replicate(plan) => process.plan = plan,
+                Action::TransferLeadership { address, .. } => {
+                    let mut successors = process.machine.list_successors().into_iter();
+                    let successor = successors.find(|successor| {
+                        address.as_ref().is_none_or(|address| *address == successor.address)
+                    });
+                    self.step_machine(
+                        index,
+                        Event::StepDown { reason: "", successor_id: Some(successor.unwrap().id) },
+                    )?;
+                }
+                Action::RejectCommand(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    fn run_task(&mut self, index: usize, task: Task) {
+        let source = if let Task::Adopt { source_index, .. } = task {
+            self.nodes[source_index].disk.clone()
+        } else {
+            Disk::default()
+        };
+        let Node { disk, process: Some(process), config, .. } = &mut self.nodes[index] else { return };
+        let process_id = config.process_id;
+        let event = match task {
+            Task::Step(event) => event,
+            Task::Tick => {
+                self.schedule_task(TICK_MS, index, Some(process_id), Task::Tick);
+                self.observe_directory(index);
+                self.replicate_log(index);
+                Event::Tick
+            }
+            Task::Request { sender, heartbeat } => {
+                let serial_number = heartbeat.serial_number;
+                self.step_machine(index, Event::HeartbeatReceived(heartbeat)).unwrap();
+                let reply = Some(self.get_machine(index).create_heartbeat());
+                let event = Event::HeartbeatAnswered { address: index.to_string(), serial_number, reply };
+                return self.send_message(index, sender.0, Some(sender.1), Task::Step(event));
+            }
+            Task::OpenFollower => {
+                process.is_follower_open = true;
+                let stored = StoredState {
+                    id: if disk.stored.id == 0 { self.random.random() } else { disk.stored.id },
+                    ..disk.stored.clone()
+                };
+                Event::FollowerOpened { stored, log: disk.describe_log(), has_synced_tip: true }
+            }
+            // The driver drops the write of a leadership that has ended.
+            Task::Write(stored) if process.machine.pending_state.as_ref() != Some(&stored) => return,
+            Task::Write(_) if self.random.random_bool(self.fault_probability) => Event::StoreFailed,
+            Task::Write(stored) => {
+                disk.stored = stored.clone();
+                Event::StateStored { stored, log: process.is_follower_open.then(|| disk.describe_log()) }
+            }
+            Task::Adopt { epoch, tip, .. } => {
+                let is_copied = process.machine.leads_epoch(epoch)
+                    && source.stored.promised_epoch == epoch
+                    && get_tip(&source.log) == Some(tip);
+                if is_copied {
+                    disk.log = source.log;
+                }
+                Event::AdoptionEnded { epoch, log: is_copied.then(|| disk.describe_log()) }
+            }
+            Task::OpenEngine if !process.machine.is_leader() => {
+                return self.run_task(index, Task::OpenFollower);
+            }
+            Task::OpenEngine => {
+                disk.log.push(disk.stored.promised_epoch);
+                process.engine = Some(Engine { sent_log: disk.log.clone(), ..Engine::default() });
+                return;
+            }
+            Task::Append { leader, log } => {
+                let tip = get_tip(&log).unwrap();
+                if process.is_follower_open
+                    && disk.stored.promised_epoch == tip.epoch
+                    && Some(tip) >= get_tip(&disk.log)
+                {
+                    disk.log = log;
+                    self.send_message(
+                        index,
+                        leader.0,
+                        Some(leader.1),
+                        Task::Confirmation { process_id, tip },
+                    );
+                }
+                return;
+            }
+            Task::Confirmation { process_id, tip } => {
+                if let Some(engine) =
+                    process.engine.as_mut().filter(|_| tip.epoch == disk.stored.promised_epoch)
+                {
+                    engine.confirmed_lengths.insert(process_id, tip.sequence as usize);
+                }
+                return;
+            }
+        };
+        self.step_machine(index, event).unwrap();
+    }
+
+    fn observe_directory(&mut self, index: usize) {
+        let Node { disk, process: Some(process), log_phase, is_checkpoint_overdue, lacks_space, .. } =
+            &self.nodes[index]
+        else {
+            return;
+        };
+        let serial_number = process.machine.get_serial_number();
+        let event = match &process.engine {
+            None if !process.is_follower_open => return,
+            None => Event::LogObserved { serial_number, log: disk.describe_log() },
+            Some(engine) => {
+                let engine = EngineReport {
+                    synced_tip: get_tip(&disk.log).unwrap(),
+                    sent_tip: get_tip(&engine.sent_log).unwrap(),
+                    plan_version: process.plan.membership.version,
+                    log_phase: log_phase.unwrap_or(LogPhase::Waiting),
+                    is_checkpoint_overdue: *is_checkpoint_overdue,
+                    lacks_space: *lacks_space,
+                };
+                Event::EngineObserved { serial_number, engine }
+            }
+        };
+        self.schedule_locally(index, Task::Step(event));
+    }
+
+    /// Syncs the last batch, acknowledges what a quorum has, and sends the next batch.
+    fn replicate_log(&mut self, index: usize) {
+        let Node { disk, process: Some(Process { engine: Some(engine), plan, .. }), config, .. } =
+            &mut self.nodes[index]
+        else {
+            return;
+        };
+        disk.log.clone_from(&engine.sent_log);
+        let get_length = |id| {
+            let follower =
+                plan.followers.values().find(|follower| follower.id == id && follower.is_counting)?;
+            engine.confirmed_lengths.get(&follower.process_id?).copied()
+        };
+        let lengths = engine.confirmed_lengths.values().copied().chain([disk.log.len()]);
+        let length = lengths
+            .filter(|length| plan.is_write_quorum(|id| get_length(id) >= Some(*length)))
+            .max()
+            .unwrap_or(0);
+        if !self.acknowledged_log.starts_with(&disk.log[..length]) {
+            assert!(
+                disk.log[..length].starts_with(&self.acknowledged_log),
+                "node {index} has acknowledged a second history"
+            );
+            self.acknowledged_log = disk.log[..length].into();
+        }
+        if length + 3 > disk.log.len() {
+            engine.sent_log.push(disk.stored.promised_epoch);
+        }
+        let (leader, log) = ((index, config.process_id), engine.sent_log.clone());
+        for (address, follower) in
+            plan.followers.clone().into_iter().filter(|(_, follower)| follower.process_id.is_some())
+        {
+            self.send_message(
+                index,
+                address.parse().unwrap(),
+                follower.process_id,
+                Task::Append { leader, log: log.clone() },
+            );
+        }
+    }
+
+    pub fn isolate_node(&mut self, index: usize) {
+        self.cut_links.extend((0..self.nodes.len()).flat_map(|other| [(index, other), (other, index)]));
+    }
+
+    pub fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
+        let index = self.find_leader().ok_or(CommandError::Unavailable("no node leads".into()))?;
+        self.step_machine(index, Event::Command(command))
+    }
+
+    pub fn create_addition(&self, index: usize, is_learner: bool) -> Command {
+        Command::AddMember {
+            address: index.to_string(),
+            directory: self.get_machine(index).create_heartbeat(),
+            is_learner,
+        }
+    }
+
+    pub fn create_replacement(&self, old_index: usize, new_index: usize) -> Command {
+        let directory = self.get_machine(new_index).create_heartbeat();
+        Command::ReplaceMember {
+            old_address: old_index.to_string(),
+            new_address: new_index.to_string(),
+            directory,
+        }
+    }
+}

@@ -20,7 +20,7 @@ A membership has a version (epoch, change count), its members (address, ID, and 
 | Election (`VOTER_ADMISSION`) | w admitted voters; or any clamp(n - w + 2, w, n), of which n - w + 1 have a tip |
 | Witnesses | n - w + 1 voters, the leader among them, the subject not |
 
-A confirmation needs a version of the leader's epoch, but not its latest version.
+A confirmation needs a version of the leader's epoch, in which its sender is a voter, but not the latest version.
 
 ### Messages
 
@@ -29,12 +29,12 @@ There is one control message. At every tick, and at once after a change, each me
 ### Following
 
 1. `MEMBERSHIP_GOSSIP`. A member that does not lead stores any later membership that it sees, from any sender, if that lists its ID or the sender is in its own membership. It also promises that version's epoch, unless it has promised a higher counter. This is the leader's fence, and tells a removed member of its removal. A version of another epoch needs a higher counter than the stored version's.
-2. `SOLE_VOTER_FENCE`. It refuses a membership whose only voter is X while its own (new) voter set has X and others.
+2. `SOLE_VOTER_FENCE`. It refuses a membership with a sole voter while its own (new) voter set has several, unless it still lists the ID that rule 19 has retired.
 3. It accepts batches and files of its promised epoch only. A leader sends them only to a process that has shown a version of its epoch.
 
 ### Elections
 
-4. `PRE_VOTE`. A voter (of the new side) campaigns if the followers that have lost their leader would be an election quorum. It stores its own promise first (`OWN_PROMISE_FIRST`).
+4. `PRE_VOTE`. A voter of the new side, and of both if one has a sole voter, campaigns if the followers that have lost their leader would be an election quorum. It stores its own promise first (`OWN_PROMISE_FIRST`).
 5. A follower votes if the *candidate's* membership has its ID as a voter, the counter exceeds its promise's (`SINGLE_VOTE`), and its own version is no later (`VERSION_CHECK`). It stores the promise and that membership. Its own membership may still call it a learner.
 6. `VOTE_CONFIRMATION`. Only votes count that the same process has shown again, in reply to a heartbeat sent after the last vote arrived. That holds for two votes too.
 7. The winner adopts its voters' latest log (`LOG_ADOPTION`), is admitted, stores the version (epoch, 0) (`VERSION_RENEWAL`), and serves once a write quorum has its first batch (`FIRST_BATCH`).
@@ -57,7 +57,7 @@ There is one control message. At every tick, and at once after a change, each me
 ### One voter
 
 17. A store without `log/replica` is a group of one. It elects itself, writes no state file and attaches no replicator.
-18. `SOLE_VOTER_PEERS`. With `--peer`, a sole voter campaigns only while every listed peer answers, none has a later version, and none that it does not list has a later tip. It lists them as joining, and acknowledges nothing until the membership is joint.
+18. `SOLE_VOTER_PEERS`. With `--peer`, a sole voter campaigns only while every listed peer answers, none has a later version, and none that it does not list has a later tip. It lists them as joining, and acknowledges nothing until the change to several voters has ended.
 19. `remove-member --accept-split-brain-risk`, on a member without a leader that is in every write quorum, stores a new ID as the sole voter of a new epoch. It is outside the guarantees, like `admit-member`.
 
 ### Format 3

@@ -40,9 +40,30 @@ pub struct Config {
     pub process_id: u64,
     /// Empty if the other members could not connect to it.
     pub own_address: String,
-    /// Those of `--peer`, until the membership has a second voter.
+    /// Those of `--peer`, until a change to several voters has ended.
     pub peer_addresses: Vec<String>,
     pub leader_priority: u32,
+}
+
+impl Config {
+    /// A sole voter takes its addresses from the flags, and so does a node of format 3, which did not store its own. They
+    /// are stored with its next promise.
+    fn apply_addresses(&self, StoredState { id, membership, .. }: &mut StoredState) {
+        let is_sole_voter = membership.is_sole_voter(*id);
+        let own = membership.members.iter_mut().find(|member| member.id == *id);
+        let Some(own) = own.filter(|own| is_sole_voter || own.address.is_empty()) else { return };
+        if !self.own_address.is_empty() {
+            own.address.clone_from(&self.own_address);
+        }
+        for address in &self.peer_addresses {
+            if membership.find_by_address(address).is_none() {
+                // The leader replaces it with that of the directory which answers.
+                let placeholder_id =
+                    (1..).find(|id| !membership.contains_id(*id)).expect("few IDs are in use");
+                membership.members.push(Member::new(address, placeholder_id, MemberKind::Joining));
+            }
+        }
+    }
 }
 
 /// The log of a directory that no engine has open.
@@ -169,6 +190,8 @@ pub struct Machine {
     log: LogReport,
     /// An observation that began earlier is older than `log`.
     log_serial_number: u64,
+    /// In the last broadcast. If each member ranked itself by a later tip, each would take itself for the best candidate.
+    announced_tip: Option<Tip>,
     /// `VOLATILE_ADMISSION`: this process is known to lack no promise or confirmation of its predecessors.
     is_admitted: bool,
     /// Counts the steps, and so orders heartbeats and observations.
@@ -193,6 +216,7 @@ impl Machine {
             store_delay_tick_count: 0,
             log: LogReport::default(),
             log_serial_number: 0,
+            announced_tip: None,
             is_admitted: false,
             serial_number: 0,
             peers: Peers::default(),
@@ -279,8 +303,9 @@ impl Machine {
         self.check_leader_health();
     }
 
-    fn open_directory(&mut self, phase: Phase, stored: StoredState, log: LogReport) {
+    fn open_directory(&mut self, phase: Phase, mut stored: StoredState, log: LogReport) {
         self.phase = phase;
+        self.config.apply_addresses(&mut stored);
         self.set_stored_state(stored);
         self.set_log(log);
     }
@@ -290,7 +315,7 @@ impl Machine {
         if stored.promised_epoch != self.stored.promised_epoch {
             self.timers.leaderless_tick_count = 0;
         }
-        if stored.membership.list_voter_ids().len() > 1 {
+        if stored.membership.has_several_voters() {
             self.config.peer_addresses.clear();
         }
         self.is_admitted &= stored.membership.contains_id(stored.id);
@@ -319,9 +344,9 @@ impl Machine {
 
     /// A directory that is no longer a member still asks the members for their leader.
     fn broadcast_heartbeat(&mut self) {
-        let members = self.list_other_members().map(|member| &member.address);
-        let addresses = members.chain(&self.config.peer_addresses).cloned().collect();
+        let addresses = self.list_other_members().map(|member| member.address.clone()).collect();
         self.peers.set_addresses(&addresses);
+        self.announced_tip = self.log.tip;
         for address in addresses {
             self.actions.push(Action::SendHeartbeat { address, heartbeat: self.create_heartbeat().into() });
         }

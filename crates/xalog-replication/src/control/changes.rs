@@ -29,17 +29,9 @@ impl Machine {
 
     /// Gives `membership` this leader's next version. It takes effect once it is stored.
     pub(super) fn store_membership(&mut self, mut membership: Membership) {
-        let (id, epoch, version) =
-            (self.stored.id, self.stored.promised_epoch, self.stored.membership.version);
+        let (epoch, version) = self.stored.get_view();
         let change_count = if version.epoch == epoch { version.change_count + 1 } else { 0 };
         membership.version = Version { epoch, change_count };
-        // A sole voter may move. A node of format 3 did not store its own address.
-        if let Some(own) = membership.members.iter_mut().find(|member| member.id == id)
-            && (self.stored.is_sole_voter() || own.address.is_empty())
-            && !self.config.own_address.is_empty()
-        {
-            own.address.clone_from(&self.config.own_address);
-        }
         membership.members.sort_by(|left, right| left.address.cmp(&right.address));
         self.store_state(StoredState { membership, ..self.stored.clone() });
     }
@@ -71,21 +63,19 @@ impl Machine {
         planned
     }
 
-    /// Lists the peers of a new group, and the directories that have taken the address of a member without a vote.
+    /// Lists the directories that answer at the address of a member without a vote.
     fn list_new_directories(&self, planned: &mut Membership) {
-        let members = planned.members.iter().filter(|member| !planned.is_voter(member.id));
-        let new_addresses =
-            self.config.peer_addresses.iter().filter(|address| planned.find_by_address(address).is_none());
-        let new_members = new_addresses.map(|address| Member::new(address, 0, MemberKind::Joining));
-        for mut member in members.cloned().chain(new_members).collect::<Vec<_>>() {
-            let Some(peer) = self.peers.find_responsive_at(&member.address) else { continue };
-            if !planned.contains_id(peer.stored.id) && self.find_join_objection(peer).is_none() {
+        for index in 0..planned.members.len() {
+            if let Some(peer) = self.peers.find_responsive_at(&planned.members[index].address)
+                && !planned.is_voter(planned.members[index].id)
+                && !planned.contains_id(peer.stored.id)
+                && self.find_join_objection(peer).is_none()
+            {
+                let member = &mut planned.members[index];
                 member.id = peer.stored.id;
                 if member.kind() == MemberKind::Voter {
                     member.set_kind(MemberKind::Joining);
                 }
-                planned.members.retain(|other| other.address != member.address);
-                planned.members.push(member);
             }
         }
     }

@@ -202,7 +202,7 @@ impl Machine {
             *member = Member::new(&member.address, new_id, MemberKind::Voter);
         }
         (membership.voters, membership.old_voters) = (VoterSet::new(vec![new_id], 1), None);
-        membership.version = Version { epoch, change_count: 0 };
+        (membership.version, membership.retired_id) = (Version { epoch, change_count: 0 }, Some(id));
         self.store_state(StoredState { id: new_id, store_id, promised_epoch: epoch, membership });
         Ok(())
     }

@@ -98,6 +98,21 @@ impl Machine {
         })
     }
 
+    fn may_campaign(&self) -> bool {
+        let StoredState { id, membership, .. } = &self.stored;
+        if membership.is_sole_voter(*id) {
+            return self.timers.rival_tick_count == 0
+                && self
+                    .config
+                    .peer_addresses
+                    .iter()
+                    .all(|address| self.find_peer_objection(address).is_none());
+        }
+        // A leader must remain a voter. The only voter of a side has no witness, so no other leader could readmit it.
+        membership.is_stable_voter(*id)
+            || (membership.voters.ids.contains(id) && membership.has_several_voters())
+    }
+
     /// Returns `None` unless the pre-votes are a quorum, and no other election is in progress.
     fn count_better_candidates(&self) -> Option<u32> {
         let StoredState { id, promised_epoch, membership, .. } = &self.stored;
@@ -109,12 +124,11 @@ impl Machine {
                 || (peer.role() == MemberRole::Leader && peer.stored.promised_epoch > *promised_epoch)
         };
         let is_eligible = self.grants_pre_vote()
-            && membership.voters.ids.contains(id)
-            && !(self.stored.is_sole_voter() && self.timers.rival_tick_count > 0)
-            && self.config.peer_addresses.iter().all(|address| self.find_peer_objection(address).is_none())
+            && self.may_campaign()
             && !self.list_responsive_peers().any(has_later_claim)
             && self.has_election_quorum(grants_pre_vote);
-        let own_rank = is_eligible.then(|| compute_rank(&self.create_heartbeat()))?;
+        let own_rank = is_eligible
+            .then(|| compute_rank(&Heartbeat { tip: self.announced_tip, ..self.create_heartbeat() }))?;
         // The pre-vote of a better candidate, or of the successor, may arrive after those of a quorum.
         let voters = self.list_followers();
         let awaits_successor = self.timers.successor_id.is_some_and(|successor_id| {
@@ -150,9 +164,11 @@ impl Machine {
         {
             return;
         }
-        let new_peers =
-            self.config.peer_addresses.iter().filter_map(|address| self.peers.find_responsive_at(address));
-        let promises = self.list_responsive_peers().chain(new_peers).map(|peer| peer.stored.promised_epoch);
+        let peers =
+            self.list_other_members().filter_map(|member| self.peers.find_responsive_at(&member.address));
+        let promises = peers
+            .filter(|peer| self.find_foreign_history(peer).is_none())
+            .map(|peer| peer.stored.promised_epoch);
         let floor = promises.fold(self.stored.promised_epoch.max(self.log.epoch_floor), u64::max);
         // A process stores each counter once, so its ID makes the epoch unique.
         let promised_epoch = Incarnation::generate_id(floor, self.config.process_id);

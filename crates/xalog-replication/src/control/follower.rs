@@ -52,9 +52,11 @@ impl LagMonitor {
 
 impl Membership {
     /// `SOLE_VOTER_FENCE`: every group has an old image with one voter, which elects itself. So a directory does not
-    /// believe that one of its voters has become the only one, unless it has stored the joint membership.
+    /// believe that one voter is left, unless it has stored the joint membership or the operator has forced that since.
     pub(super) fn distrusts_sole_voter(&self, later: &Self) -> bool {
-        self.voters.ids.len() > 1 && self.voters.ids.iter().any(|id| later.is_sole_voter(*id))
+        self.voters.ids.len() > 1
+            && later.voters.ids.iter().any(|id| later.is_sole_voter(*id))
+            && !later.retired_id.is_some_and(|id| self.contains_id(id))
     }
 }
 

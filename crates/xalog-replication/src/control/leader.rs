@@ -96,7 +96,9 @@ impl Machine {
                 [peer.stored.promised_epoch, peer.stored.membership.version.epoch] == [epoch; 2]
             };
             let peer = self.peers.find_latest(member).filter(follows);
-            let is_counting = membership.is_voter(member.id) && peer.is_some_and(|peer| peer.is_admitted);
+            // A sole voter's old image must find a later version on whoever has confirmed a record.
+            let is_counting = membership.is_voter(member.id)
+                && peer.is_some_and(|peer| peer.is_admitted && peer.stored.membership.is_voter(member.id));
             (
                 member.address.clone(),
                 FollowerPlan { id: member.id, process_id: peer.map(|peer| peer.process_id), is_counting },

@@ -1,7 +1,5 @@
 //! Who belongs to a group, and which of them are a quorum.
 
-use std::collections::BTreeSet;
-
 use prost::{Enumeration, Message};
 
 /// The models cover no more.
@@ -95,6 +93,9 @@ pub struct Membership {
     /// `JOINT_MEMBERSHIP`: during a change, every quorum must be one of these voters too.
     #[prost(message, optional, tag = 4)]
     pub old_voters: Option<VoterSet>,
+    /// The ID that the survivor of the last forced removal had before it.
+    #[prost(fixed64, optional, tag = 5)]
+    pub retired_id: Option<u64>,
 }
 
 impl Membership {
@@ -130,9 +131,9 @@ impl Membership {
         self.holds_on_each_side(|side| side.count_voters(&is_witness) >= side.get_blocking_count())
     }
 
-    /// Of both sides.
-    pub fn list_voter_ids(&self) -> BTreeSet<u64> {
-        self.old_voters.iter().chain([&self.voters]).flat_map(|side| side.ids.iter().copied()).collect()
+    /// On both sides.
+    pub fn has_several_voters(&self) -> bool {
+        self.holds_on_each_side(|side| side.ids.len() > 1)
     }
 
     /// On either side.

@@ -119,28 +119,19 @@ impl Machine {
         }
     }
 
-    /// The members, and the peers that a sole voter has not listed yet.
-    fn list_known_members(&self) -> Vec<Member> {
-        let mut members = self.stored.membership.members.clone();
-        for member in members.iter_mut().filter(|member| member.address.is_empty()) {
-            member.address.clone_from(&self.config.own_address);
-        }
-        let is_new = |address: &&String| {
-            self.stored.is_sole_voter() && self.stored.membership.find_by_address(address).is_none()
-        };
-        let new_addresses = self.config.peer_addresses.iter().filter(is_new);
-        members.extend(new_addresses.map(|address| Member::new(address, 0, MemberKind::Joining)));
-        members
-    }
-
     /// Of the members that may lead. Empty while a sole voter acknowledges alone.
     pub fn list_voter_addresses(&self) -> Vec<String> {
         let is_replicated = !self.stored.is_sole_voter() || self.needs_second_voter();
-        let members = self.list_known_members().into_iter();
+        let members = self.stored.membership.members.iter();
         members
             .filter(|member| is_replicated && member.kind() != MemberKind::Learner)
-            .map(|member| member.address)
+            .map(|member| member.address.clone())
             .collect()
+    }
+
+    /// Whether it is a single node, which never follows, or may turn out to be one.
+    pub fn is_standalone(&self) -> bool {
+        self.may_lead_alone() && (self.stored.id == 0 || self.stored.is_sole_voter())
     }
 
     /// Returns why `member`, whose latest heartbeat is `peer` if it answers, makes no progress.
@@ -192,7 +183,7 @@ impl Machine {
             }
         };
         MemberList {
-            members: self.list_known_members().iter().map(describe_member).collect(),
+            members: membership.members.iter().map(describe_member).collect(),
             is_from_leader: self.is_leader(),
         }
     }

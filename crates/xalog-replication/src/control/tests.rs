@@ -246,7 +246,8 @@ fn elections_become_rare_if_every_member_is_slow_or_full() {
             (node.lacks_space, node.is_checkpoint_overdue) = (lacks_space, !lacks_space);
         }
         cluster.run_ticks(40 * timeout);
-        let election_count = count_elections(&cluster);
+        // Two members may campaign for one epoch, if the old leader reopens its directory just then.
+        let election_count = xalog_log::get_epoch_counter(cluster.nodes[0].disk.stored.promised_epoch);
         assert!((5..=13).contains(&election_count), "{election_count} elections");
     }
 }

@@ -11,11 +11,9 @@ if ! command -v spin >/dev/null; then
   PATH=$PATH:$directory/usr/bin
 fi
 
-# Further arguments go to spin. MODEL_PATTERN, a glob, selects the models to check.
+# Further arguments go to spin.
 check_variant() {
   local model=$1 name=$2 expected_error_count=$3
-  # shellcheck disable=SC2053 # The pattern must stay unquoted.
-  [[ $model == ${MODEL_PATTERN:-*} ]] || return 0
   spin "-D${MODEL_SIZE:?}" "-D$name" "${@:4}" -a "$model_directory/$model.pml" >/dev/null
   cc "-O${OPTIMIZATION_LEVEL:-2}" -w -DSAFETY -o pan pan.c
   # A node that waits for ever is safe, so blocked processes are no error (-E).

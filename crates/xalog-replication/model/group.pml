@@ -1,0 +1,528 @@
+/*
+ * The replication protocol, for Spin. journal/control-plane.md states the rules that the comments here
+ * name, and journal/group-model.md argues the reductions and lists what is omitted.
+ *
+ * Assertions:
+ * - The acknowledged logs form one history.
+ * - A read reflects every batch that was acknowledged before it arrived.
+ * - An epoch counter has at most one leader.
+ * - Some disk has the acknowledged log, unless a disk was emptied.
+ *
+ * No step is ever forced, and whatever a leader has sent stays deliverable for ever. That includes pauses,
+ * partitions, dead members and every decision of the failure detector.
+ */
+
+/* The first voter set, and those that consecutive changes lead to. 53 is 5 voters with a write quorum of 3.
+ * A change adds or removes any members that give the next size. If nothing else differs, it replaces one. */
+#ifndef VOTER_SETS
+#define VOTER_SETS 32
+#endif
+/* Members in no voter set are learners. */
+#ifndef MEMBER_COUNT
+#define MEMBER_COUNT 3
+#endif
+/* Changes that are started, including those that a successor never learns of. */
+#ifndef MAX_CHANGE_COUNT
+#define MAX_CHANGE_COUNT 0
+#endif
+#ifndef MAX_EPOCH
+#define MAX_EPOCH 2
+#endif
+/* Epochs up to this one write a second batch. The assertions treat a first batch like any other. */
+#ifndef MAX_WRITING_EPOCH
+#define MAX_WRITING_EPOCH 1
+#endif
+/* 0: each epoch counter has one campaign. */
+#ifndef REPEATS_COUNTERS
+#define REPEATS_COUNTERS 0
+#endif
+/* 1: any member may restart with an intact disk, any number of times. */
+#ifndef HAS_INTACT_RESTARTS
+#define HAS_INTACT_RESTARTS 0
+#endif
+/* Old or damaged disks. A member's further losses before its readmission do not count. -1 is unlimited. */
+#ifndef MAX_LOSS_COUNT
+#define MAX_LOSS_COUNT -1
+#endif
+#ifndef MAX_EMPTY_DISK_COUNT
+#define MAX_EMPTY_DISK_COUNT 0
+#endif
+/* 0: a sole voter restarts without --peer. Its answers may then be wrong, so only the last assertion applies. */
+#ifndef HAS_PEER_FLAG
+#define HAS_PEER_FLAG 1
+#endif
+#if MEMBER_COUNT > 6 || MAX_EPOCH > 4 || MAX_CHANGE_COUNT > 6
+#error "MEMBER_COUNT and MAX_CHANGE_COUNT must be at most 6, and MAX_EPOCH at most 4"
+#endif
+
+/* -DWITHOUT=RULE removes one rule, and must make the check fail. */
+mtype = {
+  NO_RULE, VOLATILE_ADMISSION, NEW_DIRECTORY_ID, FENCING, ATOMIC_INSTALLATION,
+  WRITE_QUORUM, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
+  SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
+  READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
+  JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, RETAINED_LOG,
+  SOLE_VOTER_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE
+}
+#ifndef WITHOUT
+#define WITHOUT NO_RULE
+#endif
+#define OMITS(rule) (WITHOUT == rule)
+
+/* ---- State ---- */
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+/* No field holds a member's index, so sorting the members merges the states that differ only in their names. */
+typedef Member {
+  /* Stands for the directory's ID: a bit for each voter set that has it. */
+  byte voter_sets;
+  /* On disk. A log has two bits for each epoch, so the later of two logs is the greater. 0 has no tip. */
+  byte log, version;
+  unsigned promise : 3;
+  /* In memory. */
+  unsigned role : 2;
+  bit is_admitted;
+  /* The fault model: this disk is old or damaged, and no other may be until this member is admitted. */
+  bit has_lost_data;
+  /* A bit that identifies this member's current campaign or readmission. */
+  byte nonce;
+  /* The nonces for which this member has been a voter or a witness, and those for which it voted while admitted. */
+  byte supported, supported_while_admitted;
+  /* The leader's sent log at the start of this member's readmission. */
+  byte required_log;
+  /* What leaders remember of this member, with a bit for each epoch. It outlives the member's restart. */
+  byte confirmed_log, confirmed_change, confirmed_read
+}
+Member member[MEMBER_COUNT];
+
+/* By epoch: what its leader has sent, and had sent when its current joint membership began. */
+byte sent_log[MAX_EPOCH + 1], retained_log[MAX_EPOCH + 1];
+
+/* By version: the two sides of a membership, which are equal unless it is joint, or 0 if no leader stored it. */
+#define VERSIONS_PER_EPOCH (2 * MAX_CHANGE_COUNT + 1)
+#define MAX_VERSION (MAX_EPOCH * VERSIONS_PER_EPOCH)
+byte old_set[MAX_VERSION + 1], new_set[MAX_VERSION + 1];
+/* By epoch, only without VERSION_RENEWAL: the version that its leader inherited. */
+byte inherited_version[MAX_EPOCH + 1];
+
+/* By voter set: its index in VOTER_SETS. */
+byte plan_index[MAX_CHANGE_COUNT + 2];
+byte last_set = 1;
+hidden byte plan[8] = { VOTER_SETS, 0 };
+
+byte acknowledged, used_counters, loss_count, empty_disk_count;
+
+/* The parameters of one step, which are 0 between steps. */
+byte self, peer, chosen_epoch, chosen_version, chosen_log, chosen_members;
+/* Temporaries of one d_step. */
+hidden byte i, j, bit_mask;
+/* Only for printing a counterexample. */
+hidden byte name[MEMBER_COUNT];
+
+#define BIT(index) (1 << (index))
+#define HAS_BIT(bits, index) ((bits) >> (index) & 1)
+#define SET_BITS(bits, added) bits = bits | (added)
+#define CLEAR_BITS(bits, removed) bits = bits & ~(removed)
+#define CONTAINS(bits, other) (((bits) & (other)) == (other))
+#define FOR_EACH_MEMBER(m) for (m : 0 .. MEMBER_COUNT - 1)
+#define MATCHES(P, m) (m < MEMBER_COUNT && P(m % MEMBER_COUNT))
+#define COUNT_MEMBERS(P) (MATCHES(P, 0) + MATCHES(P, 1) + MATCHES(P, 2) + MATCHES(P, 3) + MATCHES(P, 4) + MATCHES(P, 5))
+#define MATCHES_IN(set, P, m) (MATCHES(P, m) && HAS_BIT(member[m % MEMBER_COUNT].voter_sets, set))
+#define COUNT_VOTERS(set, P) (MATCHES_IN(set, P, 0) + MATCHES_IN(set, P, 1) + MATCHES_IN(set, P, 2) + \
+  MATCHES_IN(set, P, 3) + MATCHES_IN(set, P, 4) + MATCHES_IN(set, P, 5))
+
+#define SELF member[self]
+#define PEER member[peer]
+#define SENT_LOG sent_log[SELF.promise]
+#define FIRST_BATCH_OF(epoch) BIT((epoch - 1) * 2)
+#define FIRST_VERSION_OF(epoch) ((epoch - 1) * VERSIONS_PER_EPOCH + 1)
+#define EPOCH_OF(version) ((version - 1) / VERSIONS_PER_EPOCH + 1)
+
+/* ---- Quorums, in the membership of `self` ---- */
+
+#define OLD_SET old_set[SELF.version]
+#define NEW_SET new_set[SELF.version]
+#define IS_JOINT (OLD_SET != NEW_SET)
+#define SIZE(set) (plan[plan_index[set]] / 10)
+#define QUORUM(set) (plan[plan_index[set]] % 10)
+#define HAS_SOLE_VOTER(version) (SIZE(old_set[version]) == 1 && SIZE(new_set[version]) == 1)
+#define IS_VOTER(m) (member[m].voter_sets & (BIT(OLD_SET) | BIT(NEW_SET)))
+
+#define IS_QUORUM_OF(set, P) (COUNT_VOTERS(set, P) >= QUORUM(set) - OMITS(WRITE_QUORUM))
+#define IS_WRITE_QUORUM(P) (IS_QUORUM_OF(OLD_SET, P) && IS_QUORUM_OF(NEW_SET, P))
+#define HAS_CONFIRMED_LOG(m) HAS_BIT(member[m].confirmed_log, SELF.promise)
+#define HAS_CONFIRMED_CHANGE(m) HAS_BIT(member[m].confirmed_change, SELF.promise)
+#define HAS_CONFIRMED_READ(m) HAS_BIT(member[m].confirmed_read, SELF.promise)
+
+#define HAS_VOTED(m) (member[m].supported & SELF.nonce)
+#define HAS_VOTED_WITH_TIP(m) (HAS_VOTED(m) && member[m].log > 0)
+#define HAS_VOTED_WHILE_ADMITTED(m) (member[m].supported_while_admitted & SELF.nonce)
+/* Unadmitted voters must share two members with every write quorum, because one may have an old disk. */
+#define IS_ELECTED_BY(set) (COUNT_VOTERS(set, HAS_VOTED_WHILE_ADMITTED) >= QUORUM(set) || \
+  COUNT_VOTERS(set, HAS_VOTED) >= QUORUM(set) + (SIZE(set) > 1 && SIZE(set) + 1 == 2 * QUORUM(set)) && \
+  COUNT_VOTERS(set, HAS_VOTED_WITH_TIP) > SIZE(set) - QUORUM(set))
+
+#define IS_WITNESS(m) (member[m].supported & PEER.nonce)
+#define HAS_WITNESSES_IN(set) (COUNT_VOTERS(set, IS_WITNESS) + OMITS(READMISSION_WITNESS) > SIZE(set) - QUORUM(set))
+
+/* ---- Roles and nonces ---- */
+
+inline create_nonce(m) {
+  bit_mask = 0;
+  FOR_EACH_MEMBER(i) { SET_BITS(bit_mask, member[i].nonce) }
+  member[m].nonce = (bit_mask + 1) & ~bit_mask
+}
+
+inline release_nonce(m) {
+  FOR_EACH_MEMBER(i) {
+    CLEAR_BITS(member[i].supported, member[m].nonce);
+    CLEAR_BITS(member[i].supported_while_admitted, member[m].nonce)
+  }
+  member[m].nonce = 0; member[m].required_log = 0
+}
+
+/* VOTE_CONFIRMATION: a vote counts only while the same process has the same promise. */
+inline withdraw_vote(m) {
+  FOR_EACH_MEMBER(i) {
+    bit_mask = (member[i].role == CANDIDATE && !OMITS(VOTE_CONFIRMATION) -> member[i].nonce : 0);
+    CLEAR_BITS(member[m].supported, bit_mask); CLEAR_BITS(member[m].supported_while_admitted, bit_mask)
+  }
+}
+
+inline become_follower(m) {
+  bit_mask = (member[m].role == LEADER) << member[m].promise;
+  FOR_EACH_MEMBER(i) {
+    CLEAR_BITS(member[i].confirmed_log, bit_mask); CLEAR_BITS(member[i].confirmed_change, bit_mask);
+    CLEAR_BITS(member[i].confirmed_read, bit_mask)
+  }
+  if :: bit_mask -> retained_log[member[m].promise] = 0 :: else fi;
+  release_nonce(m);
+  member[m].role = FOLLOWER
+}
+
+inline store_promise(m, epoch) {
+  withdraw_vote(m); become_follower(m); member[m].promise = epoch
+}
+
+inline admit_member(m) {
+  if :: OMITS(READMISSION_NONCE) && member[m].role == FOLLOWER :: else -> release_nonce(m) fi;
+  member[m].is_admitted = 1; member[m].has_lost_data = 0
+}
+
+/* ---- Following ---- */
+
+/* SOLE_VOTER_FENCE: a sole voter may be an old image of a member of a larger group. */
+#define REFUSES_SOLE_VOTER (HAS_SOLE_VOTER(chosen_version) && SIZE(NEW_SET) > 1 && !OMITS(SOLE_VOTER_FENCE))
+#define MAY_STORE_MEMBERSHIP (new_set[chosen_version] > 0 && !REFUSES_SOLE_VOTER)
+
+/* MEMBERSHIP_GOSSIP: any later membership may arrive, from any sender. It is also its leader's fence. */
+inline store_membership() {
+  printf("%c stores version %d\n", name[self], chosen_version);
+  if
+  :: EPOCH_OF(chosen_version) >= SELF.promise -> store_promise(self, EPOCH_OF(chosen_version))
+  :: else -> become_follower(self)
+  fi;
+  SELF.version = chosen_version
+}
+
+#define FOLLOWS(m, epoch) (EPOCH_OF(member[m].version) == epoch && (member[m].promise == epoch || OMITS(FENCING)))
+#define OFFERED_LOG sent_log[EPOCH_OF(SELF.version)]
+#define MAY_SYNC_LOG (FOLLOWS(self, EPOCH_OF(SELF.version)) && SELF.log != OFFERED_LOG)
+
+/* Appends one batch, or replaces a diverged or damaged log by a file transfer. The leader's own sync is this step too. */
+inline sync_log() {
+  bit_mask = OFFERED_LOG & ~SELF.log;
+  if
+  :: SELF.log > 0 && CONTAINS(OFFERED_LOG, SELF.log) -> SET_BITS(SELF.log, bit_mask & -bit_mask)
+  :: else -> SELF.log = (OMITS(ATOMIC_INSTALLATION) -> 1 : OFFERED_LOG & 2 * FIRST_BATCH_OF(EPOCH_OF(SELF.version)) - 1)
+  fi;
+  printf("%c syncs log %d\n", name[self], SELF.log)
+}
+
+/* ---- Membership changes ---- */
+
+inline publish_membership(next_version, next_old_set, next_new_set) {
+  chosen_version = next_version;
+  old_set[chosen_version] = next_old_set; new_set[chosen_version] = next_new_set;
+  SELF.version = chosen_version;
+  retained_log[SELF.promise] = (IS_JOINT && !OMITS(RETAINED_LOG) -> SENT_LOG : 0);
+  FOR_EACH_MEMBER(j) {
+    CLEAR_BITS(member[j].confirmed_change, BIT(SELF.promise));
+    if :: FOLLOWS(j, SELF.promise) -> release_nonce(j) :: else fi
+  }
+  printf(", with version %d\n", SELF.version)
+}
+
+#define NEXT_PLAN plan[plan_index[NEW_SET] + 1]
+#define IS_CHOSEN(m) HAS_BIT(chosen_members, m)
+#define KEPT_VOTER_COUNT \
+  ((NEXT_PLAN / 10 < SIZE(NEW_SET) -> NEXT_PLAN / 10 : SIZE(NEW_SET)) - (NEXT_PLAN == plan[plan_index[NEW_SET]]))
+#define MAY_START_CHANGE \
+  (SELF.role == LEADER && !IS_JOINT && IS_VOTER(self) && NEXT_PLAN > 0 && last_set <= MAX_CHANGE_COUNT)
+#define IS_PLANNED_CHANGE \
+  (IS_CHOSEN(self) && COUNT_MEMBERS(IS_CHOSEN) == NEXT_PLAN / 10 && COUNT_VOTERS(NEW_SET, IS_CHOSEN) == KEPT_VOTER_COUNT)
+
+/* A demotion, promotion, addition, removal or replacement. The affected member may be in any state. */
+inline start_change() {
+  printf("%c starts a change to ", name[self]);
+  last_set++;
+  plan_index[last_set] = plan_index[NEW_SET] + 1;
+  FOR_EACH_MEMBER(i) {
+    if :: IS_CHOSEN(i) -> SET_BITS(member[i].voter_sets, BIT(last_set)); printf("%c", name[i]) :: else fi
+  }
+  if
+  :: OMITS(JOINT_MEMBERSHIP) -> publish_membership(SELF.version + 1, last_set, last_set)
+  :: else -> publish_membership(SELF.version + 1, NEW_SET, last_set)
+  fi
+}
+
+#define MAY_END_CHANGE (SELF.role == LEADER && IS_JOINT && IS_WRITE_QUORUM(HAS_CONFIRMED_CHANGE))
+
+inline end_change() {
+  printf("%c ends the change", name[self]);
+  publish_membership(SELF.version + 1, NEW_SET, NEW_SET)
+}
+
+/* ---- Elections ---- */
+
+#define RANK(version) (OMITS(VERSION_RENEWAL) && version == FIRST_VERSION_OF(EPOCH_OF(version)) -> \
+  inherited_version[EPOCH_OF(version)] : version)
+#define HAS_LATER_VERSION(m) (RANK(member[m].version) > RANK(SELF.version))
+#define HAS_CONSENT_OF_PEERS (COUNT_MEMBERS(HAS_LATER_VERSION) == 0 || !HAS_PEER_FLAG || OMITS(SOLE_VOTER_PEERS))
+#define MAY_START_CAMPAIGN (!HAS_BIT(used_counters, chosen_epoch) && (!HAS_SOLE_VOTER(SELF.version) || HAS_CONSENT_OF_PEERS))
+
+inline count_vote(m) {
+  SET_BITS(member[m].supported, SELF.nonce);
+  SET_BITS(member[m].supported_while_admitted, (member[m].is_admitted || OMITS(VOTER_ADMISSION) -> SELF.nonce : 0))
+}
+
+inline start_campaign() {
+  printf("%c campaigns for epoch %d\n", name[self], chosen_epoch);
+  SET_BITS(used_counters, !REPEATS_COUNTERS << chosen_epoch);
+  store_promise(self, chosen_epoch); SELF.role = CANDIDATE; create_nonce(self); count_vote(self)
+}
+
+#define MAY_GRANT_VOTE (peer != self && IS_VOTER(peer) && PEER.promise < SELF.promise + OMITS(SINGLE_VOTE) && \
+  (!HAS_LATER_VERSION(peer) || OMITS(VERSION_CHECK)))
+
+inline grant_vote() {
+  printf("%c votes for %c\n", name[peer], name[self]);
+  store_promise(peer, SELF.promise); PEER.version = SELF.version; count_vote(peer)
+}
+
+/* Two leaders of one counter are no wrong answer by themselves, so the other mutations must violate more. */
+#define MAY_BECOME_LEADER (SELF.role == CANDIDATE && (SENT_LOG == 0 || OMITS(NO_RULE) || OMITS(SINGLE_VOTE)) && \
+  IS_ELECTED_BY(OLD_SET) && (IS_ELECTED_BY(NEW_SET) || OMITS(JOINT_ELECTION)))
+
+inline become_leader() {
+  printf("%c leads epoch %d", name[self], SELF.promise);
+  assert(SENT_LOG == 0);
+  FOR_EACH_MEMBER(i) {
+    SELF.log = (HAS_VOTED(i) && member[i].log > SELF.log && !OMITS(LOG_ADOPTION) -> member[i].log : SELF.log)
+  }
+  SENT_LOG = SELF.log | (OMITS(FIRST_BATCH) -> 0 : FIRST_BATCH_OF(SELF.promise));
+  admit_member(self);
+  SELF.role = LEADER;
+  inherited_version[SELF.promise] = (OMITS(VERSION_RENEWAL) -> RANK(SELF.version) : 0);
+  publish_membership(FIRST_VERSION_OF(SELF.promise), OLD_SET, NEW_SET)
+}
+
+/* ---- Leading ---- */
+
+#define SECOND_BATCH (2 * FIRST_BATCH_OF(SELF.promise))
+#define MAY_SEND_BATCH (SELF.role == LEADER && SELF.promise <= MAX_WRITING_EPOCH && SENT_LOG < SECOND_BATCH)
+
+inline send_batch() {
+  FOR_EACH_MEMBER(i) { CLEAR_BITS(member[i].confirmed_log, BIT(SELF.promise)) }
+  SET_BITS(SENT_LOG, SECOND_BATCH);
+  printf("%c sends log %d\n", name[self], SENT_LOG)
+}
+
+#define IS_CURRENT(m) (FOLLOWS(m, SELF.promise) && (member[m].version == SELF.version || OMITS(READMISSION_VERSION)))
+
+inline advance_readmission() {
+  if
+  :: PEER.nonce == 0 -> create_nonce(peer); PEER.required_log = (OMITS(READMISSION_SENT_TIP) -> SELF.log : SENT_LOG)
+  :: else
+  fi;
+  FOR_EACH_MEMBER(i) { SET_BITS(member[i].supported, (i != peer && IS_CURRENT(i) -> PEER.nonce : 0)) }
+  if
+  :: HAS_WITNESSES_IN(OLD_SET) && HAS_WITNESSES_IN(NEW_SET) && PEER.log > 0 &&
+     (CONTAINS(PEER.log, PEER.required_log) || OMITS(READMISSION_CATCH_UP)) ->
+     admit_member(peer); printf("%c admits %c\n", name[self], name[peer])
+  :: else
+  fi
+}
+
+/* Only a read that would be stale collects confirmations, since no other can violate the assertion. */
+inline receive_confirmations() {
+  SET_BITS(PEER.confirmed_log, ((PEER.is_admitted || OMITS(APPEND_ADMISSION)) && PEER.log == SENT_LOG) << SELF.promise);
+  SET_BITS(PEER.confirmed_read, ((PEER.is_admitted || OMITS(READ_ADMISSION)) && !CONTAINS(SENT_LOG, acknowledged)) << SELF.promise);
+  SET_BITS(PEER.confirmed_change, (IS_JOINT && (PEER.is_admitted || OMITS(JOINT_ADMISSION)) &&
+    (PEER.version == SELF.version || OMITS(JOINT_VERSION)) && CONTAINS(PEER.log, retained_log[SELF.promise])) << SELF.promise)
+}
+
+/* SOLE_VOTER_WAIT: until its first change has ended, no peer need know that the sole voter's image is old. */
+#define HAS_GROWN (SIZE(OLD_SET) > 1 || OMITS(SOLE_VOTER_WAIT) && IS_JOINT)
+#define MAY_SERVE (HAS_GROWN && (HAS_PEER_FLAG || SELF.promise == 1))
+#define IS_LOG_DURABLE (IS_WRITE_QUORUM(HAS_CONFIRMED_LOG) || OMITS(JOINT_WRITES) && IS_QUORUM_OF(OLD_SET, HAS_CONFIRMED_LOG))
+
+inline answer_clients() {
+  if
+  :: !CONTAINS(acknowledged, SENT_LOG) && IS_LOG_DURABLE ->
+     printf("%c acknowledges log %d\n", name[self], SENT_LOG);
+     assert(CONTAINS(SENT_LOG, acknowledged));
+     acknowledged = SENT_LOG
+  :: else
+  fi;
+  if
+  :: HAS_CONFIRMED_READ(self) && (IS_WRITE_QUORUM(HAS_CONFIRMED_READ) || OMITS(READ_CONFIRMATION)) ->
+     printf("%c answers a read from log %d\n", name[self], SENT_LOG);
+     assert(CONTAINS(SENT_LOG, acknowledged))
+  :: else
+  fi
+}
+
+/* Replies only enable further steps, so a leader that gets each at once can do all that a slower one can. */
+inline receive_replies() {
+  FOR_EACH_MEMBER(peer) {
+    if :: !PEER.is_admitted && IS_CURRENT(peer) -> advance_readmission() :: else fi;
+    if :: FOLLOWS(peer, SELF.promise) -> receive_confirmations() :: else fi
+  }
+  if :: MAY_SERVE -> answer_clients() :: else fi
+}
+
+/* ---- Faults ---- */
+
+#define HAS_LOST_DATA(m) member[m].has_lost_data
+/* The guarantee of a store that begins with one voter begins with the first acknowledgement by several. */
+#define IS_REPLICATED (SIZE(1) > 1 || acknowledged > 1)
+#define MAY_LOSE_DATA \
+  (SELF.has_lost_data || IS_REPLICATED && loss_count != MAX_LOSS_COUNT && COUNT_MEMBERS(HAS_LOST_DATA) == 0)
+
+inline restart_member() {
+  printf("%c restarts\n", name[self]);
+  if :: OMITS(READMISSION_NONCE) && SELF.required_log > 0 :: else -> store_promise(self, SELF.promise) fi;
+  SELF.is_admitted = SELF.is_admitted && OMITS(VOLATILE_ADMISSION)
+}
+
+/* Sets one field on the disk to an earlier value. A series of these steps gives any old image, or a log without a tip. */
+inline lose_data(field, earlier_value) {
+  restart_member();
+  loss_count = loss_count + (MAX_LOSS_COUNT > 0 && !SELF.has_lost_data);
+  SELF.has_lost_data = 1;
+  field = earlier_value;
+  printf("%c has an old disk with promise %d, version %d and log %d\n", name[self], SELF.promise, SELF.version, SELF.log)
+}
+
+#define HAS_UNUSED_PROMISE (EPOCH_OF(SELF.version) < SELF.promise && SELF.log < FIRST_BATCH_OF(SELF.promise))
+
+inline roll_back_promise() {
+  chosen_epoch = SELF.promise - 1;
+  lose_data(SELF.promise, chosen_epoch)
+}
+
+inline roll_back_version() {
+  for (j : 1 .. SELF.version - 1) { chosen_version = (new_set[j] > 0 -> j : chosen_version) }
+  lose_data(SELF.version, chosen_version)
+}
+
+/* The earlier log is any that has existed, even a diverged one. */
+#define LOG_ENDING_AT(index) (sent_log[index / 2 + 1] & 2 * BIT(index) - 1)
+inline roll_back_log() {
+  for (j : 0 .. 2 * MAX_EPOCH - 1) {
+    chosen_log = (chosen_log < LOG_ENDING_AT(j) && LOG_ENDING_AT(j) < SELF.log -> LOG_ENDING_AT(j) : chosen_log)
+  }
+  lose_data(SELF.log, chosen_log)
+}
+
+/* No voter set has the new ID, so an empty disk need not wait for another member's readmission. */
+inline empty_disk() {
+  printf("%c has an empty disk\n", name[self]);
+  empty_disk_count++;
+  store_promise(self, 1);
+  SELF.is_admitted = 0; SELF.version = 1; SELF.log = 1;
+  SELF.confirmed_log = 0; SELF.confirmed_change = 0; SELF.confirmed_read = 0;
+  SELF.voter_sets = (OMITS(NEW_DIRECTORY_ID) -> SELF.voter_sets : 0)
+}
+
+/* ---- The search ---- */
+
+inline create_group() {
+  old_set[1] = 1; new_set[1] = 1; sent_log[1] = 1; acknowledged = 1;
+  FOR_EACH_MEMBER(i) {
+    name[i] = 'A' + i;
+    member[i].voter_sets = (i < SIZE(1)) << 1;
+    member[i].log = 1; member[i].promise = 1; member[i].version = 1; member[i].is_admitted = 1
+  }
+  member[0].role = LEADER
+}
+
+inline sort_members() {
+  c_code {
+    for (int end = 1; end < MEMBER_COUNT; end++)
+      for (int k = end; k > 0 && memcmp(&now.member[k - 1], &now.member[k], sizeof(struct Member)) > 0; k--) {
+        struct Member moved_member = now.member[k];
+        uchar moved_name = name[k];
+        now.member[k] = now.member[k - 1], now.member[k - 1] = moved_member;
+        name[k] = name[k - 1], name[k - 1] = moved_name;
+      }
+  }
+}
+
+/* `check` requires this line, so that bounds in which the group cannot progress do not pass unnoticed. */
+#define HAS_COMPLETED_PLAN(m) (member[m].role == LEADER && acknowledged >= FIRST_BATCH_OF(MAX_EPOCH) && \
+  member[m].promise == MAX_EPOCH && plan[plan_index[old_set[member[m].version]] + 1] == 0)
+inline report_completed_plan() {
+  c_code { static int is_reported; if (!is_reported) is_reported = puts("the last epoch serves with the last voter set"); }
+}
+
+#define HAS_ACKNOWLEDGED_LOG(m) CONTAINS(member[m].log, acknowledged)
+#define STEP(condition, action) d_step { condition -> action; skip }
+/* For a condition on parameters that are already chosen: blocking would store the state with them. */
+#define TRY_STEP(condition, action) if :: STEP(condition, action) :: else -> goto reset_parameters fi
+
+active proctype run_group() {
+  d_step { create_group() }
+  do
+  :: atomic {
+       do :: self < MEMBER_COUNT - 1 -> self++ :: break od;
+       if
+       :: SELF.version < MAX_VERSION ->
+          select(chosen_version : SELF.version + 1 .. MAX_VERSION);
+          TRY_STEP(MAY_STORE_MEMBERSHIP, store_membership())
+       :: STEP(MAY_SYNC_LOG, sync_log())
+       :: SELF.promise < MAX_EPOCH && IS_VOTER(self) ->
+          select(chosen_epoch : SELF.promise + 1 .. MAX_EPOCH);
+          TRY_STEP(MAY_START_CAMPAIGN, start_campaign())
+       :: SELF.role == CANDIDATE ->
+          select(peer : 0 .. MEMBER_COUNT - 1);
+          TRY_STEP(MAY_GRANT_VOTE, grant_vote())
+       :: STEP(MAY_BECOME_LEADER, become_leader())
+       :: STEP(MAY_SEND_BATCH, send_batch())
+       :: MAY_START_CHANGE ->
+          select(chosen_members : 1 .. BIT(MEMBER_COUNT) - 1);
+          TRY_STEP(IS_PLANNED_CHANGE, start_change())
+       :: STEP(MAY_END_CHANGE, end_change())
+       :: STEP(HAS_INTACT_RESTARTS, restart_member())
+       :: STEP(MAY_LOSE_DATA && HAS_UNUSED_PROMISE, roll_back_promise())
+       :: STEP(MAY_LOSE_DATA && SELF.version > 1, roll_back_version())
+       :: STEP(MAY_LOSE_DATA && SELF.log > 0, roll_back_log())
+       :: STEP(empty_disk_count < MAX_EMPTY_DISK_COUNT, empty_disk())
+       :: else
+       fi;
+       d_step {
+         FOR_EACH_MEMBER(self) { if :: SELF.role == LEADER -> receive_replies() :: else fi }
+         assert(COUNT_MEMBERS(HAS_ACKNOWLEDGED_LOG) > 0 || empty_disk_count > 0);
+         if :: COUNT_MEMBERS(HAS_COMPLETED_PLAN) > 0 -> report_completed_plan() :: else fi;
+         sort_members()
+       }
+reset_parameters:
+       self = 0;
+       d_step { peer = 0; chosen_epoch = 0; chosen_version = 0; chosen_log = 0; chosen_members = 0 }
+     }
+  od
+}

@@ -270,6 +270,19 @@ pub async fn restore_store(
     Ok(CopyReport { truncation, ..report })
 }
 
+/// [`restore_store`], with the store ID of [`crate::derive_rehearsal_id`].
+pub async fn restore_rehearsal_store(
+    environment: &Environment,
+    backup_directory: &Path,
+    data_directory: &Path,
+    progress: &TransferProgress,
+) -> Result<CopyReport> {
+    let (source, mut snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
+    crate::rehearsal::convert_to_rehearsal(&mut snapshot);
+    let report = restore_snapshot(environment, (source, snapshot), data_directory, progress).await?;
+    Ok(CopyReport { truncation, ..report })
+}
+
 /// Opens the backup of a single store. Also returns a description of the damage, if the snapshot ends at it. Blocks.
 async fn open_intact_prefix(
     environment: &Environment,

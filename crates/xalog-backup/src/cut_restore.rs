@@ -1,4 +1,4 @@
-//! Restores one store of a fleet backup: copies it, decides its branches in doubt, and accepts the loss.
+//! Restores one store of a fleet backup: copies it, decides its branches in doubt, and starts a timeline.
 //!
 //! The store cannot serve before the last step, so no transaction manager can presume an abort first.
 
@@ -6,28 +6,24 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use xalog_engine::{
-    Engine, EngineOptions, Failure, RecoveryProgress, mirroring::FIRST_VOTE_TIME_PROPERTY,
-    offline::OfflineStore, use_reserve,
-};
-use xalog_log::{Incarnation, Log, Manifest, StoreId};
+use xalog_engine::{Engine, EngineOptions, Failure, RecoveryProgress, offline::OfflineStore};
+use xalog_log::{Cut, Incarnation, Log, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
 use xalog_replication::{
-    accept_data_loss,
     error::{MirrorError, Result},
     fail,
     protocol::run_blocking,
     replica::Replica,
-    restore_record::{
-        COPIED_CUT_PROPERTY, EARLIER_RESTORES_PROPERTY, RESOLVED_CUT_PROPERTY, RESTORE_TIME_PROPERTY,
-        RESTORED_CUT_PROPERTY,
-    },
+    start_timeline,
     state::{ReplicaState, Role},
     transfer::TransferProgress,
 };
 
-use crate::backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot};
+use crate::{
+    backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot},
+    rehearsal::{convert_to_rehearsal, derive_rehearsal_id},
+};
 
 /// The decisions of a fleet restore that can share one sync.
 const CONCURRENT_DECISION_COUNT: usize = 1024;
@@ -36,31 +32,16 @@ const RESTORE_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {
-    /// Equal for two stores only if they are restored from the same cut with the same decisions. It has no spaces.
-    pub name: String,
+    /// See [`Cut::id`].
+    pub cut_id: String,
     pub fleet_store_ids: Vec<StoreId>,
     pub store_id: StoreId,
     pub incarnation: u64,
     pub last_sequence: u64,
     /// A `Commit` or a `Rollback` for each branch in doubt.
     pub decisions: Vec<Request>,
-}
-
-/// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.
-fn record_restore(environment: &Environment, data_directory: &Path, fields: &str) -> Result<()> {
-    let replica = Replica::open(&use_reserve(environment, data_directory), data_directory)?;
-    let (directory, _) = replica.require_log()?;
-    directory.set_property(EARLIER_RESTORES_PROPERTY, None)?;
-    directory
-        .set_property(RESTORE_TIME_PROPERTY, Some(&environment.scheduler.get_unix_time_ms().to_string()))?;
-    directory.set_property(RESTORED_CUT_PROPERTY, Some(fields))?;
-    // Only the stores of a cut are compared by their first votes.
-    Ok(directory.set_property(FIRST_VOTE_TIME_PROPERTY, (!fields.is_empty()).then_some(""))?)
-}
-
-/// Records that the store need not match the others of any fleet restore up to now. Blocks.
-pub fn detach_from_cut(environment: &Environment, data_directory: &Path) -> Result<()> {
-    record_restore(environment, data_directory, "")
+    /// The result has other store IDs than these, which are the backup's.
+    pub is_rehearsal: bool,
 }
 
 async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
@@ -121,15 +102,9 @@ async fn decide_branches(
     let open_engine =
         move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
     let engine = run_blocking(environment, open_engine).await?;
-    let write_decisions = async {
-        apply_decisions(&engine, decisions).await?;
-        // With a record of its own, this history has left the one that mirrors and members may still have. No
-        // startup then mistakes the cut for an old disk, and catches up with the commits that it discards.
-        Ok::<_, MirrorError>(engine.get_log().wait_until_durable(engine.request_batch()).await?)
-    };
     let result = tokio::select! {
         biased;
-        result = write_decisions => result,
+        result = apply_decisions(&engine, decisions) => result,
         () = wait_until_blocked_by_space(engine.get_log()) => Err(MirrorError::Refused(format!(
             "the volume of {data_directory:?} has no space for the log's next segment; free some space, and run \
              `xalog restore` again"
@@ -139,21 +114,43 @@ async fn decide_branches(
     result
 }
 
-/// Returns the manifest and the role of a directory into which `cut_name` has been copied, unless it has served since.
-fn find_earlier_copy(
+/// How far an earlier call of [`restore_cut`] has come.
+enum EarlierRestore {
+    Copied(Arc<Manifest>),
+    /// The timeline has started, but the directory lacks the role in which it may serve.
+    Decided,
+    Finished,
+}
+
+/// `tip` is the cut's incarnation and last sequence number. Returns `None` if the directory has served since.
+fn find_earlier_restore(
     environment: &Environment,
     data_directory: &Path,
-    cut_name: &str,
-    cut_incarnation: u64,
-) -> Result<Option<(Arc<Manifest>, Role)>> {
-    let state = ReplicaState::read(environment, data_directory)?;
-    let Some(role @ (Role::Restored | Role::Node)) = state.map(|state| state.role) else { return Ok(None) };
-    let manifest = Replica::open(environment, data_directory)?.get_manifest().filter(|manifest| {
-        let loss_bound = manifest.get_accepted_loss_bound();
-        let has_served = cut_incarnation < loss_bound && loss_bound < manifest.get_incarnation_floor();
-        !has_served && manifest.properties.get(COPIED_CUT_PROPERTY).is_some_and(|name| name == cut_name)
-    });
-    Ok(manifest.map(|manifest| (manifest, role)))
+    store_id: StoreId,
+    tip: (u64, u64),
+    cut: &Cut,
+) -> Result<Option<EarlierRestore>> {
+    let Some(role) = ReplicaState::read(environment, data_directory)?.map(|state| state.role) else {
+        return Ok(None);
+    };
+    let manifest = match role {
+        Role::Backup => None,
+        _ => Replica::open(environment, data_directory)?.get_manifest(),
+    };
+    let Some(manifest) = manifest.filter(|manifest| manifest.store_id == store_id) else { return Ok(None) };
+    if let Some(copied_tip) = manifest.timelines.unfinished_cut {
+        return Ok((copied_tip == tip).then_some(EarlierRestore::Copied(manifest)));
+    }
+    let has_served = manifest.get_accepted_loss_bound() < manifest.get_incarnation_floor();
+    match manifest.timelines.get_current_cut().filter(|_| !has_served) {
+        None => Ok(None),
+        Some(own_cut) if own_cut.id != cut.id => fail!(
+            Refused,
+            "{data_directory:?} was restored from another cut or with other decisions; use an empty directory"
+        ),
+        Some(_) if role == Role::Restored => Ok(Some(EarlierRestore::Decided)),
+        Some(_) => Ok(Some(EarlierRestore::Finished)),
+    }
 }
 
 /// Makes `data_directory` a store that may serve. Resumes an interrupted call, and does nothing after a complete one.
@@ -162,61 +159,45 @@ pub async fn restore_cut(
     environment: &Environment,
     backup_directory: &Path,
     data_directory: &Path,
-    StoreCut { name, fleet_store_ids, store_id, incarnation, last_sequence, decisions }: StoreCut,
+    store_cut: StoreCut,
     progress: &TransferProgress,
 ) -> Result<Vec<String>> {
-    let cut_name = format!("{store_id} {incarnation} {last_sequence}");
-    // The checksum tells a repetition from a call with other decisions.
-    let commit_flags: Vec<u8> =
-        decisions.iter().map(|decision| matches!(decision, Request::Commit(_)).into()).collect();
-    let resolution_name = format!("{cut_name}/{:08x}", crc32c::crc32c(&commit_flags));
-    let fields =
-        Vec::from_iter([name].into_iter().chain(fleet_store_ids.iter().map(StoreId::to_string))).join(" ");
-    let (manifest, damage) = match find_earlier_copy(environment, data_directory, &cut_name, incarnation)? {
-        Some((manifest, Role::Restored)) => {
-            (manifest, list_damaged_segments(environment, data_directory).await?)
-        }
-        Some((manifest, _))
-            if manifest.properties.get(RESOLVED_CUT_PROPERTY) == Some(&resolution_name)
-                && manifest.properties.get(RESTORED_CUT_PROPERTY).is_none_or(|own| *own == fields) =>
-        {
-            return list_damaged_segments(environment, data_directory).await;
-        }
-        Some(_) => {
-            fail!(
-                Refused,
-                "{data_directory:?} was restored from another cut or with other decisions; use an empty directory"
-            )
-        }
-        None => {
-            let expected_tip = Some((store_id, incarnation, last_sequence));
-            let (source, mut snapshot) = open_backup(
-                &OfflineStore::create_salvage_overlay(environment),
-                backup_directory,
-                expected_tip,
-            )?;
-            // Installed together with the copy, which is thus never taken for the backup of a single store.
-            snapshot.manifest.properties.insert(COPIED_CUT_PROPERTY.into(), cut_name);
-            snapshot.manifest.properties.remove(RESOLVED_CUT_PROPERTY);
-            let manifest = Arc::new(snapshot.manifest.clone());
-            (
-                manifest,
-                restore_snapshot(environment, (source, snapshot), data_directory, progress).await?.damage,
-            )
-        }
+    let StoreCut { cut_id, fleet_store_ids, store_id, incarnation, last_sequence, decisions, is_rehearsal } =
+        store_cut;
+    let convert_id = |store_id| if is_rehearsal { derive_rehearsal_id(store_id) } else { store_id };
+    let cut = Cut {
+        id: cut_id,
+        store_ids: fleet_store_ids.into_iter().map(convert_id).collect(),
+        ..Cut::default()
     };
-    // After an interrupted `accept_data_loss`, another incarnation would look as if the store had served.
-    if manifest.properties.get(RESOLVED_CUT_PROPERTY) != Some(&resolution_name) {
-        decide_branches(environment, data_directory, &manifest, decisions).await?;
+    let tip = (incarnation, last_sequence);
+    let (step, damage) =
+        match find_earlier_restore(environment, data_directory, convert_id(store_id), tip, &cut)? {
+            Some(step) => (step, list_damaged_segments(environment, data_directory).await?),
+            None => {
+                let overlay = OfflineStore::create_salvage_overlay(environment);
+                let (source, mut snapshot) =
+                    open_backup(&overlay, backup_directory, Some((store_id, incarnation, last_sequence)))?;
+                // Installed together with the copy, which is thus never taken for the backup of a single store.
+                snapshot.manifest.timelines.unfinished_cut = Some(tip);
+                if is_rehearsal {
+                    convert_to_rehearsal(&mut snapshot);
+                }
+                let step = EarlierRestore::Copied(Arc::new(snapshot.manifest.clone()));
+                (
+                    step,
+                    restore_snapshot(environment, (source, snapshot), data_directory, progress).await?.damage,
+                )
+            }
+        };
+    match step {
+        EarlierRestore::Copied(manifest) => {
+            decide_branches(environment, data_directory, &manifest, decisions).await?
+        }
+        EarlierRestore::Decided => {}
+        EarlierRestore::Finished => return Ok(damage),
     }
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    let finish_restore = move || {
-        record_restore(&job_environment, &path, &fields)?;
-        Replica::open(&use_reserve(&job_environment, &path), &path)?
-            .require_log()?
-            .0
-            .set_property(RESOLVED_CUT_PROPERTY, Some(&resolution_name))?;
-        accept_data_loss(&job_environment, &path).map(|_| damage)
-    };
-    run_blocking(environment, finish_restore).await
+    run_blocking(environment, move || start_timeline(&job_environment, &path, Some(cut)).map(|_| damage))
+        .await
 }

@@ -2,8 +2,13 @@
 
 mod backup;
 mod cut_restore;
+mod fleet_check;
+mod rehearsal;
 
 pub use backup::{
-    BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_store,
+    BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_rehearsal_store,
+    restore_store,
 };
-pub use cut_restore::{StoreCut, detach_from_cut, restore_cut};
+pub use cut_restore::{StoreCut, restore_cut};
+pub use fleet_check::{CheckedStore, FleetCheckPlan, PlannedRecord, build_confirmation, plan_fleet_check};
+pub use rehearsal::derive_rehearsal_id;

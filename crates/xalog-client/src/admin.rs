@@ -52,9 +52,12 @@ impl AdminClient {
         self.convert_result(self.create_stub().await?.get_transaction(call).await)
     }
 
-    pub async fn record_restores(&self, restores: Vec<StoreRestore>) -> Result<NodeStatus, ClientError> {
-        let call = self.create_call(RecordRestoresRequest { restores }, Some(self.request_timeout));
-        self.convert_result(self.create_stub().await?.record_restores(call).await)
+    pub async fn record_timelines(
+        &self,
+        request: RecordTimelinesRequest,
+    ) -> Result<TimelineStatus, ClientError> {
+        let call = self.create_call(request, Some(self.request_timeout));
+        self.convert_result(self.create_stub().await?.record_timelines(call).await)
     }
 
     /// Has no timeout, but fails if the node stops answering pings.

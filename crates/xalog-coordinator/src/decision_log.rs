@@ -19,7 +19,7 @@ use crate::{
 /// Enough for a commit record with four participants.
 const RECORD_CAPACITY: usize = 128;
 
-/// A store's history point without its store ID. The default precedes every real point.
+/// A store's history point without its store ID and timelines. The default precedes every real point.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Point {
     pub incarnation: u64,
@@ -28,12 +28,13 @@ pub(crate) struct Point {
 
 impl Point {
     /// Returns `None` for the default.
-    pub fn to_history_point(self, store_id: [u8; 16]) -> Option<HistoryPoint> {
+    pub fn to_history_point(self, store_id: [u8; 16], timeline_ids: Vec<u64>) -> Option<HistoryPoint> {
         let Self { incarnation, synced_position } = self;
         (self != Self::default()).then(|| HistoryPoint {
             store_id: store_id.into(),
             incarnation,
             synced_position,
+            timeline_ids,
         })
     }
 }
@@ -74,6 +75,8 @@ pub(crate) enum Record {
     },
     /// Replaces the previous table. Durable before a pinned store takes part in a transaction.
     Pins(PinTable),
+    /// The `timeline_ids` of the store's newest point.
+    Timelines(StoreKey, Vec<u64>),
 }
 
 impl Record {
@@ -97,6 +100,7 @@ pub(crate) struct LoggedState {
     pins: Option<PinTable>,
     pub stores: BTreeMap<StoreKey, StoreRecord>,
     pub points: HashMap<StoreKey, Point>,
+    pub timeline_ids: HashMap<StoreKey, Vec<u64>>,
     pub retired_keys: Vec<StoreKey>,
     pub undelivered_commits: HashMap<TransactionId, SmallVec<[StoreKey; 4]>>,
 }
@@ -116,7 +120,8 @@ impl LoggedState {
                     self.retired_keys.push(key);
                 }
             }
-            Record::AcceptedLoss(key) => drop(self.points.remove(&key)),
+            Record::AcceptedLoss(key) => drop((self.points.remove(&key), self.timeline_ids.remove(&key))),
+            Record::Timelines(key, ids) => drop(self.timeline_ids.insert(key, ids)),
             Record::Commit { id, participants } => {
                 self.undelivered_commits.insert(id, participants.iter().map(|&(key, _)| key).collect());
                 self.advance_points(&participants);
@@ -132,6 +137,12 @@ impl LoggedState {
     pub fn get_pins(&self) -> PinTable {
         let list_pins = || self.stores.iter().map(|(&key, store)| (store.endpoint.clone(), key)).collect();
         self.pins.clone().unwrap_or_else(|| PinTable::new(list_pins()))
+    }
+
+    /// The newest point of the store, and its `timeline_ids`.
+    pub fn get_point(&self, key: StoreKey) -> (Point, Vec<u64>) {
+        let point = self.points.get(&key).copied().unwrap_or_default();
+        (point, self.timeline_ids.get(&key).cloned().unwrap_or_default())
     }
 
     fn advance_points(&mut self, points: &[(StoreKey, Point)]) {

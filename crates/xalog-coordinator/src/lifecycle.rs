@@ -109,11 +109,9 @@ async fn start_epoch(
 }
 
 fn restore_stores(state: LoggedState) -> StoreSet {
-    let create_store = |(key, record)| {
-        (key, Store::new(key, Some(record), state.points.get(&key).copied().unwrap_or_default()))
-    };
+    let create_store = |(key, record)| (key, Store::new(key, Some(record), state.get_point(key)));
     StoreSet {
-        stores: RwLock::new(state.stores.into_iter().map(create_store).collect()),
+        stores: RwLock::new(state.stores.clone().into_iter().map(create_store).collect()),
         retired_keys: state.retired_keys,
         queued_count: 0.into(),
     }
@@ -244,7 +242,10 @@ impl Coordinator {
         stores: &[StoreKey],
     ) -> Result<Vec<HistoryPoint>, OpenError> {
         let state = read_logged_state(directory).await?.unwrap_or_default();
-        let find_point = |key| state.points.get(key)?.to_history_point(state.stores.get(key)?.store_id);
+        let find_point = |key: &StoreKey| {
+            let (point, timeline_ids) = state.get_point(*key);
+            point.to_history_point(state.stores.get(key)?.store_id, timeline_ids)
+        };
         Ok(stores.iter().filter_map(find_point).collect())
     }
 

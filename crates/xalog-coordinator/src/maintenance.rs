@@ -16,6 +16,15 @@ fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
     shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()
 }
 
+fn record_timelines(shared: &Shared) {
+    for store in shared.stores.list_stores() {
+        let ids = store.list_timeline_ids();
+        if std::mem::replace(&mut *store.logged_timeline_ids.lock(), ids.clone()) != ids {
+            shared.append_record(&Record::Timelines(store.key, ids));
+        }
+    }
+}
+
 /// Appends the deferred commit records, and a `Delivered` record if a commit has finished or a point differs
 /// from `logged_points`. A one-phase commit or a read leaves no other trace by which to recognize an old disk.
 pub(crate) fn record_deliveries(shared: &Shared, logged_points: &mut Vec<(StoreKey, Point)>) {
@@ -26,6 +35,7 @@ pub(crate) fn record_deliveries(shared: &Shared, logged_points: &mut Vec<(StoreK
     // A full log keeps its records in memory.
     if !ids.is_empty() || (points != *logged_points && !shared.log.is_out_of_space()) {
         logged_points.clone_from(&points);
+        record_timelines(shared);
         shared.append_record(&Record::Delivered { ids, points });
     }
 }
@@ -45,6 +55,7 @@ fn append_snapshot(shared: &Shared) -> u64 {
     for store in shared.stores.list_stores() {
         if let Some(record) = &*store.record.lock() {
             append_record(Record::Store(record.clone()));
+            append_record(Record::Timelines(store.key, store.list_timeline_ids()));
         }
     }
     shared.table.visit_entries(|id, entry| {

@@ -36,6 +36,7 @@ pub(crate) struct Store {
     /// `None` for a store that only a `coordinator_context` has named so far.
     pub record: Mutex<Option<StoreRecord>>,
     logged_point: Point,
+    pub logged_timeline_ids: Mutex<Vec<u64>>,
     /// Set once an endpoint has answered with this store's ID.
     streams: OnceLock<Box<[Stream]>>,
     /// Transactions that need a request to this store. Their table entries say which.
@@ -58,11 +59,16 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(key: StoreKey, record: Option<StoreRecord>, logged_point: Point) -> Arc<Self> {
+    pub fn new(
+        key: StoreKey,
+        record: Option<StoreRecord>,
+        (logged_point, timeline_ids): (Point, Vec<u64>),
+    ) -> Arc<Self> {
         Arc::new(Self {
             key,
             record: Mutex::new(record),
             logged_point,
+            logged_timeline_ids: Mutex::new(timeline_ids),
             streams: OnceLock::new(),
             queue: Mutex::default(),
             releasable_ranges: Mutex::default(),
@@ -147,6 +153,13 @@ impl Store {
         self.get_streams().iter().map(Stream::get_point).fold(self.logged_point, Point::max)
     }
 
+    /// The `timeline_ids` of the newest point. A store accepts a point only from its own ancestry, so they only grow.
+    pub fn list_timeline_ids(&self) -> Vec<u64> {
+        let points = self.get_streams().iter().filter_map(|stream| stream.client.get_history_point());
+        let logged_ids = self.logged_timeline_ids.lock().clone();
+        points.fold(logged_ids, |ids, point| std::cmp::max_by_key(ids, point.timeline_ids, Vec::len))
+    }
+
     /// Returns the `served_scan_count` that a scan which starts after this call will reach.
     pub fn request_scan(&self) -> u64 {
         let request_count = self.scan_request_count.fetch_add(1, Ordering::SeqCst) + 1;
@@ -199,8 +212,10 @@ impl HandshakeHook for StoreHandshake {
     /// A stream's own point is not enough: an old disk may lack only what another stream saw.
     fn adjust_request(&self, request: &mut GetStoreInfoRequest) {
         request.session = Some(self.session.clone());
-        let point = self.store.upgrade().map(|store| store.get_newest_point());
-        if let Some(point) = point.and_then(|point| point.to_history_point(self.store_id)) {
+        if let Some(store) = self.store.upgrade()
+            && let Some(point) =
+                store.get_newest_point().to_history_point(self.store_id, store.list_timeline_ids())
+        {
             request.known_point = Some(point);
         }
     }
@@ -235,7 +250,7 @@ impl StoreSet {
         if let Some(store) = self.stores.read().get(&key) {
             return store.clone();
         }
-        self.stores.write().entry(key).or_insert_with(|| Store::new(key, None, Point::default())).clone()
+        self.stores.write().entry(key).or_insert_with(|| Store::new(key, None, Default::default())).clone()
     }
 
     pub fn enqueue_transaction(&self, key: StoreKey, id: TransactionId) {

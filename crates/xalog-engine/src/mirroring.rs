@@ -24,14 +24,8 @@ pub use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
     recovery::ownership::REPLICA_FILE_NAME,
     space::MirrorReserve,
-    xa::stale_mark::STALE_PROPERTY,
 };
 
-/// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations
-/// below 2^63 until 2094.
-pub const ACCEPTED_LOSS_ORIGIN_UNIX_S: i64 = 1_767_225_600;
-/// A manifest property. If it is empty, the engine sets it before its next vote, in milliseconds of Unix time.
-pub const FIRST_VOTE_TIME_PROPERTY: &str = "first-vote-time";
 pub(crate) const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leading fields of a checkpoint file.

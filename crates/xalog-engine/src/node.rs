@@ -21,7 +21,10 @@ use crate::{
     state::{State, retention::RetentionClock, values::ValueReader},
     status::counters::{Counters, RecoveryReport},
     store_view::StoreView,
-    xa::{commit_hold::CommitHolds, first_vote::FirstVote, stale_mark::StaleMark},
+    xa::{
+        commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
+        stale_mark::StaleMark,
+    },
 };
 
 pub(crate) struct Node {
@@ -37,7 +40,8 @@ pub(crate) struct Node {
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub commit_holds: CommitHolds,
-    pub first_vote: FirstVote,
+    pub known_timelines: KnownTimelines,
+    pub session_epochs: SessionEpochs,
     pub warm_up: WarmUp,
     pub staging_lock: Arc<tokio::sync::Mutex<()>>,
     pub index_repair: IndexRepair,

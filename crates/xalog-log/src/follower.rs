@@ -353,6 +353,7 @@ impl LogDirectory {
                 .retain(|own| source.incarnations.last().is_none_or(|last| last.id < own.id));
             manifest.incarnations.splice(0..0, source.incarnations.iter().copied());
             manifest.adopt_properties(source);
+            manifest.timelines.clone_from(&source.timelines);
         })?;
         self.release_files(removed_files)
     }

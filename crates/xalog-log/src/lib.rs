@@ -26,6 +26,7 @@ mod sealed_writer;
 mod segment;
 mod segment_scan;
 mod statistics;
+mod timeline;
 mod tuning;
 mod unbound_values;
 mod watermark;
@@ -47,14 +48,12 @@ pub use queue::Appended;
 pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};
-pub use replication::{
-    ACCEPTED_LOSS_PROPERTY, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, ReplicaSpace,
-    Replicator,
-};
+pub use replication::{LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, ReplicaSpace, Replicator};
 pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};
 pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
+pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, Timeline, Timelines};
 pub use tuning::SPARE_SEGMENT_COUNT;
 pub use watermark::Watermark;
 pub use writer::compute_segment_size;

@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    directory::LogDirectory, error::LogError, metadata_file, replication::ACCEPTED_LOSS_PROPERTY,
-    segment::SegmentId,
+    directory::LogDirectory, error::LogError, metadata_file, segment::SegmentId, timeline::Timelines,
 };
 
 /// The format version with which the log was created. Versions 1 and 2 did not record it; see
@@ -52,6 +51,7 @@ pub struct Incarnation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Manifest {
     pub store_id: StoreId,
     /// Every segment, with the length that its file had when it was listed.
@@ -64,6 +64,23 @@ pub struct Manifest {
     pub incarnations: Vec<Incarnation>,
     /// Durable settings of the log's user.
     pub properties: BTreeMap<String, String>,
+    /// The file has them as a property.
+    #[serde(skip)]
+    pub timelines: Timelines,
+}
+
+impl Serialize for Manifest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self.copy_with_timelines_property().as_ref().unwrap_or(self), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Manifest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut manifest = Self::deserialize(deserializer)?;
+        manifest.extract_timelines().map_err(serde::de::Error::custom)?;
+        Ok(manifest)
+    }
 }
 
 /// The high half of an incarnation ID, which is also an epoch. The low half is random.
@@ -92,6 +109,7 @@ impl Manifest {
                 crate::metadata_file::FORMAT_VERSION.to_string(),
             )]
             .into(),
+            timelines: Timelines::default(),
         }
     }
 
@@ -106,8 +124,7 @@ impl Manifest {
 
     /// Incarnations below this ID may belong to a history whose loss the operator accepted.
     pub fn get_accepted_loss_bound(&self) -> u64 {
-        let counter = self.properties.get(ACCEPTED_LOSS_PROPERTY).and_then(|value| value.parse::<u32>().ok());
-        u64::from(counter.unwrap_or(0)) << 32
+        self.timelines.ancestry.last().map_or(0, |timeline| timeline.incarnation_floor)
     }
 
     /// The ID that the next incarnation must follow.

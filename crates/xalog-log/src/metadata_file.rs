@@ -28,6 +28,14 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// Returns a copy of the intact file `bytes` whose value starts with `leading_bytes`. It keeps its format version.
+pub fn overwrite_leading_bytes(bytes: &[u8], leading_bytes: &[u8]) -> Vec<u8> {
+    let mut content = bytes[..bytes.len() - size_of::<u32>()].to_vec();
+    content[MAGIC.len() + size_of::<u32>()..][..leading_bytes.len()].copy_from_slice(leading_bytes);
+    content.extend(crc32c::crc32c(&content).to_le_bytes());
+    content
+}
+
 /// The length of the result of [`encode`].
 pub fn measure_length(value: &impl Serialize) -> usize {
     let length = postcard::experimental::serialized_size(value).expect("measuring cannot fail");

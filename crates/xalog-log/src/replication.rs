@@ -24,10 +24,6 @@ use crate::{
     segment::{Location, SegmentId},
 };
 
-/// The manifest property of a store whose operator accepted the loss of commits. Its value is an
-/// incarnation counter above every one of the lost history, from which new incarnations count.
-pub const ACCEPTED_LOSS_PROPERTY: &str = "accepted_loss";
-
 /// The writer takes no batch while this many are unconfirmed. A startup relies on the value to tell
 /// which records of a damaged log may have been acknowledged, so a release must not lower it.
 pub const MAX_UNCONFIRMED_BATCH_COUNT: usize = 32;

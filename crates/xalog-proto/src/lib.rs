@@ -45,6 +45,12 @@ impl GetStoreInfoRequest {
     }
 }
 
+impl TimelineStatus {
+    pub fn get_current_id(&self) -> u64 {
+        self.ancestry.last().map_or(0, |timeline| timeline.id)
+    }
+}
+
 impl RollbackResponse {
     /// Whether the branch has not committed, if the earliest request that could commit it is `request_age` old.
     pub fn proves_rollback(&self, request_age: Duration) -> bool {

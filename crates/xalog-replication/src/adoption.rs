@@ -1,15 +1,13 @@
 //! Before a node starts an epoch, it copies the latest log of those that have promised it.
 
 use tokio::time::Instant;
-use xalog_engine::mirroring::STALE_PROPERTY;
-use xalog_log::{LogTip, MIN_SEGMENT_SIZE};
+use xalog_log::{LogTip, MIN_SEGMENT_SIZE, STALE_PROPERTY};
 
 use crate::{
     error::{MirrorError, Result, fail},
     history::CONFLICT_ADVICE,
-    loss_record::LossRecord,
     node::MirroredNode,
-    protocol::{Link, Request, run_blocking},
+    protocol::{Link, Request},
     replica::Replica,
     startup::{Statuses, find_salt},
     transfer::{Pace, Transfer},
@@ -61,16 +59,13 @@ pub async fn adopt_latest_log(
     let best_tip = statuses.values().filter_map(|status| status.tip).max();
     let sources =
         statuses.iter().filter(|(_, status)| status.tip == best_tip && best_tip >= replica.get_tip());
-    let own_loss = replica.get_manifest().map(|manifest| LossRecord::from_manifest(&manifest));
-    let loss =
-        sources.clone().map(|(_, status)| status.loss.clone()).fold(own_loss.unwrap_or_default(), Ord::max);
     let mut result = Ok(());
     for (address, _) in sources {
         let Some(tip) = best_tip.filter(|tip| Some(*tip) > replica.get_tip()) else { break };
         let start_time = Instant::now();
         tracing::info!(address, last_record = tip.sequence, "catching up from a mirror");
-        result = copy_from_mirror(node, replica, destination, address, tip, &loss).await.map_err(|error| {
-            match error {
+        result =
+            copy_from_mirror(node, replica, destination, address, tip).await.map_err(|error| match error {
                 MirrorError::DamagedFile(name) => {
                     MirrorError::Incomplete(format!("{name} of mirror {address} is damaged"))
                 }
@@ -78,22 +73,12 @@ pub async fn adopt_latest_log(
                     MirrorError::Unreachable(format!("mirror {address}: {reason}"))
                 }
                 error => error,
-            }
-        });
+            });
         if result.is_ok() {
             tracing::info!(address, elapsed_ms = start_time.elapsed().as_millis() as u64, "caught up");
         }
     }
-    result?;
-    match replica
-        .get_log()
-        .filter(|(directory, _)| loss > LossRecord::from_manifest(&directory.get_manifest()))
-    {
-        Some((directory, _)) => {
-            run_blocking(&replica.files.environment, move || Ok(loss.save_if_later(&directory)?)).await
-        }
-        None => Ok(()),
-    }
+    result
 }
 
 async fn copy_from_mirror(
@@ -102,7 +87,6 @@ async fn copy_from_mirror(
     destination: &Link,
     address: &str,
     best_tip: LogTip,
-    loss: &LossRecord,
 ) -> Result<()> {
     let epoch = destination.epoch;
     let source = node.connect(address, epoch)?;
@@ -119,8 +103,7 @@ async fn copy_from_mirror(
         destination.append_batches(tip, MIN_SEGMENT_SIZE, batches).await?;
     }
     if replica.get_tip() < Some(best_tip) {
-        let (mut snapshot, _) = source.open_snapshot().await?;
-        loss.apply_if_later(&mut snapshot.manifest);
+        let (snapshot, _) = source.open_snapshot().await?;
         let connect =
             || Ok((Link::new(node.transport.connect_for_files(address)?, epoch), destination.clone()));
         Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &node.progress).await?;

@@ -123,6 +123,10 @@ impl MirrorSet {
         if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
             fail!(Refused, "it belongs to store {other_id}, not to store {store_id}");
         }
+        let timeline_id = self.engine.get_log().get_manifest().timelines.get_current_id();
+        if let Some(conflict) = status.find_timeline_conflict(timeline_id) {
+            fail!(Refused, "it {conflict}");
+        }
         if get_epoch_counter(status.promised_epoch) > get_epoch_counter(epoch) {
             fail!(
                 Superseded,

@@ -20,7 +20,6 @@ use crate::{
     error::{MirrorError, Result, fail},
     exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
-    loss_record::LossRecord,
     merged_calls::answer_merged_calls,
     node::MirroredNode,
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
@@ -392,7 +391,7 @@ impl Mirror {
             reached_tip: tip.or_else(|| self.replica.get_reached_tip()),
             salt: self.replica.get_identity().map(|identity| identity.salt),
             is_discarded: self.replica.is_discarded(),
-            loss: manifest.as_deref().map(LossRecord::from_manifest).unwrap_or_default(),
+            timeline_id: manifest.as_ref().map(|manifest| manifest.timelines.get_current_id()),
             incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
         }
     }

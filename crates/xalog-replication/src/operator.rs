@@ -2,27 +2,17 @@
 
 use std::path::Path;
 
-use xalog_engine::mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, STALE_PROPERTY};
 use xalog_engine::use_reserve;
-use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, REPLICATED_PROPERTY, StoreId, get_epoch_counter};
+use xalog_log::{Cut, LogError, LogTip, REPLICATED_PROPERTY, StoreId};
 use xalog_platform::Environment;
 
 use crate::{
     error::{Result, fail},
     mirror::open_in_role,
     replica::Replica,
-    restore_record::check_cut_resolved,
     split_brain::require_accepted_risk,
     state::{ReplicaState, Role},
 };
-
-/// The starts and elections that a lost history is assumed to have had at most.
-const MAX_LOST_START_COUNT: u64 = 1 << 20;
-/// The same for a clock that is behind an earlier loss. It is small because the counter is also the time of the loss,
-/// which a restore with a correct clock must exceed.
-const SLOW_CLOCK_COUNTER_STEP: u64 = 1 << 12;
-/// Quick starts after an accepted loss take the counter ahead of a correct clock, by one second each.
-const MAX_COUNTER_LEAD_S: u64 = 60;
 
 pub fn create_mirror(environment: &Environment, data_directory: &Path) -> Result<()> {
     if ReplicaState::read(environment, data_directory)?.is_some() {
@@ -107,35 +97,41 @@ pub fn drop_mirrors_offline(
     Ok((state.membership.version != Default::default()).then_some(remaining_addresses))
 }
 
-/// Lets a restored, stale or incomplete copy serve as it is. Returns its store and its last record.
-///
-/// Its incarnations continue from the clock, above those of the lost history. A client that
-/// remembers a lost point is refused by itself, and no longer marks the store stale.
+/// Fails for a copy that lacks the decisions of its cut. Neither an accepted loss nor a member can supply them.
+pub(crate) fn check_cut_resolved(replica: &Replica) -> Result<()> {
+    if replica.get_manifest().is_some_and(|manifest| manifest.timelines.unfinished_cut.is_some()) {
+        let directory = &replica.files.data_directory;
+        fail!(Refused, "{directory:?} is part of an unfinished fleet restore; run `xalog restore` again");
+    }
+    Ok(())
+}
+
+/// Lets a restored, stale or incomplete copy serve as it is, on a new timeline. Returns its store and its last record.
 pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Result<(StoreId, u64)> {
+    start_timeline(environment, data_directory, None)
+}
+
+/// [`accept_data_loss`], or with `cut` the last step of a fleet restore.
+pub fn start_timeline(
+    environment: &Environment,
+    data_directory: &Path,
+    cut: Option<Cut>,
+) -> Result<(StoreId, u64)> {
     let replica = Replica::open(&use_reserve(environment, data_directory), data_directory)?;
     let state = ReplicaState::read(environment, data_directory)?;
     if state.as_ref().is_some_and(|state| state.role == Role::Backup) {
         fail!(Refused, "{data_directory:?} holds a backup; `xalog restore` makes a data directory from it");
     }
     let (directory, tip) = replica.require_log()?;
-    check_cut_resolved(&replica)?;
-    let clock_counter =
-        (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
-    let floor_counter = get_epoch_counter(directory.get_manifest().get_incarnation_floor());
-    // A clock that is unset or slow does not exceed the starts of the lost history.
-    let counter_step = match clock_counter {
-        ..MAX_LOST_START_COUNT => MAX_LOST_START_COUNT,
-        _ if clock_counter + MAX_COUNTER_LEAD_S < floor_counter => SLOW_CLOCK_COUNTER_STEP,
-        _ => 1,
-    };
-    let counter = clock_counter.max(floor_counter + counter_step);
-    directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
-    directory.set_property(STALE_PROPERTY, None)?;
+    if cut.is_none() {
+        check_cut_resolved(&replica)?;
+    }
+    directory.start_timeline(tip.sequence, cut)?;
     if let Some(mut state) = state {
         if state.role == Role::Member {
             // With a new ID and a later version, it takes no part in the elections of its group.
             state = ReplicaState::new(environment, Role::Node);
-            state.membership.version = (counter << 32, 0);
+            state.membership.version = (directory.get_manifest().get_accepted_loss_bound(), 0);
         }
         leave_membership(&mut state);
         state.role = Role::Node;

@@ -15,7 +15,6 @@ use crate::{
     group::Heartbeat,
 };
 pub use crate::{
-    loss_record::LossRecord,
     snapshot::{FileEntry, Snapshot},
     space_report::SpaceReport,
     state::{Member, Membership, MembershipVersion},
@@ -164,7 +163,8 @@ pub struct ReplicaStatus {
     /// A node that had all of the copy's records has begun to replace it with a snapshot.
     pub is_discarded: bool,
     pub incarnations: Vec<Incarnation>,
-    pub loss: LossRecord,
+    /// `None` if the copy has no readable manifest.
+    pub timeline_id: Option<u64>,
     /// Random for each start of a group's member. `None` from a mirror, which never leads.
     pub process_id: Option<u64>,
     /// Random for each start of a member or a mirror. Its disk cannot be rolled back while this stays the same.
@@ -172,6 +172,15 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// The epochs and logs of two timelines are not comparable, so this precedes every such comparison.
+    pub fn find_timeline_conflict(&self, own_id: u64) -> Option<String> {
+        let other_id = self.timeline_id.filter(|other_id| *other_id != own_id)?;
+        Some(format!(
+            "is on timeline {other_id:016x}, not {own_id:016x}; {}",
+            crate::history::CONFLICT_ADVICE
+        ))
+    }
+
     pub fn has_joined(&self) -> bool {
         self.membership.contains_id(self.id)
     }

@@ -48,8 +48,6 @@ pub struct MirrorState {
     pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.
     pub cleaning_budget: Option<CleaningBudget>,
-    /// [`crate::restore_record::EARLIER_RESTORES_PROPERTY`] in the last snapshot that it has installed.
-    pub earlier_restores: Option<String>,
     /// The latest. Every session has one before its first batch.
     pub space_report: Option<Arc<SpaceReport>>,
     /// See [`ReplicaStatus::process_id`].

@@ -20,9 +20,9 @@ use crate::{
     former_mirror::check_former_members,
     history::check_histories,
     node::MirroredNode,
+    operator::check_cut_resolved,
     protocol::{Link, ReplicaStatus, Request},
     replica::Replica,
-    restore_record::check_cut_resolved,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
     tuning::{
@@ -291,7 +291,14 @@ impl Startup<'_> {
                  {found}, and a start with that --store-id replaces the node of that store",
                 self.replica.files.data_directory
             ),
-            _ => Ok(()),
+            _ => {
+                let timeline_id =
+                    self.replica.get_manifest().map(|manifest| manifest.timelines.get_current_id());
+                match timeline_id.and_then(|timeline_id| status.find_timeline_conflict(timeline_id)) {
+                    Some(conflict) => fail!(Incomplete, "{address} {conflict}"),
+                    None => Ok(()),
+                }
+            }
         }
     }
 

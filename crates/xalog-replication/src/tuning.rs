@@ -27,8 +27,6 @@ pub const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// How long `RecordRestores` waits for the other copies. Less than a command's default `--timeout`.
-pub const RESTORE_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A mirror answers a heartbeat only between appends, so this also limits one sync.

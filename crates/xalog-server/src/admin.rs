@@ -19,15 +19,14 @@ impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {
         let Snapshot { state, engine_status, metrics } = Snapshot::collect(&self.0).await;
         Response::new(NodeStatus {
-            restored_cut: engine_status
-                .as_ref()
-                .and_then(|status| xalog_replication::read_restored_cut(&status.properties)),
+            timeline: engine_status.as_ref().map(|status| status.timeline.clone()),
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             point: engine_status.as_ref().map(|status| HistoryPoint {
                 store_id: status.store_id.0.into(),
                 incarnation: status.incarnation,
                 synced_position: status.durable_sequence,
+                timeline_ids: status.timeline_ids.clone(),
             }),
             stale_reason: engine_status.and_then(|status| status.stale_reason).unwrap_or_default(),
             metrics: metrics.into_iter().map(|metric| (metric.name.into(), metric.value)).collect(),
@@ -113,18 +112,13 @@ impl Admin for AdminService {
         Ok(self.collect_status().await)
     }
 
-    async fn record_restores(
+    async fn record_timelines(
         &self,
-        call: Request<RecordRestoresRequest>,
-    ) -> Result<Response<NodeStatus>, Status> {
+        call: Request<RecordTimelinesRequest>,
+    ) -> Result<Response<TimelineStatus>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
-        let result = async {
-            xalog_replication::record_earlier_restores(&engine, call.into_inner().restores).await?;
-            xalog_replication::wait_for_restore_record_copies(&self.0.mirroring).await
-        };
-        let result = result.await;
-        result.map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;
-        Ok(self.collect_status().await)
+        let result = engine.record_timelines(call.get_ref()).await;
+        result.map(Response::new).map_err(|error| convert_to_status(*error))
     }
 
     async fn clean_log(&self, call: Request<CleanLogRequest>) -> Result<Response<NodeStatus>, Status> {

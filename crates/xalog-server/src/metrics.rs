@@ -95,6 +95,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
     list_metrics! {
         recovery_duration_seconds = status.recovery.duration.as_secs_f64(), "Time that the latest recovery took";
         recovery_replayed_bytes = status.recovery.replayed_bytes, "Log bytes that the latest recovery read";
+        restore_unconfirmed = u8::from(status.timeline.phase() == xalog_proto::RestorePhase::Unconfirmed), "1 while a store of a restored fleet refuses votes and commits";
         active_branches = status.active_count, "Branches that have started and not voted";
         oldest_active_age_seconds = status.oldest_active_age.unwrap_or_default().as_secs_f64(), "Age of the oldest active branch, or 0";
         in_doubt_branches = status.in_doubt_count, "Prepared branches that await their decision";

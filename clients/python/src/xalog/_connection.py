@@ -42,7 +42,7 @@ _fork_lock = threading.RLock()
 @dataclass(frozen=True)
 class _AcceptedStream:
     stream: Stream
-    incarnation: int
+    point: proto.HistoryPoint
 
 
 class Connection:
@@ -162,11 +162,11 @@ class _Worker:
         handshake, min_incarnation = self._build_probe(), 0
         if previous := connection.accepted:
             point = handshake.get_store_info.known_point
-            point.store_id, point.incarnation = connection.store_id, previous.incarnation
+            point.CopyFrom(previous.point)
             point.synced_position = previous.stream.synced_position
             # A deposed leader may answer before it knows, and would lack the point. If no later one was
             # found, the store may be an old copy, and the handshake decides.
-            min_incarnation = previous.incarnation if connection.attempt_error is None else 0
+            min_incarnation = point.incarnation if connection.attempt_error is None else 0
         while True:
             if members.is_group():
                 channel = self._start_search().find_leader(min_incarnation, self._should_continue)
@@ -188,7 +188,7 @@ class _Worker:
             if not response.HasField("error"):
                 members.reported_addresses = response.get_store_info.member_addresses
                 connection.store_id = response.get_store_info.point.store_id
-                return _AcceptedStream(stream, response.get_store_info.point.incarnation)
+                return _AcceptedStream(stream, response.get_store_info.point)
             self._release_stream()
             members.record_leader_hint(response.error)
             if not (response.error.retryable and members.is_group() and time.monotonic() < deadline):
@@ -230,7 +230,7 @@ class _Worker:
         response_count = stream.response_count
         with suppress(ConnectError):
             successor = self._start_search().find_leader(
-                accepted.incarnation + 1,
+                accepted.point.incarnation + 1,
                 lambda: stream.response_count == response_count and stream.close_error is None,
             )
             stream.close(create_unavailable("another member now leads"))

@@ -244,12 +244,13 @@ async fn create_fleet_backup() -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -
     let restore_to_disk = async move |disk: &SimulatedDisk| {
         let commit = xalog_proto::CommitRequest { xid: Some(xid.clone()), ..Default::default() };
         let cut = crate::StoreCut {
-            name: "cut".into(),
+            cut_id: "cut".into(),
             fleet_store_ids: vec![summary.store_id],
             store_id: summary.store_id,
             incarnation: summary.incarnation,
             last_sequence: summary.last_sequence,
             decisions: vec![xalog_proto::Request::Commit(commit)],
+            is_rehearsal: false,
         };
         let (environment, progress) = (create_environment(disk), TransferProgress::default());
         crate::restore_cut(&environment, Path::new(BACKUP_DIRECTORY), path, cut, &progress).await
@@ -411,29 +412,6 @@ async fn transient_read_errors_do_not_truncate_a_restored_log() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_closed_engine_does_not_replace_the_manifest_to_record_a_restore() {
-    let disk = create_source(1).await;
-    let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());
-    let engine =
-        Engine::open(create_environment(&disk), Path::new(DATA_DIRECTORY), options, &progress).unwrap();
-    let store_id = engine.get_log().get_store_id();
-    let cut = format!("cut {store_id}");
-    engine
-        .get_log()
-        .set_property(xalog_replication::restore_record::RESTORED_CUT_PROPERTY, Some(&cut))
-        .unwrap();
-    let record_restore = async |restore_time_unix_ms| {
-        let restores = vec![xalog_proto::StoreRestore { store_id: store_id.0.into(), restore_time_unix_ms }];
-        let previous_manifest = disk.read_file("/data/log/manifest");
-        let result = xalog_replication::record_earlier_restores(&engine, restores).await;
-        (result.is_ok(), disk.read_file("/data/log/manifest") != previous_manifest)
-    };
-    assert_eq!(record_restore(1).await, (true, true));
-    engine.close().await;
-    assert_eq!(record_restore(2).await, (false, false));
-}
-
 /// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the repeated restore keeps the damage")]
@@ -459,8 +437,6 @@ async fn a_loss_is_accepted_on_a_full_volume_that_has_its_reserve() {
     disk.write_file("/data/reserve", &vec![1; 1 << 20]);
     disk.set_capacity(disk.get_used_bytes());
     xalog_replication::accept_data_loss(&create_environment(&disk), path).unwrap();
-    disk.set_capacity(disk.get_used_bytes());
-    crate::detach_from_cut(&create_environment(&disk), path).unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -148,7 +148,7 @@ impl ScriptedNode {
 }
 
 pub fn create_point(incarnation: u64, synced_position: u64) -> HistoryPoint {
-    HistoryPoint { store_id: STORE_ID.into(), incarnation, synced_position }
+    HistoryPoint { store_id: STORE_ID.into(), incarnation, synced_position, timeline_ids: vec![1 << 62] }
 }
 
 pub fn create_execute(name: &str) -> ExecuteRequest {

@@ -103,9 +103,9 @@ impl MarkedTransaction {
             heuristic_reason: None,
             condition: condition.into(),
             known_point: Some(HistoryPoint {
-                store_id: Vec::new(),
                 incarnation: voter.incarnation,
                 synced_position: voter.synced_position,
+                ..Default::default()
             }),
             is_verified: false,
         };

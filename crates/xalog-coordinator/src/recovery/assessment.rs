@@ -75,6 +75,8 @@ struct TransactionDescription {
     participants: Vec<StoreKey>,
     /// Empty unless the transaction is marked.
     voters: Vec<Voter>,
+    /// The timelines that had started before every vote that is in doubt.
+    earlier_timeline_ids: Vec<u64>,
 }
 
 fn get_store_key(response: &GetTransactionResponse) -> Option<StoreKey> {
@@ -86,7 +88,12 @@ fn is_coordinator_format(format_id: i32) -> bool {
 }
 
 impl TransactionDescription {
-    fn new(format_id: i32, oldest_vote: Option<&InDoubtBranch>, vote_age_ms: Option<i64>) -> Self {
+    fn new(
+        format_id: i32,
+        oldest_vote: Option<&InDoubtBranch>,
+        vote_age_ms: Option<i64>,
+        earlier_timeline_ids: Vec<u64>,
+    ) -> Self {
         let own_vote = oldest_vote.filter(|_| is_coordinator_format(format_id));
         let context = own_vote.map_or(&[][..], |vote| &vote.coordinator_context);
         let voters = decode_marked_context(context).filter(|_| format_id == FORMAT_ID).unwrap_or_default();
@@ -98,6 +105,7 @@ impl TransactionDescription {
             vote_age_ms,
             participants,
             voters,
+            earlier_timeline_ids,
         }
     }
 
@@ -127,11 +135,11 @@ impl TransactionDescription {
             Some(voter) => !response.intact_history.iter().any(|point| {
                 point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
             }),
-            // Only the clocks order a loss and a branch that it has taken entirely.
-            None => {
+            None if find_oldest_vote(response).is_some() => {
                 response.branches.iter().any(|branch| branch.precedes_accepted_loss)
-                    || self.may_precede(response.loss_time_unix_s)
             }
+            // A commit follows every vote, so a loss from before the votes has taken none.
+            None => response.timeline_id != 0 && !self.earlier_timeline_ids.contains(&response.timeline_id),
         }
     }
 
@@ -187,6 +195,14 @@ fn find_oldest_vote(response: &GetTransactionResponse) -> Option<&InDoubtBranch>
         .min_by_key(|vote| vote.prepare_time_unix_ms)
 }
 
+fn list_earlier_timeline_ids<'a>(responses: impl Iterator<Item = &'a GetTransactionResponse>) -> Vec<u64> {
+    let mut votes =
+        responses.flat_map(|response| &response.branches).filter(|branch| branch.in_doubt.is_some());
+    let mut ids = votes.next().map_or_else(Vec::new, |vote| vote.earlier_timeline_ids.clone());
+    votes.for_each(|vote| ids.retain(|id| vote.earlier_timeline_ids.contains(id)));
+    ids
+}
+
 /// Whether `answer` is a cause of `verdict`.
 fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
     let Some(answer) = answer else { return verdict == Verdict::Unanswered };
@@ -208,7 +224,9 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         Some(response.time_unix_ms?.saturating_sub(find_oldest_vote(response)?.prepare_time_unix_ms))
     };
     let vote_age_ms = list_responses().filter_map(get_vote_age).max();
-    let description = TransactionDescription::new(xid.format_id, oldest_vote, vote_age_ms);
+    let earlier_timeline_ids = list_earlier_timeline_ids(list_responses());
+    let description =
+        TransactionDescription::new(xid.format_id, oldest_vote, vote_age_ms, earlier_timeline_ids);
 
     let mut described_answers: Vec<(Option<Answer>, String)> = Vec::new();
     for &(name, response) in answers {
@@ -296,21 +314,22 @@ mod tests {
                 state: state.into(),
                 is_heuristic: has_word("heuristic"),
                 was_unknown: has_word("was_unknown"),
-                precedes_accepted_loss: has_word("restored_by_a_slow_clock"),
+                precedes_accepted_loss: has_word("restored") && has_word("prepared"),
+                earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),
                 in_doubt: has_word("prepared").then(|| InDoubtBranch {
                     xid: None,
                     prepare_time_unix_ms: PREPARE_TIME_UNIX_S * 1000,
                     coordinator_context: context.into(),
                 }),
             });
-        let synced_position = if words.contains("restored") { 4 } else { 5 };
+        let synced_position = if has_word("restored") { 4 } else { 5 };
         (!has_word("down")).then(|| GetTransactionResponse {
             store_id: vec![store_index as u8; 16],
             branches: branches.collect(),
             is_released: has_word("released"),
             outcome_horizon_unix_s: PREPARE_TIME_UNIX_S + i64::from(has_word("expired")),
-            loss_time_unix_s: PREPARE_TIME_UNIX_S + i64::from(has_word("restored")),
-            intact_history: vec![HistoryPoint { store_id: Vec::new(), incarnation: 1, synced_position }],
+            timeline_id: has_word("restored").into(),
+            intact_history: vec![HistoryPoint { incarnation: 1, synced_position, ..Default::default() }],
             time_unix_ms: Some((PREPARE_TIME_UNIX_S + 7200) * 1000),
         })
     }
@@ -338,9 +357,11 @@ mod tests {
             (["prepared", "prepared", "released"], ["", "rollback?", "commit?"]),
             (["prepared", "released", ""], ["", "rollback", "rollback"]),
             (["prepared restored", "released", ""], ["", "", ""]),
-            (["prepared restored_by_a_slow_clock", "released", ""], ["", "", ""]),
-            (["prepared restored_by_a_slow_clock", "prepared", ""], ["", "", ""]),
+            (["prepared restored", "prepared", ""], ["", "", ""]),
             (["prepared", "restored", ""], ["", "", ""]),
+            (["prepared", "prepared", "restored"], ["", "rollback?", "commit?"]),
+            (["prepared after_the_loss", "prepared", "restored"], ["", "rollback?", "commit?"]),
+            (["prepared after_the_loss", "", "restored"], ["rollback?", "rollback?", "rollback?"]),
             (["prepared", "committed restored", ""], ["commit", "commit", "commit"]),
             (["prepared", "expired", ""], ["", "rollback?", "rollback?"]),
             (["prepared", "expired rolled_back was_unknown", ""], ["", "rollback?", "rollback?"]),

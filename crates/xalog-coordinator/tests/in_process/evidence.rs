@@ -24,7 +24,8 @@ async fn list_unresolved_xids(coordinator: &Coordinator) -> Vec<Xid> {
 const UNSET_CLOCK_OFFSET_MS: i64 = -1_000_000_000_000;
 
 fn accept_loss_with_clock_offset(data_directory: &std::path::Path, offset_ms: i64) {
-    let scheduler = SimulatedScheduler::new(0);
+    // The seed determines the timeline's ID.
+    let scheduler = SimulatedScheduler::new(offset_ms as u64);
     scheduler.adjust_unix_time(offset_ms);
     xalog_replication::accept_data_loss(&Environment { scheduler, ..Environment::from_os() }, data_directory)
         .unwrap();
@@ -286,9 +287,7 @@ async fn old_client_does_not_undo_a_loss_that_was_accepted_after_one_with_a_fast
     }
 }
 
-/// An open bug: see `journal/bugs/slow-clock-step-blocks-second-restore.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the store is stale")]
 async fn old_client_does_not_undo_a_loss_that_was_accepted_soon_after_one_with_a_slow_clock() {
     restore_twice_after_accepted_loss(600_000).await;
 }

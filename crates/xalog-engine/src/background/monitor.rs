@@ -47,7 +47,6 @@ async fn run_monitor(node: &Arc<Node>) {
             }
             node.space.check_reserve();
             node.roll_back_expired_branches();
-            node.persist_stale_mark().await;
             let is_connected = node
                 .log
                 .get_replicator()

@@ -26,7 +26,6 @@ use crate::{
     state::branches::PreparedBranch,
     state::released::ReleasedRanges,
     state::segments::{SegmentTable, extend_bounds},
-    xa::first_vote::RecoveredVote,
 };
 
 /// In the index directory.
@@ -102,7 +101,6 @@ impl<'a> LogSort<'a> {
             head_sequences: None,
             undecided: BTreeMap::new(),
             highest_sequence: None,
-            last_vote: None,
             last_decision: None,
             in_doubt: Vec::new(),
         };
@@ -143,7 +141,6 @@ pub struct RecordCollector<'a> {
     undecided: BTreeMap<u64, PreparedBranch>,
     /// Of all records and versions, with the record that holds it.
     pub highest_sequence: Option<(u64, Location)>,
-    pub last_vote: Option<RecoveredVote>,
     /// During pairing: the previous entry, if it is a decision.
     last_decision: Option<(Key, Entry)>,
     in_doubt: Vec<PreparedBranch>,
@@ -163,9 +160,6 @@ impl RecordCollector<'_> {
         let mut highest_sequence = record.sequence;
         match decode_record(record)? {
             LogRecord::Prepare(vote) => {
-                let recovered_vote =
-                    RecoveredVote { sequence: record.sequence, time_unix_ms: vote.time_unix_ms };
-                self.last_vote = self.last_vote.max(Some(recovered_vote));
                 drop(self.undecided.insert(record.sequence, PreparedBranch::from_record(vote, record)))
             }
             LogRecord::Update { decision, writes } => {

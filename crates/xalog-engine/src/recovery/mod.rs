@@ -56,7 +56,7 @@ use crate::{
     },
     status::counters::RecoveryReport,
     xa::{
-        first_vote::{RecoveredVote, restore_first_vote_time},
+        known_timelines::{KnownTimelines, TIMELINE_KEY_PREFIX},
         stale_mark::{STALE_KEY_PREFIX, StaleMark},
         vote_fence::parse_fence_key,
     },
@@ -117,7 +117,6 @@ pub(crate) struct RecoveredState {
     /// Of the checkpoint's prepared branches that the replay decided.
     pub decided_votes: Vec<Arc<PrepareRecord>>,
     pub counters: HeldCounters,
-    pub last_vote: Option<RecoveredVote>,
 }
 
 /// Returns an environment whose writes may use the reserve. Changes nothing.
@@ -224,7 +223,7 @@ fn assemble_node(
     let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
     let (
-        RecoveredState { state, checkpoint_position, replayed_bytes, last_vote, .. },
+        RecoveredState { state, checkpoint_position, replayed_bytes, .. },
         RestoredLocks { locks, admission },
     ) = if let Some(replay) = standby_replay {
         replay.recovered.state.index.reconcile_directory()?;
@@ -241,6 +240,7 @@ fn assemble_node(
     let index_pin = state.index.pin_state();
     restore_heuristics(&state, log.get_directory(), options)?;
     let stale_mark = StaleMark::restore(&state, &log.get_directory().get_manifest())?;
+    let known_timelines = KnownTimelines::restore(&state, &log.get_directory().get_manifest())?;
     let checkpoint_length = environment
         .file_system
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
@@ -253,7 +253,6 @@ fn assemble_node(
         Some(incarnation) => log.start_incarnation(incarnation)?,
         None => log.start()?,
     };
-    restore_first_vote_time(&log, last_vote);
     // The cache is still empty, so the memtable may take half of its memory.
     let memtable_bytes =
         if standby_bytes > 0 { state.index.get_memtable_bytes().min(options.cache_size / 2) } else { 0 };
@@ -282,7 +281,8 @@ fn assemble_node(
         checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
         cleaner: Default::default(),
         commit_holds: Default::default(),
-        first_vote: Default::default(),
+        known_timelines,
+        session_epochs: Default::default(),
         warm_up: Default::default(),
         staging_lock: Default::default(),
         index_repair: Default::default(),
@@ -403,7 +403,7 @@ fn restore_heuristics(
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {
-        if key.starts_with(&STALE_KEY_PREFIX) {
+        if key.starts_with(&STALE_KEY_PREFIX) || key.starts_with(&TIMELINE_KEY_PREFIX) {
             continue;
         }
         if let Some(id) = parse_fence_key(&key) {

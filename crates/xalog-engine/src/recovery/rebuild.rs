@@ -106,7 +106,6 @@ pub(crate) fn rebuild_state(
     )?;
     let mut collectors = sort.create_collectors();
     collect_records(log, &mut collectors, progress)?;
-    let last_vote = collectors.iter().filter_map(|collector| collector.last_vote).max();
     let mut prepared = sort.pair_records(collectors, &directory, || Ok(()))?;
 
     let clock = RetentionClock::new(&manifest, options, environment.scheduler.clone());
@@ -139,6 +138,5 @@ pub(crate) fn rebuild_state(
         checkpoint_position: None,
         replayed_bytes: 0,
         decided_votes: Vec::new(),
-        last_vote,
     })
 }

@@ -19,7 +19,6 @@ use crate::{
         branches::{BranchTable, PreparedBranch},
         segments::SegmentTable,
     },
-    xa::first_vote::RecoveredVote,
 };
 
 /// Before [`Self::finish`] it uses no file but the head segments, so the checkpoint's files may arrive later.
@@ -37,7 +36,6 @@ impl TailReplay {
             replayed_bytes: 0,
             decided_votes: Vec::new(),
             counters,
-            last_vote: None,
         };
         Self { recovered, cursor: ReplayCursor::new(Some(position)) }
     }
@@ -59,7 +57,7 @@ impl TailReplay {
 
 impl RecoveredState {
     fn apply_record(&mut self, record: &Record<'_>) -> Result<(), StoreError> {
-        if let Some(branch) = replay_record(&self.state, &mut self.counters, &mut self.last_vote, record)?
+        if let Some(branch) = replay_record(&self.state, &mut self.counters, record)?
             && self.checkpoint_position.is_some_and(|position| branch.sequence <= position.sequence)
         {
             self.decided_votes.push(branch.vote);
@@ -102,7 +100,6 @@ fn retire_unfinished_outputs(segments: &mut SegmentTable, manifest: &Manifest) {
 fn replay_record(
     state: &State,
     counters: &mut HeldCounters,
-    last_vote: &mut Option<RecoveredVote>,
     record: &Record<'_>,
 ) -> Result<Option<PreparedBranch>, StoreError> {
     let content = decode_record(record)?;
@@ -114,7 +111,6 @@ fn replay_record(
     shard.usage_changes.add_record(record.location.segment, record.sequence);
     match content {
         LogRecord::Prepare(vote) => {
-            *last_vote = Some(RecoveredVote { sequence: record.sequence, time_unix_ms: vote.time_unix_ms });
             counters.add_holder(&vote);
             state.apply_prepare(&mut shard, PreparedBranch::from_record(vote, record))
         }

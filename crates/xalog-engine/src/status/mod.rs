@@ -4,14 +4,13 @@ pub mod branch_list;
 pub mod counters;
 
 use std::{
-    collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
 use xalog_index::IndexStatistics;
 use xalog_log::{LogStatistics, StoreId};
-use xalog_proto::BranchState;
+use xalog_proto::{BranchState, TimelineStatus};
 
 use crate::{
     cleaner::measure_space,
@@ -29,8 +28,9 @@ pub struct EngineStatus {
     pub incarnation: u64,
     pub durable_sequence: u64,
     pub stale_reason: Option<String>,
-    /// Those of the log's manifest.
-    pub properties: BTreeMap<String, String>,
+    pub timeline: TimelineStatus,
+    /// As in a history point.
+    pub timeline_ids: Vec<u64>,
     pub recovery: RecoveryReport,
 
     pub active_count: u64,
@@ -122,7 +122,8 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         store_id: node.log.get_store_id(),
         incarnation: node.log.get_incarnation(),
         durable_sequence: node.log.get_durable_sequence(),
-        properties: node.log.get_manifest().properties.clone(),
+        timeline: node.known_timelines.get_status(),
+        timeline_ids: node.log.get_manifest().timelines.list_point_ids(),
         stale_reason: node.stale_mark.get_reason().cloned(),
         recovery: node.recovery_report.clone(),
         active_count,

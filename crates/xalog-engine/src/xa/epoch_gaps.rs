@@ -5,22 +5,26 @@
 //! such a gap holds no branch. Releasing it then discards nothing: beside a branch in doubt, a released outcome
 //! and a missing vote both mean rollback.
 
-use std::{ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
+use parking_lot::Mutex;
 use xalog_index::Key;
 use xalog_platform::file_system::ReadMode;
-use xalog_proto::{COORDINATOR_FORMAT_ID, ReleaseOutcomesRequest};
+use xalog_proto::{COORDINATOR_FORMAT_ID, ReleaseOutcomesRequest, Session};
 
 use crate::{
     format::{branch_id::BranchId, keys::KeyRange},
     node::Node,
-    xa::transaction_lookup::get_loss_time_unix_s,
 };
 
 /// Gaps stay until the node has this fraction of `max_released_range_count`. A run with a slow clock can use one.
 const RANGE_LIMIT_DIVISOR: usize = 100;
-/// An epoch is this plus its start in nanoseconds of Unix time.
-const EPOCH_ORIGIN: u64 = 1 << 63;
+/// Beyond this, the entry of an arbitrary coordinator is dropped, which leaves one more of its gaps.
+const MAX_SESSION_OWNER_COUNT: usize = 4096;
+
+/// The first epoch in which each coordinator has connected to this process, and thus to the current timeline.
+#[derive(Default)]
+pub struct SessionEpochs(Mutex<BTreeMap<[u8; 8], u64>>);
 
 /// Returns the epoch whose first ID is `global_id`.
 fn decode_epoch_start(global_id: &[u8]) -> Option<u64> {
@@ -38,6 +42,15 @@ fn to_key_range(start_id: &[u8], end_id: &[u8]) -> KeyRange {
 }
 
 impl Node {
+    pub(super) fn record_session_epoch(&self, session: &Session) {
+        let Ok(owner_id) = session.owner_id[..].try_into() else { return };
+        let mut epochs = self.session_epochs.0.lock();
+        epochs.entry(owner_id).or_insert(session.epoch);
+        if epochs.len() > MAX_SESSION_OWNER_COUNT {
+            epochs.pop_first();
+        }
+    }
+
     /// Returns the first ID of the gap between the epoch that `request` releases and the previous released one.
     fn find_epoch_gap(&self, request: &ReleaseOutcomesRequest) -> Option<Vec<u8>> {
         let (start_id, released) = (&request.start_id, self.state.read_released());
@@ -51,9 +64,10 @@ impl Node {
         let previous_end = released.list_overlaps(&earlier_ids).next_back()?.end;
         drop(released);
         let gap_start_id = &previous_end[earlier_ids.end.len() - start_id.len()..];
-        let start_time_unix_s = decode_epoch_start(gap_start_id)?.checked_sub(EPOCH_ORIGIN)? / 1_000_000_000;
+        let first_gap_epoch = decode_epoch_start(gap_start_id)?;
         // An accepted loss may have emptied the gap, and then a missing vote proves nothing.
-        let follows_loss = start_time_unix_s as i64 >= get_loss_time_unix_s(&self.log.get_manifest());
+        let follows_loss = self.log.get_manifest().timelines.get_current_id() == 0
+            || self.session_epochs.0.lock().get(&start_id[..8]).is_some_and(|epoch| *epoch < first_gap_epoch);
         (follows_loss && gap_start_id != start_id).then(|| gap_start_id.into())
     }
 

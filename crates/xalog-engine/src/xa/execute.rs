@@ -282,6 +282,7 @@ impl Node {
             coordinator_context.len(),
             MAX_CONTEXT_LENGTH,
         )?;
+        self.admit_vote(shard)?;
         let mut workspace = branch.workspace.lock();
         let counters: SmallVec<_> =
             workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
@@ -340,6 +341,7 @@ impl Node {
         branch: &ActiveBranch,
         large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
+        self.check_restore_confirmed()?;
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(
             &self.log,

@@ -22,9 +22,9 @@
 
 pub mod commit_hold;
 mod decisions;
-mod epoch_gaps;
+pub mod epoch_gaps;
 mod execute;
-pub mod first_vote;
+pub mod known_timelines;
 mod large_record;
 mod lost_decisions;
 mod prefetch;
@@ -61,16 +61,13 @@ impl Node {
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
     ) -> Result<Reply, RequestError> {
-        if self.first_vote.may_be_request(&request) {
-            Box::pin(self.first_vote.record_time(self)).await;
-        }
         if self.commit_holds.may_hold_request(&request) {
             Box::pin(self.commit_holds.wait_for_release()).await;
         }
         if self.lifetime.is_stopped() {
             return Err(self.lifetime.refuse_stopped());
         }
-        self.check_not_stale().await?;
+        self.check_not_stale()?;
         if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
             let can_clean = || {
                 self.options.is_cleaner_enabled

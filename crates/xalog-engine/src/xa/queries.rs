@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_log::{StoreId, get_epoch_counter};
+use xalog_log::{PointOrigin, StoreId};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
     PROTOCOL_VERSION, RecoverRequest, RecoverResponse, Response,
@@ -23,10 +23,6 @@ use crate::{
     },
     xa::transaction_lookup::precedes_accepted_loss,
 };
-
-/// A start or an election adds 1 to the epoch counter, and an accepted loss sets it to a count of seconds. A
-/// smaller difference may be either, and counts as this store's own lost history.
-const MIN_ACCEPTED_LOSS_COUNTER_STEP: u64 = 1 << 20;
 
 pub fn check_expected_store_id(store_id: StoreId, expected_id: &[u8]) -> Result<(), Box<xalog_proto::Error>> {
     if expected_id == store_id.0 {
@@ -137,7 +133,8 @@ impl Node {
                 "a client saw position {} of incarnation {}, which this log does not contain",
                 point.synced_position, point.incarnation
             );
-            if point.incarnation < self.log.get_manifest().get_accepted_loss_bound() {
+            let origin = self.log.get_manifest().find_point_origin(&point.timeline_ids, point.incarnation);
+            if origin == PointOrigin::OtherTimeline {
                 let message = format!(
                     "store {store_id} serves after an accepted loss of data, and this client saw lost data \
                      (position {} of incarnation {}); restart the client, after `xalog resolve --accept-data-loss` \
@@ -148,11 +145,9 @@ impl Node {
                 refusal.error.is_loss_accepted = true;
                 return Err(refusal);
             }
-            let counter_step = get_epoch_counter(point.incarnation)
-                .saturating_sub(get_epoch_counter(self.log.get_incarnation()));
             // Another copy has just confirmed this history. A single node has no such evidence: it may be
             // the disk that the restored copy has replaced.
-            if self.log.get_replicator().is_some() && counter_step >= MIN_ACCEPTED_LOSS_COUNTER_STEP {
+            if self.log.get_replicator().is_some() && origin == PointOrigin::Descendant {
                 let message = format!(
                     "store {store_id}: {reason}; that client has used a copy of the store that was restored \
                      with an accepted loss of data"
@@ -162,12 +157,14 @@ impl Node {
             if request.skip_stale_mark {
                 return Err(RequestError::new(ErrorCode::StaleStore, format!("store {store_id}: {reason}")));
             }
-            return Err(self.mark_stale(reason).await);
+            return Err(self.mark_stale(reason));
         }
+        request.session.inspect(|session| self.record_session_epoch(session));
         let point = HistoryPoint {
             store_id: store_id.0.to_vec(),
             incarnation: self.log.get_incarnation(),
             synced_position,
+            timeline_ids: self.log.get_manifest().timelines.list_point_ids(),
         };
         Ok(Reply::new(
             Response::GetStoreInfo(GetStoreInfoResponse {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use xalog_index::{Key, Value};
-use xalog_log::{Manifest, get_epoch_counter};
+use xalog_log::Manifest;
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{
     BranchState, ErrorCode, GetTransactionResponse, HistoryPoint, MAX_XID_PART_LENGTH, Request, Response,
@@ -18,11 +18,10 @@ use crate::{
         keys::{HEURISTIC_SPACE, to_successor},
         records::Outcome,
     },
-    mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S,
     node::Node,
     request_error::RequestError,
     state::{State, branches::Heuristic, retention::read_lookup_horizon},
-    xa::read_barrier::ReadBarrier,
+    xa::{known_timelines::TimelineRows, read_barrier::ReadBarrier},
 };
 
 const SCAN_PAGE_SIZE: usize = 1000;
@@ -98,9 +97,9 @@ fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPo
     let ends =
         manifest.incarnations.iter().skip(1).map(|next| next.first_sequence - 1).chain([last_sequence]);
     let points = manifest.incarnations.iter().zip(ends).map(|(incarnation, synced_position)| HistoryPoint {
-        store_id: Vec::new(),
         incarnation: incarnation.id,
         synced_position,
+        ..Default::default()
     });
     points.filter(|point| point.incarnation >= manifest.get_accepted_loss_bound()).collect()
 }
@@ -110,13 +109,6 @@ pub(crate) fn precedes_accepted_loss(manifest: &Manifest, sequence: u64) -> bool
     let loss_bound = manifest.get_accepted_loss_bound();
     let first_incarnation = manifest.incarnations.iter().find(|incarnation| incarnation.id >= loss_bound);
     loss_bound > 0 && first_incarnation.is_none_or(|incarnation| sequence < incarnation.first_sequence)
-}
-
-/// A time after the last accepted loss of data, or 0.
-pub(super) fn get_loss_time_unix_s(manifest: &Manifest) -> i64 {
-    let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
-    // The counter is rounded down to a second.
-    if loss_counter > 0 { ACCEPTED_LOSS_ORIGIN_UNIX_S + loss_counter + 1 } else { 0 }
 }
 
 /// `first_id` has an empty qualifier. Blocks.
@@ -133,6 +125,7 @@ pub(crate) fn find_transaction(
     let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
     let bounds = (Bound::Included(first_id), Bound::Unbounded);
     let mut branches = BTreeMap::new();
+    let timeline_rows = TimelineRows::read_from_index(state, manifest)?;
     for shard in state.branches.lock_each_shard() {
         for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             branches.insert(id.clone(), create_branch(id, BranchState::Active));
@@ -141,6 +134,7 @@ pub(crate) fn find_transaction(
             let branch = TransactionBranch {
                 in_doubt: Some(prepared.vote.to_message()),
                 precedes_accepted_loss: precedes_accepted_loss(manifest, prepared.sequence),
+                earlier_timeline_ids: timeline_rows.list_earlier_ids(prepared.sequence),
                 ..create_branch(id, BranchState::Prepared)
             };
             branches.insert(id.clone(), branch);
@@ -153,7 +147,7 @@ pub(crate) fn find_transaction(
         branches: branches.into_values().collect(),
         is_released: state.read_released().find_range(transaction_key).is_some(),
         outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
-        loss_time_unix_s: get_loss_time_unix_s(manifest),
+        timeline_id: manifest.timelines.get_current_id(),
         intact_history: list_intact_history(manifest, last_sequence),
         time_unix_ms: None,
     })
@@ -194,10 +188,18 @@ impl Engine {
         &self,
         xid: Option<Xid>,
     ) -> Result<GetTransactionResponse, Box<xalog_proto::Error>> {
+        self.run_linearizably(async || self.get_node().get_transaction(xid).await).await
+    }
+
+    /// Returns the result of `action` once all that it has seen is durable, and this node still leads.
+    pub(super) async fn run_linearizably<T>(
+        &self,
+        action: impl AsyncFnOnce() -> Result<T, RequestError>,
+    ) -> Result<T, Box<xalog_proto::Error>> {
         let node = self.get_node();
         let read_barrier = ReadBarrier::for_request(&node.log, &Request::GetBranch(Default::default()));
-        let result = match node.check_not_stale().await {
-            Ok(()) => Ok(node.get_transaction(xid).await.map_err(|refusal| refusal.error)?),
+        let result = match node.check_not_stale() {
+            Ok(()) => Ok(action().await.map_err(|refusal| refusal.error)?),
             Err(refusal) => Err(refusal.error),
         };
         let mut reply = node.reply_at_log_end(Response::GetBranch(Default::default()));

@@ -1,16 +1,14 @@
 //! A node bounds its released ranges by merging the runs of xalog's coordinator, but never across a branch.
 
-use xalog_engine::mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S;
-use xalog_log::ACCEPTED_LOSS_PROPERTY;
 use xalog_proto::*;
 
 use crate::support::*;
 
 const MAX_RANGE_COUNT: usize = 200;
 
-/// The first ID of the epoch that starts `time_s` after the origin of accepted losses, plus `offset`.
+/// The first ID of the epoch that starts at `time_s`, plus `offset`.
 fn encode_first_id(coordinator: u8, time_s: u64, offset: u64) -> Vec<u8> {
-    let epoch = (1 << 63) + (ACCEPTED_LOSS_ORIGIN_UNIX_S as u64 + time_s) * 1_000_000_000 + offset;
+    let epoch = (1 << 63) + time_s * 1_000_000_000 + offset;
     [[coordinator; 8], epoch.to_be_bytes(), [0; 8]].concat()
 }
 
@@ -66,7 +64,12 @@ async fn released_range_count_is_bounded_and_no_gap_with_a_branch_is_released() 
 #[tokio::test(start_paused = true)]
 async fn gap_that_starts_before_an_accepted_loss_is_not_released() {
     let node = create_node();
-    node.engine.get_log().set_property(ACCEPTED_LOSS_PROPERTY, Some("20")).unwrap();
+    node.engine.get_log().start_timeline(0, None).unwrap();
+    let node = node.lose_power().await;
+    let epoch = u64::from_be_bytes(encode_first_id(1, 22, 0)[8..16].try_into().unwrap());
+    let session = Some(Session { owner_id: vec![1; 8], epoch });
+    let request = Request::GetStoreInfo(GetStoreInfoRequest { session, ..Default::default() });
+    node.engine.handle_durably(request, &"test".into()).await.unwrap();
     for run_index in 0..20 {
         release_epoch(&node, 1, 2 * run_index).await;
     }

@@ -158,6 +158,8 @@ impl BackupBench {
         report.audited_booking_count =
             audit_fleet(&restored_cluster.get_endpoints(), &min_counts, &max_counts)
                 .context("the audit failed")?;
+        let endpoints = restored_cluster.get_endpoints().join(",");
+        run_command(Command::new(&self.options.executable).args(["status", "--endpoints", &endpoints]))?;
         drop(restored_cluster);
         fs::remove_dir_all(directory)?;
         Ok(report)

@@ -9,7 +9,6 @@ use super::Session;
 use crate::{
     error::{MirrorError, Result, fail},
     protocol::Link,
-    restore_record::EARLIER_RESTORES_PROPERTY,
     snapshot::Snapshot,
     space_policy::{CleaningBudget, SLOW_SNAPSHOT_TIMEOUT},
     transfer::{Pace, Transfer, TransferProgress},
@@ -52,8 +51,6 @@ impl Session<'_> {
     }
 
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
-        let earlier_restores = installed_manifest.properties.get(EARLIER_RESTORES_PROPERTY).cloned();
-        self.update(|mirror| mirror.earlier_restores = earlier_restores);
         let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
         self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
         Ok(())

@@ -10,7 +10,7 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
-use xalog_engine::{Engine, EngineOptions, mirroring::FIRST_VOTE_TIME_PROPERTY};
+use xalog_engine::{Engine, EngineOptions};
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::{Delays, build_runtime},
@@ -499,26 +499,6 @@ fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
         fixture.later_leaderships.select_next_some().await;
         let outage = stall_time.elapsed();
         assert!(outage <= Duration::from_secs(2), "the failover is late: {outage:?} of simulated time");
-    });
-}
-
-#[test]
-fn successor_has_the_time_of_the_first_vote_after_a_fleet_restore() {
-    run_schedule(async |mut fixture| {
-        let get_vote_time =
-            |engine: &Engine| engine.get_log().get_manifest().properties[FIRST_VOTE_TIME_PROPERTY].clone();
-        // A fleet restore leaves this empty value. The wait lets a snapshot take it to the followers.
-        fixture.leader_engine.get_log().set_property(FIRST_VOTE_TIME_PROPERTY, Some("")).unwrap();
-        sleep(Duration::from_secs(5)).await;
-        let xid = Xid { global_transaction_id: "vote".into(), ..Xid::default() };
-        let request = build_execute(xid, vec![build_put(b"row", b"value")], Completion::Prepare);
-        let response = fixture.leader_engine.handle_durably(request, &"client".into()).await;
-        assert!(matches!(response, Ok(Response::Execute(_))), "{response:?}");
-        assert!(!get_vote_time(&fixture.leader_engine).is_empty());
-
-        fixture.isolate_member(LEADER_INDEX);
-        let successor = fixture.later_leaderships.select_next_some().await;
-        assert!(!get_vote_time(&successor.engine).is_empty(), "the time of the first vote is lost");
     });
 }
 

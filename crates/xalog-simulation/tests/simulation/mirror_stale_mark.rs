@@ -22,7 +22,8 @@ async fn is_stale(engine: &Engine) -> bool {
 
 async fn present_later_point(engine: &Engine) {
     let (store_id, incarnation) = (engine.get_store_id().0.to_vec(), engine.get_log().get_incarnation());
-    let known_point = Some(HistoryPoint { store_id, incarnation, synced_position: 1000 });
+    let known_point =
+        Some(HistoryPoint { store_id, incarnation, synced_position: 1000, ..Default::default() });
     let request = GetStoreInfoRequest { known_point, ..Default::default() };
     assert!(is_refused_as_stale(engine, Request::GetStoreInfo(request)).await);
 }
@@ -88,8 +89,8 @@ fn a_transaction_lookup_waits_for_the_mark() {
         let engine = setup.get_engine();
         let mut first_request = Box::pin(present_later_point(engine));
         while engine.get_status().stale_reason.is_none() {
-            assert!(futures::poll!(&mut first_request).is_pending());
             tokio::task::yield_now().await;
+            assert!(futures::poll!(&mut first_request).is_pending());
         }
         setup.stop_mirror(0);
         let lookup = engine.get_transaction(None);
@@ -113,7 +114,9 @@ fn an_accepted_loss_removes_the_mark_of_a_mirrored_store_until_the_next_one() {
             assert!(is_stale(&setup.promote_copy().unwrap()).await);
             setup.crash_node();
             accept_data_loss(&setup.create_environment(&setup.node_disk), Path::new("/data")).unwrap();
-            setup.start_node().await;
+            setup.restart_mirror_on(0, xalog_platform::simulated_disk::SimulatedDisk::new(3));
+            setup.start_node_without_first_mirror(true).await;
+            crate::mirror_setup::add_mirror(setup.get_node(), 0).await;
             assert!(!is_stale(setup.get_engine()).await);
             sleep(Duration::from_secs(5)).await;
             assert!(!is_stale(&setup.promote_copy().unwrap()).await);

@@ -6,24 +6,18 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use xalog_client::{AdminClient, Client, ClientOptions};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
-use xalog_engine::mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S;
-use xalog_log::get_epoch_counter;
-use xalog_proto::{GetTransactionResponse, HistoryPoint};
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
-use crate::{
-    commands::fleet_backup::{check_restored_cuts, describe_store},
-    exit_status::ExitStatus,
-};
+use crate::{commands::fleet_backup::check_restored_cuts, exit_status::ExitStatus};
 
 /// Such a store would present its branches as evidence, although it may have lost their decisions.
-fn has_unaccepted_loss(response: &GetTransactionResponse, point: &HistoryPoint) -> bool {
-    match response.intact_history.iter().find(|own| own.incarnation == point.incarnation) {
-        Some(own) => own.synced_position < point.synced_position,
-        // An accepted loss covers the incarnations below its counter, and its time is one second after that.
-        None => {
-            ACCEPTED_LOSS_ORIGIN_UNIX_S + get_epoch_counter(point.incarnation) as i64 + 1
-                >= response.loss_time_unix_s
-        }
+async fn has_unaccepted_loss(client: &Client, point: HistoryPoint) -> Result<bool> {
+    let request =
+        GetStoreInfoRequest { known_point: Some(point), skip_stale_mark: true, ..Default::default() };
+    let Err(error) = client.get_store_info(request).await else { return Ok(false) };
+    match error.get_node_error().filter(|refusal| refusal.code() == ErrorCode::StaleStore) {
+        Some(refusal) => Ok(!refusal.is_loss_accepted),
+        None => Err(error.into()),
     }
 }
 
@@ -39,25 +33,26 @@ pub async fn check_accepted_losses(
     let points = Coordinator::list_logged_points(directory, &options.accepted_loss_stores).await?;
     let query_store = async |(endpoint, store_id): (&String, Option<[u8; 16]>)| {
         let options = ClientOptions { expected_store_id: store_id.map(Vec::from), ..client_options.clone() };
-        Client::new(endpoint, options.clone())?.wait_until_ready(timeout).await?;
-        describe_store(&AdminClient::new(endpoint, options)?).await
+        let client = Client::new(endpoint, options.clone())?;
+        client.wait_until_ready(timeout).await?;
+        AdminClient::new(endpoint, options)?.get_status().await.map(|status| (status, client))
     };
     let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
-    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)), client_options).await?;
-    let is_unlisted =
-        |point: &&HistoryPoint| responses.iter().all(|(_, response)| response.store_id != point.store_id);
-    if let Some(point) = points.iter().find(is_unlisted) {
-        let store_id = hex::encode(&point.store_id);
-        return Err(ExitStatus::Refused
-            .with_message(format!("no endpoint serves store {store_id}, so its loss cannot be checked")));
-    }
-    for (endpoint, (_, response)) in stores() {
-        if points
-            .iter()
-            .any(|point| point.store_id == response.store_id && has_unaccepted_loss(response, point))
-        {
+    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)), &[], client_options)
+        .await?;
+    for point in points {
+        let serves_store = |own: &HistoryPoint| own.store_id == point.store_id;
+        let Some((endpoint, (_, client))) =
+            stores().find(|(_, (status, _))| status.point.as_ref().is_some_and(serves_store))
+        else {
+            let store_id = hex::encode(&point.store_id);
+            return Err(ExitStatus::Refused.with_message(format!(
+                "no endpoint serves store {store_id}, so its loss cannot be checked"
+            )));
+        };
+        if has_unaccepted_loss(client, point).await? {
             return Err(ExitStatus::Refused.with_message(format!(
                 "{endpoint} lacks records that this coordinator has seen, and has not accepted that loss; stop the \
                  node, and return to its current disk or run `xalog accept-data-loss`"

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
-use xalog_backup::{CopyReport, StoreBackup, detach_from_cut, restore_store};
+use xalog_backup::{CopyReport, StoreBackup, restore_rehearsal_store, restore_store};
 use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
@@ -170,6 +170,9 @@ pub struct RestoreArguments {
     /// Also do what `xalog accept-data-loss` does
     #[arg(long)]
     accept_data_loss: bool,
+    /// Make a copy with new store IDs, whose clients cannot affect the original. Implies --accept-data-loss
+    #[arg(long)]
+    rehearsal: bool,
     /// Print the result as a JSON object
     #[arg(long)]
     json: bool,
@@ -178,17 +181,20 @@ pub struct RestoreArguments {
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { backup_directory, data_directory, json, fleet, .. } = &arguments;
+    let RestoreArguments { backup_directory, data_directory, rehearsal, json, fleet, .. } = &arguments;
+    let accepts_data_loss = arguments.accept_data_loss || *rehearsal;
     let fleet_directory = FleetDirectory(backup_directory);
     if fleet_directory.is_fleet_backup() || fleet.has_flags() {
         raise_open_file_limit();
-        return restore_fleet(fleet, fleet_directory, data_directory, arguments.accept_data_loss, *json)
+        return restore_fleet(fleet, fleet_directory, data_directory, accepts_data_loss, *rehearsal, *json)
             .await;
     }
     claim_linked_directories(data_directory)?;
     let environment = Environment::from_os();
-    let copy =
-        async |progress: &_| restore_store(&environment, backup_directory, data_directory, progress).await;
+    let copy = async |progress: &_| match rehearsal {
+        true => restore_rehearsal_store(&environment, backup_directory, data_directory, progress).await,
+        false => restore_store(&environment, backup_directory, data_directory, progress).await,
+    };
     let (description, report) = run_copy(*json, copy).await?;
     warn_of_missing_index(data_directory, &report);
     if let Some(truncation) = &report.truncation {
@@ -202,9 +208,8 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
              `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
         )));
     }
-    if arguments.accept_data_loss {
+    if accepts_data_loss {
         accept_data_loss(&environment, data_directory)?;
-        detach_from_cut(&environment, data_directory)?;
     } else {
         eprintln!(
             "note: it serves after `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
@@ -229,6 +234,5 @@ pub async fn run_accept(AcceptArguments { data_directory }: AcceptArguments) -> 
     let environment = Environment::from_os();
     claim_linked_directories(&data_directory)?;
     let (store_id, sequence) = accept_data_loss(&environment, &data_directory)?;
-    detach_from_cut(&environment, &data_directory)?;
     Ok(print_line(format_args!("store {store_id} may serve; everything after record {sequence} is lost"))?)
 }

@@ -9,20 +9,24 @@ use xalog_proto::{NodeState, NodeStatus};
 
 use super::fleet_backup::check_restored_cuts;
 use crate::{
-    arguments::{ConnectionArguments, split_endpoint_list},
-    exit_status::ExitStatus,
+    arguments::{ConnectionArguments, parse_store_id, split_endpoint_list},
+    exit_status::{self, ExitStatus},
     output::{escape_bytes, format_duration_ms, print_line, print_table},
 };
 
 /// Show the state of one node or many
 ///
 /// The exit status is 0 only if every node, or one member of each group, is serving, no two addresses
-/// serve the same store, and the stores of a restored fleet are from one cut.
+/// serve the same store, and the stores of a restored fleet are from one cut. Those refuse votes and
+/// commits until this command has passed for all of them.
 #[derive(Args)]
 pub struct Arguments {
     /// Several nodes, instead of --endpoint
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
+    /// Let a restored fleet vote although this store is lost or not from its cut, which splits its transactions
+    #[arg(long, value_name = "HEX", value_delimiter = ',', value_parser = parse_store_id)]
+    waive_store: Vec<[u8; 16]>,
     /// Print a JSON array with every metric of each node
     #[arg(long)]
     json: bool,
@@ -49,6 +53,7 @@ pub fn format_json(endpoint: &str, status: &NodeStatus) -> Value {
         "state": format_node_state(status),
         "version": status.version,
         "store_id": point.map(|point| hex::encode(&point.store_id)),
+        "timeline_id": status.timeline.as_ref().map(|timeline| format!("{:016x}", timeline.get_current_id())),
         "incarnation": point.map(|point| point.incarnation),
         "synced_position": point.map(|point| point.synced_position),
         "stale_reason": (status.state() == NodeState::Stale).then_some(&status.stale_reason),
@@ -67,6 +72,7 @@ fn list_notes(status: &NodeStatus) -> String {
     let notes = [
         ("rebuilding", format!("{rebuilt_percent:.0}% of the log read")),
         ("stale", escape_bytes(status.stale_reason.as_bytes())),
+        ("restore_unconfirmed", "awaits the check of its fleet restore".into()),
         ("storage_full", "storage is full".into()),
         (
             "failing_mirrors",
@@ -187,7 +193,9 @@ async fn query_members(
     Ok((addresses, results))
 }
 
-pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> anyhow::Result<()> {
+pub async fn run(
+    Arguments { mut endpoints, waive_store, json, connection }: Arguments,
+) -> anyhow::Result<()> {
     endpoints = split_endpoint_list(&endpoints);
     if endpoints.is_empty() {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
@@ -215,15 +223,20 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
     }
     check_unique_stores(&endpoints, &results)?;
     let nodes = endpoints.iter().zip(&results);
-    check_restored_cuts(
+    let check = check_restored_cuts(
         nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))),
+        &waive_store,
         &options,
     )
-    .await?;
+    .await;
+    // A store that does not serve yet must not get the advice for one that is lost.
+    let is_split = check
+        .as_ref()
+        .is_err_and(|error| matches!(exit_status::find_exit_status(error), ExitStatus::DamagedStore));
     match failures.iter().max_by_key(|&&status| status as u8) {
-        Some(status) => {
+        Some(status) if !is_split => {
             Err(status.with_message(format!("not serving: {} of {store_count} nodes", failures.len())))
         }
-        None => Ok(()),
+        _ => check,
     }
 }

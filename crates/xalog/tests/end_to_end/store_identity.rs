@@ -65,9 +65,7 @@ async fn a_group_refuses_only_the_client_of_a_restored_copy() {
     assert_refused(try_get(&client, "key").await, ErrorCode::StaleStore);
 }
 
-/// An open bug: see `journal/bugs/rehearsal-stops-recently-restored-group.md`.
 #[tokio::test]
-#[should_panic(expected = "the group is marked as stale")]
 async fn a_recently_restored_group_refuses_only_the_client_of_a_restored_copy() {
     let mut group = TestGroup::start().await;
     group.members.iter_mut().for_each(|member| member.kill().unwrap());
@@ -79,8 +77,7 @@ async fn a_recently_restored_group_refuses_only_the_client_of_a_restored_copy() 
     let client = group.connect_to_leader().await;
     let result = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
     assert_refused(result, ErrorCode::StaleStore);
-    let error_code = try_put(&client, "key", "value").await.err().and_then(|error| error.get_code());
-    assert_ne!(error_code, Some(ErrorCode::StaleStore), "the group is marked as stale");
+    try_put(&client, "key", "value").await.unwrap();
 }
 
 /// Serves an image of the disk of `node` for one start, and then the current disk again. Returns the point of a client
@@ -104,16 +101,15 @@ async fn get_point_of_reverted_disk(node: &mut TestNode) -> HistoryPoint {
     point
 }
 
-/// An open bug: see `journal/bugs/client-of-reverted-disk-stops-current-disk.md`.
+/// The point does not show whether another client has written to the reverted disk.
 #[tokio::test]
-#[should_panic(expected = "the current disk is marked as stale")]
-async fn the_current_disk_serves_after_a_reader_of_the_reverted_disk_reconnects() {
+async fn a_reader_of_the_reverted_disk_marks_the_current_disk_as_stale() {
     let mut node = TestNode::start();
     let known_point = Some(get_point_of_reverted_disk(&mut node).await);
     let client = node.create_client();
-    let _ = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
-    let error_code = try_get(&client, "key").await.err().and_then(|error| error.get_code());
-    assert_ne!(error_code, Some(ErrorCode::StaleStore), "the current disk is marked as stale");
+    let result = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert_refused(result, ErrorCode::StaleStore);
+    assert_refused(try_get(&client, "key").await, ErrorCode::StaleStore);
 }
 
 /// "A stale or lost disk" in `docs/runbook.md`.

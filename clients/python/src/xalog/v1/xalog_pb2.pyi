@@ -380,14 +380,16 @@ class ReleaseOutcomesResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class HistoryPoint(_message.Message):
-    __slots__ = ("store_id", "incarnation", "synced_position")
+    __slots__ = ("store_id", "incarnation", "synced_position", "timeline_ids")
     STORE_ID_FIELD_NUMBER: _ClassVar[int]
     INCARNATION_FIELD_NUMBER: _ClassVar[int]
     SYNCED_POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIMELINE_IDS_FIELD_NUMBER: _ClassVar[int]
     store_id: bytes
     incarnation: int
     synced_position: int
-    def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ...) -> None: ...
+    timeline_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ..., timeline_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GetStoreInfoRequest(_message.Message):
     __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark")

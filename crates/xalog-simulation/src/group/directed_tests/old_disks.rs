@@ -16,7 +16,8 @@ async fn is_refused_as_stale(engine: &Engine, request: xalog_proto::Request) -> 
 /// Presents a history point after the end of the log, and requires `STALE_STORE`.
 async fn present_later_point(engine: &Engine) {
     let (store_id, incarnation) = (engine.get_store_id().0.to_vec(), engine.get_log().get_incarnation());
-    let known_point = Some(HistoryPoint { store_id, incarnation, synced_position: 1000 });
+    let known_point =
+        Some(HistoryPoint { store_id, incarnation, synced_position: 1000, ..Default::default() });
     let request = GetStoreInfoRequest { known_point, ..Default::default() };
     assert!(is_refused_as_stale(engine, xalog_proto::Request::GetStoreInfo(request)).await);
 }

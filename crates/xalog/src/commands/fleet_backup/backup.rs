@@ -92,7 +92,7 @@ async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> R
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
     let nodes = stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status));
-    check_restored_cuts(nodes, options).await?;
+    check_restored_cuts(nodes, &[], options).await?;
     let clocks = responses.iter().map(|(_, response)| StoreClock {
         time_unix_ms: response.time_unix_ms,
         outcome_horizon_unix_s: response.outcome_horizon_unix_s,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use xalog_backup::{StoreCut, restore_cut};
+use xalog_backup::{StoreCut, derive_rehearsal_id, restore_cut};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
 use xalog_proto::Xid;
@@ -89,14 +89,14 @@ fn check_transactions(
     }
 }
 
-fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<StoreCut> {
+fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry, is_rehearsal: bool) -> Result<StoreCut> {
     let mut decisions = Vec::new();
     for (transaction, branch) in manifest.list_branches(store) {
         let decision = transaction.assessment.decision.expect("apply_decisions has succeeded");
         decisions.push(build_decision_request(decision, branch.xid.parse()?));
     }
     Ok(StoreCut {
-        name: manifest.compute_cut_name(),
+        cut_id: manifest.compute_cut_name(),
         fleet_store_ids: manifest
             .stores
             .iter()
@@ -106,18 +106,26 @@ fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<Store
         incarnation: store.incarnation,
         last_sequence: store.last_record,
         decisions,
+        is_rehearsal,
     })
+}
+
+/// The ID that `store` has once it is restored.
+fn get_restored_id(store: &StoreEntry, is_rehearsal: bool) -> String {
+    let original_id = store.store_id.parse().ok().filter(|_| is_rehearsal);
+    original_id.map_or_else(|| store.store_id.clone(), |store_id| derive_rehearsal_id(store_id).to_string())
 }
 
 fn print_summary(
     manifest: &FleetManifest,
     destinations: &[(&StoreEntry, PathBuf)],
+    is_rehearsal: bool,
     json: bool,
 ) -> Result<()> {
     let FleetManifest { cut_time, in_doubt_transactions: transactions, .. } = manifest;
-    let rows = destinations
-        .iter()
-        .map(|(store, path)| [store.endpoint.clone(), store.store_id.clone(), path.display().to_string()]);
+    let rows = destinations.iter().map(|(store, path)| {
+        [store.endpoint.clone(), get_restored_id(store, is_rehearsal), path.display().to_string()]
+    });
     if json {
         let stores = rows.map(|[endpoint, store_id, path]| json!({ "endpoint": endpoint, "store_id": store_id, "data_directory": path }));
         let stores = Value::from_iter(stores);
@@ -135,10 +143,11 @@ fn print_summary(
         transactions.len() - commit_count
     ))?;
     eprintln!(
-        "note: this is cut {}; before a transaction manager starts, `xalog status --endpoints` must pass for the whole fleet",
+        "note: this is cut {}; its stores refuse votes and commits until `xalog status --endpoints` has passed for all of them",
         manifest.compute_cut_name()
     );
-    let store_ids: Vec<&str> = manifest.stores.iter().map(|store| &store.store_id[..]).collect();
+    let store_ids: Vec<_> =
+        manifest.stores.iter().map(|store| get_restored_id(store, is_rehearsal)).collect();
     eprintln!(
         "note: before a xalog coordinator starts, run `xalog resolve --directory DIRECTORY --accept-data-loss {}`",
         store_ids.join(",")
@@ -151,6 +160,7 @@ pub async fn restore_fleet(
     directory: FleetDirectory<'_>,
     data_directory: &Path,
     accepts_data_loss: bool,
+    is_rehearsal: bool,
     json: bool,
 ) -> Result<()> {
     let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{:?} {cause}", directory.0));
@@ -165,7 +175,11 @@ pub async fn restore_fleet(
     }
     arguments.apply_decisions(&mut manifest.in_doubt_transactions)?;
     let destinations: Vec<(&StoreEntry, PathBuf)> = match arguments.store_id.map(hex::encode) {
-        None => manifest.stores.iter().map(|store| (store, data_directory.join(&store.store_id))).collect(),
+        None => manifest
+            .stores
+            .iter()
+            .map(|store| (store, data_directory.join(get_restored_id(store, is_rehearsal))))
+            .collect(),
         Some(store_id) => {
             let store = manifest.stores.iter().find(|store| store.store_id == store_id);
             vec![(store.ok_or_else(|| refuse(&format!("has no store {store_id}")))?, data_directory.into())]
@@ -176,7 +190,7 @@ pub async fn restore_fleet(
     let progress: Vec<TransferProgress> = destinations.iter().map(|_| TransferProgress::default()).collect();
     let restores = stream::iter(destinations.iter().zip(&progress)).map(async |((store, path), progress)| {
         let (cut, source) = (
-            build_store_cut(&manifest, store)?,
+            build_store_cut(&manifest, store, is_rehearsal)?,
             directory.get_store_path(manifest.cut_number, &store.store_id),
         );
         let result = restore_cut(&environment, &source, path, cut, progress).await;
@@ -187,7 +201,7 @@ pub async fn restore_fleet(
     let results: Vec<_> =
         run_with_progress_bar(&progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect())
             .await?;
-    print_summary(&manifest, &destinations, json)?;
+    print_summary(&manifest, &destinations, is_rehearsal, json)?;
     let title = "the restore is complete, but an earlier decision of a branch has split these transactions";
     let atomicity = check_transactions(
         &manifest.in_doubt_transactions,

@@ -57,7 +57,8 @@ impl TransferArguments {
     /// Returns one client for each of `points`.
     fn create_clients(&self, options: ClientOptions, points: &[SavedPoint]) -> Result<Vec<Client>> {
         let create_client = |SavedPoint { store_id, incarnation, synced_position }| {
-            let known_point = Some(HistoryPoint { store_id, incarnation, synced_position });
+            let known_point =
+                Some(HistoryPoint { store_id, incarnation, synced_position, ..Default::default() });
             Ok(Client::new(&self.connection.endpoint, ClientOptions { known_point, ..options.clone() })?)
         };
         points.iter().cloned().map(create_client).collect()
@@ -73,7 +74,7 @@ struct SavedPoint {
 }
 
 impl From<HistoryPoint> for SavedPoint {
-    fn from(HistoryPoint { store_id, incarnation, synced_position }: HistoryPoint) -> Self {
+    fn from(HistoryPoint { store_id, incarnation, synced_position, .. }: HistoryPoint) -> Self {
         Self { store_id, incarnation, synced_position }
     }
 }

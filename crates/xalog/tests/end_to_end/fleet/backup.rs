@@ -31,7 +31,7 @@ impl Fleet {
         manifest.to_string()
     }
 
-    /// Restarts each node on `restored/STORE_ID`.
+    /// Restarts each node on `restored/STORE_ID`, and checks the fleet.
     pub async fn serve_restored_stores(&mut self) {
         for node_index in 0..self.cluster.nodes.len() {
             let path = self.get_path("restored").join(self.get_store_id(node_index));
@@ -39,6 +39,7 @@ impl Fleet {
             self.cluster.nodes[node_index].restart().unwrap();
         }
         self.wait_until_ready().await;
+        self.run_command(&["status"]).assert_success();
     }
 
     pub async fn commit_everywhere(&self, name: &str) {

@@ -4,7 +4,6 @@ use std::fs;
 
 use xalog_client::AdminClient;
 use xalog_coordinator::Coordinator;
-use xalog_log::{MANIFEST_FILE_NAME, Manifest, metadata_file};
 
 use super::*;
 use crate::support::group::TestGroup;
@@ -77,72 +76,12 @@ async fn start_restored_group() -> (TestGroup, String) {
 }
 
 #[tokio::test]
-async fn every_member_of_a_restored_group_reports_the_first_vote() {
-    let (group, _) = start_restored_group().await;
-    prepare_branch(&group.connect_to_leader().await, "booking", vec![operation::put("key", "value")]).await;
-    for member in &group.members {
-        let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
-        wait_until("the member has the time of the vote", async || {
-            let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-            xalog_replication::read_restored_cut(&manifest.properties)
-                .is_some_and(|cut| cut.first_vote_time_unix_ms.is_some())
-        })
-        .await;
-    }
-    group.transfer_leadership(1).await;
-    let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
-    let first_vote_time = status.unwrap().restored_cut.unwrap().first_vote_time_unix_ms;
-    assert!(first_vote_time.is_some());
-}
-
-#[tokio::test]
-async fn a_majority_of_a_group_has_a_restore_once_it_is_recorded() {
-    let (group, store_id) = start_restored_group().await;
-    let leader = &group.members[group.wait_for_leader().await];
-    let client = AdminClient::new(&leader.get_endpoint(), build_client_options()).unwrap();
-    // The periodic transfer of the manifest can coincide with one request, but not with all.
-    for restore_time_unix_ms in 1..=20 {
-        let restore =
-            xalog_proto::StoreRestore { store_id: hex::decode(&store_id).unwrap(), restore_time_unix_ms };
-        // On a slow disk the call can time out, which promises nothing.
-        wait_until("the restore is recorded", async || {
-            client.record_restores(vec![restore.clone()]).await.is_ok()
-        })
-        .await;
-        let members = group.members.iter().filter(|member| {
-            let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
-            let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-            xalog_replication::read_restored_cut(&manifest.properties)
-                .is_some_and(|cut| cut.earlier_restores.contains(&restore))
-        });
-        assert!(members.count() >= 2, "only the leader has the restore");
-    }
-}
-
-/// An open bug: see `journal/bugs/failover-keeps-outdated-restore-record.md`.
-#[tokio::test]
-#[should_panic(expected = "a repeated check would pass without a warning")]
-async fn a_restore_that_a_stopped_member_lacks_is_not_reported_as_recorded() {
-    let (mut group, store_id) = start_restored_group().await;
-    let leader_index = group.wait_for_leader().await;
-    let client =
-        AdminClient::new(&group.members[leader_index].get_endpoint(), build_client_options()).unwrap();
-    group.members[(leader_index + 1) % 3].kill().unwrap();
-    let restore =
-        xalog_proto::StoreRestore { store_id: hex::decode(&store_id).unwrap(), restore_time_unix_ms: 1 };
-    let error = client.record_restores(vec![restore]).await.unwrap_err();
-    assert!(error.to_string().contains("has not stored the record"), "{error}");
-    let cut = client.get_status().await.unwrap().restored_cut.unwrap();
-    assert!(cut.earlier_restores.is_empty(), "a repeated check would pass without a warning");
-}
-
-#[tokio::test]
 async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_emptied() {
     let (group, store_id) = start_restored_group().await;
     // The members that started empty know the cut too.
     group.transfer_leadership(1).await;
     let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
-    assert_eq!(status.unwrap().restored_cut.unwrap().store_ids, [hex::decode(store_id).unwrap()]);
+    assert_eq!(status.unwrap().timeline.unwrap().ancestry[0].cut_store_ids, [hex::decode(store_id).unwrap()]);
     let client = group.connect_to_leader().await;
     assert_eq!(
         [try_get(&client, "before").await.unwrap(), try_get(&client, "after").await.unwrap()],
@@ -226,58 +165,9 @@ async fn status_and_resolve_fail_unless_all_stores_are_restored_from_one_cut_wit
     fleet.run_command(&resolve_arguments).assert_success();
 
     // An operator who has no better backup accepts the split.
-    let path = fleet.get_path("earlier").join(&store_ids[1]);
-    run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
     serve_store(&mut fleet, 1, "earlier").await;
-    fleet.run_command(&["status"]).assert_success();
-}
-
-/// Restores the store of `node_index` into the directory `name`, and serves that.
-async fn serve_restored_store(fleet: &mut Fleet, node_index: usize, name: &str) {
-    fleet.restore_backup(name, &["--store-id", &fleet.get_store_id(node_index)]).assert_success();
-    fleet.cluster.nodes[node_index].data_directory = fleet.get_path(name);
-    fleet.cluster.nodes[node_index].restart().unwrap();
-    fleet.wait_until_ready().await;
-}
-
-#[tokio::test]
-async fn a_loss_that_was_accepted_before_a_fleet_restore_does_not_exempt_a_store_from_it() {
-    let mut fleet = Fleet::start(2, &[]).await;
-    let accept_loss = async |fleet: &mut Fleet| {
-        let node = &mut fleet.cluster.nodes[1];
-        node.kill().unwrap();
-        run_xalog(&["accept-data-loss", "--data-directory", node.data_directory.to_str().unwrap()])
-            .assert_success();
-        node.restart().unwrap();
-        fleet.wait_until_ready().await;
-    };
-    fleet.back_up().assert_success();
-    accept_loss(&mut fleet).await;
-    fleet.commit_everywhere("later").await;
-    serve_restored_store(&mut fleet, 0, "restored").await;
-    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
-    accept_loss(&mut fleet).await;
-    fleet.run_command(&["status"]).assert_success();
-}
-
-#[tokio::test]
-async fn status_fails_if_a_second_restore_from_one_cut_leaves_out_a_store_that_has_voted() {
-    let mut fleet = Fleet::start(2, &[]).await;
-    fleet.back_up().assert_success();
-    // A store may run, and commit in one phase, before the others are restored.
-    serve_restored_store(&mut fleet, 1, "first-1").await;
-    try_put(&fleet.create_client(1), "local", "value").await.unwrap();
-    serve_restored_store(&mut fleet, 0, "first-0").await;
+    fleet.run_command(&["status", "--waive-store", &store_ids[1]]).assert_success();
     fleet.commit_everywhere("booking").await;
-    fleet.run_command(&["status"]).assert_success();
-
-    serve_restored_store(&mut fleet, 0, "second-0").await;
-    fleet.cluster.nodes[1].restart().unwrap();
-    fleet.wait_until_ready().await;
-    fleet.prepare_branch("later", 1).await;
-    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
-    serve_restored_store(&mut fleet, 1, "second-1").await;
-    fleet.run_command(&["status"]).assert_success();
 }
 
 #[tokio::test]
@@ -285,142 +175,13 @@ async fn a_backup_does_not_replace_the_cut_with_a_fleet_that_is_restored_in_part
     let mut fleet = Fleet::start(2, &[]).await;
     fleet.back_up().assert_success();
     fleet.commit_everywhere("later").await;
-    serve_restored_store(&mut fleet, 0, "restored-0").await;
+    fleet.serve_restored_store(0, "restored-0").await;
     fleet.back_up().assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
     let other_flag = format!("--backup-directory={}", fleet.get_path("other").display());
     fleet.run_command(&["backup", &other_flag, LONG_HOLD_FLAG]).assert_failure(8, "was not");
-    serve_restored_store(&mut fleet, 1, "restored-1").await;
+    fleet.serve_restored_store(1, "restored-1").await;
     assert_eq!(fleet.find_key("later").await, [0usize; 0]);
     fleet.back_up().assert_success();
-}
-
-/// A test cannot set the clock, so this shifts the time that the restore of the store has recorded.
-async fn shift_restore_time(fleet: &mut Fleet, node_index: usize, offset_ms: i64) {
-    let node = &mut fleet.cluster.nodes[node_index];
-    node.kill().unwrap();
-    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
-    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-    let time_unix_ms = manifest.properties.get_mut("restore-time").unwrap();
-    *time_unix_ms = (time_unix_ms.parse::<i64>().unwrap() + offset_ms).to_string();
-    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
-    node.start().unwrap();
-    fleet.wait_until_ready().await;
-}
-
-const DAY_MS: i64 = 86_400_000;
-
-#[tokio::test]
-async fn a_fleet_is_backed_up_after_a_restore_with_one_fast_clock() {
-    let mut fleet = Fleet::start(2, &[]).await;
-    fleet.back_up().assert_success();
-    serve_restored_store(&mut fleet, 0, "restored-0").await;
-    serve_restored_store(&mut fleet, 1, "restored-1").await;
-    shift_restore_time(&mut fleet, 0, DAY_MS).await;
-    fleet.run_command(&["status"]).assert_success();
-    fleet.cluster.nodes[1].restart().unwrap();
-    fleet.wait_until_ready().await;
-    fleet.commit_everywhere("booking").await;
-    fleet.run_command(&["status"]).assert_success();
-    fleet.back_up().assert_success();
-}
-
-/// An open bug: see `journal/bugs/fast-clock-at-restore-blocks-backups.md`.
-#[tokio::test]
-#[should_panic(expected = "a correctly restored fleet has no backup")]
-async fn a_fleet_that_votes_before_its_check_is_backed_up_after_a_restore_with_one_fast_clock() {
-    let mut fleet = Fleet::start(2, &[]).await;
-    fleet.back_up().assert_success();
-    serve_restored_store(&mut fleet, 0, "restored-0").await;
-    serve_restored_store(&mut fleet, 1, "restored-1").await;
-    fleet.commit_everywhere("booking").await;
-    fleet.run_command(&["status"]).assert_success();
-    shift_restore_time(&mut fleet, 0, DAY_MS).await;
-    let result = fleet.back_up();
-    assert!(!result.stderr.contains("had voted"), "a correctly restored fleet has no backup: {result:?}");
-    result.assert_success();
-}
-
-#[tokio::test]
-async fn status_fails_if_a_second_restore_with_a_slow_clock_leaves_out_a_store_that_has_voted() {
-    let mut fleet = Fleet::start(2, &[]).await;
-    fleet.back_up().assert_success();
-    serve_restored_store(&mut fleet, 1, "first-1").await;
-    // A restore may be repeated before the first vote.
-    for name in ["first-0", "second-0"] {
-        serve_restored_store(&mut fleet, 0, name).await;
-        fleet.run_command(&["status"]).assert_success();
-    }
-    fleet.commit_everywhere("booking").await;
-    fleet.run_command(&["status"]).assert_success();
-
-    serve_restored_store(&mut fleet, 0, "third-0").await;
-    shift_restore_time(&mut fleet, 0, -DAY_MS).await;
-    let status =
-        AdminClient::new(&fleet.get_endpoint(0), build_client_options()).unwrap().get_status().await.unwrap();
-    let restore = xalog_proto::StoreRestore {
-        store_id: status.point.unwrap().store_id,
-        restore_time_unix_ms: status.restored_cut.unwrap().restore_time_unix_ms,
-    };
-    // This request comes too late, and has no effect.
-    let client = AdminClient::new(&fleet.get_endpoint(1), build_client_options()).unwrap();
-    client.record_restores(vec![restore]).await.unwrap();
-    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
-}
-
-/// The store has a backup of its own.
-async fn start_mirrored_store() -> Fleet {
-    let directory = create_directory();
-    let mut options =
-        ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    options.serve_arguments = vec!["--segment-size=64KiB".into()];
-    let fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
-    fleet.wait_until_ready().await;
-    run_xalog(&["backup", &fleet.get_backup_flag(), "--endpoint", &fleet.get_endpoint(0)]).assert_success();
-    fleet
-}
-
-/// Serves `directory`, which must then know of an accepted loss that follows the vote of `booking`.
-async fn assert_loss_is_kept(fleet: &mut Fleet, directory: PathBuf) {
-    fleet.cluster.nodes[0].data_directory = directory;
-    fleet.cluster.nodes[0].restart().unwrap();
-    fleet.wait_until_ready().await;
-    let client = AdminClient::new(&fleet.get_endpoint(0), build_client_options()).unwrap();
-    let response = client.get_transaction(create_xid("booking")).await.unwrap();
-    assert!(response.branches[0].precedes_accepted_loss, "{response:?}");
-    assert!(client.get_status().await.unwrap().restored_cut.is_some());
-}
-
-#[tokio::test]
-async fn a_short_catch_up_adopts_the_accepted_loss_that_the_mirror_knows() {
-    let mut fleet = start_mirrored_store().await;
-    fleet.prepare_branch("booking", 0).await;
-    let path = fleet.cluster.nodes[0].data_directory.clone();
-    fleet.cluster.nodes[0].kill().unwrap();
-    run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
-    assert_loss_is_kept(&mut fleet, path).await;
-    let path = fleet.cluster.nodes[0].mirrors[0].data_directory.join("log").join(MANIFEST_FILE_NAME);
-    wait_until("the mirror knows of the loss", async || {
-        let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
-        manifest.get_accepted_loss_bound() > 0
-    })
-    .await;
-    let path = fleet.get_path("restored");
-    run_xalog(&["restore", &fleet.get_backup_flag(), "--data-directory", path.to_str().unwrap()])
-        .assert_success();
-    assert_loss_is_kept(&mut fleet, path).await;
-}
-
-#[tokio::test]
-async fn a_catch_up_from_an_old_mirror_keeps_the_accepted_loss() {
-    let mut fleet = start_mirrored_store().await;
-    // The mirror is then several segments ahead, and sends a snapshot.
-    for index in 0..20 {
-        try_put(&fleet.create_client(0), &format!("row-{index}"), vec![0; 50_000]).await.unwrap();
-    }
-    fleet.prepare_branch("booking", 0).await;
-    fleet.restore_backup("restored", &[]).assert_success();
-    let path = fleet.get_path("restored");
-    assert_loss_is_kept(&mut fleet, path).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -495,10 +256,9 @@ async fn only_an_operator_or_a_fleet_restore_rolls_back_a_foreign_vote_from_befo
     fleet.restore_backup("restored", &["--rollback=1:undecided:"]).assert_success();
 }
 
-/// An open bug: see `journal/bugs/k19-restoring-one-store-splits-transactions.md`.
+/// "Accepting a loss" in `docs/backup.md`.
 #[tokio::test]
-#[should_panic(expected = "the transaction is split")]
-async fn restoring_one_store_keeps_later_transactions_atomic() {
+async fn restoring_one_store_loses_only_its_own_branches_of_later_transactions() {
     let mut fleet = Fleet::start(2, &[]).await;
     run_xalog(&["backup", &fleet.get_backup_flag(), "--endpoint", &fleet.get_endpoint(0)]).assert_success();
     fleet.commit_everywhere("booking").await;
@@ -506,7 +266,7 @@ async fn restoring_one_store_keeps_later_transactions_atomic() {
     fleet.cluster.nodes[0].data_directory = fleet.get_path("restored");
     fleet.cluster.nodes[0].restart().unwrap();
     fleet.wait_until_ready().await;
-    assert_ne!(fleet.find_key("booking").await.len(), 1, "the transaction is split");
+    assert_eq!(fleet.find_key("booking").await, [1]);
 }
 
 #[tokio::test]

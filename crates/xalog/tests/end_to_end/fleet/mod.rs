@@ -4,6 +4,7 @@ mod backup;
 mod cut;
 mod hold;
 mod lookup;
+mod timelines;
 
 use std::{
     io::{Read, Write},

@@ -1,0 +1,135 @@
+//! A store's timelines. Each accepted loss of data starts one, and no clock orders them.
+
+mod format_3;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    directory::LogDirectory,
+    error::LogError,
+    manifest::{Incarnation, Manifest, StoreId},
+};
+
+/// The manifest's file has [`Timelines`] in this property, so that its fields are those of every format version.
+const TIMELINES_PROPERTY: &str = "timelines";
+/// Format 3 marked a stale store with this manifest property, whose value is the reason.
+pub const STALE_PROPERTY: &str = "stale";
+/// Random IDs are at least this, and positive as signed integers. Those derived from format 3 are below it.
+const MIN_RANDOM_ID: u64 = 1 << 62;
+
+/// The history of a store from one accepted loss on. Timeline 0 precedes the first loss, and has no such value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub id: u64,
+    pub parent_id: u64,
+    /// The last record that it shares with its parent.
+    pub fork_sequence: u64,
+    /// Its incarnations are above this ID, and those that it shares with its parent below.
+    pub incarnation_floor: u64,
+    /// Set if a fleet restore started it, until the next timeline starts.
+    pub cut: Option<Cut>,
+}
+
+/// A cut of a fleet backup, from which every one of its stores must be restored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Equal for two stores only if they were restored from the same cut with the same decisions.
+    pub id: String,
+    pub store_ids: Vec<StoreId>,
+    /// The other stores' timelines that format 3 had recorded. Later records are rows.
+    pub imported_timeline_ids: BTreeMap<StoreId, u64>,
+    /// The store voted after its restore, under format 3.
+    pub has_imported_vote: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timelines {
+    /// Oldest first. The last one is current.
+    pub ancestry: Vec<Timeline>,
+    /// The incarnation and the last sequence number of a cut that a fleet restore has copied, until it has decided
+    /// the branches in doubt and started the timeline. The store must not serve meanwhile.
+    pub unfinished_cut: Option<(u64, u64)>,
+}
+
+/// Where a history point comes from, if the log lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PointOrigin {
+    /// This disk is old.
+    CurrentTimeline,
+    /// A restored copy has served, and may have replaced this disk.
+    Descendant,
+    /// A history that an accepted loss of this store has left.
+    OtherTimeline,
+}
+
+impl Timelines {
+    /// Copies of a store replicate each other only if this is equal.
+    pub fn get_current_id(&self) -> u64 {
+        self.ancestry.last().map_or(0, |timeline| timeline.id)
+    }
+
+    pub fn get_current_cut(&self) -> Option<&Cut> {
+        self.ancestry.last()?.cut.as_ref()
+    }
+
+    /// The `timeline_ids` of a history point. They omit a timeline of format 3, as that format's points do.
+    pub fn list_point_ids(&self) -> Vec<u64> {
+        self.ancestry.iter().map(|timeline| timeline.id).filter(|id| *id >= MIN_RANDOM_ID).collect()
+    }
+}
+
+impl Manifest {
+    /// Classifies a point for which [`Self::contains_point`] is false.
+    pub fn find_point_origin(&self, timeline_ids: &[u64], incarnation_id: u64) -> PointOrigin {
+        let own_ids = self.timelines.list_point_ids();
+        // A listed incarnation identifies its timeline even if the client has dropped `timeline_ids`.
+        if timeline_ids == own_ids || self.incarnations.iter().any(|listed| listed.id == incarnation_id) {
+            match incarnation_id >= self.get_accepted_loss_bound() {
+                true => PointOrigin::CurrentTimeline,
+                false => PointOrigin::OtherTimeline,
+            }
+        } else if timeline_ids.starts_with(&own_ids) {
+            PointOrigin::Descendant
+        } else {
+            PointOrigin::OtherTimeline
+        }
+    }
+
+    /// Returns `None` if the file needs no [`TIMELINES_PROPERTY`].
+    pub(crate) fn copy_with_timelines_property(&self) -> Option<Self> {
+        (self.timelines != Timelines::default()).then(|| {
+            let bytes = postcard::to_allocvec(&self.timelines).expect("encoding into memory cannot fail");
+            let mut manifest = self.clone();
+            manifest.properties.insert(TIMELINES_PROPERTY.into(), hex::encode(bytes));
+            manifest
+        })
+    }
+
+    /// Moves the timelines out of the properties of a decoded file.
+    pub(crate) fn extract_timelines(&mut self) -> Result<(), Box<dyn std::error::Error>> {
+        self.timelines = match self.properties.remove(TIMELINES_PROPERTY) {
+            Some(text) => postcard::from_bytes(&hex::decode(text)?)?,
+            None => format_3::take_timelines(self),
+        };
+        Ok(())
+    }
+}
+
+impl LogDirectory {
+    /// Durably accepts the loss of every record after `fork_sequence`, which is the last one. It needs neither the
+    /// index nor space in the log. The log must not be running.
+    pub fn start_timeline(&self, fork_sequence: u64, cut: Option<Cut>) -> Result<(), LogError> {
+        let id = MIN_RANDOM_ID | self.environment.scheduler.generate_random() >> 2;
+        self.update_manifest(|manifest| {
+            let parent_id = manifest.timelines.get_current_id();
+            let incarnation_floor = Incarnation::generate_id(manifest.get_incarnation_floor(), 0);
+            let Timelines { ancestry, unfinished_cut } = &mut manifest.timelines;
+            ancestry.iter_mut().for_each(|ancestor| ancestor.cut = None);
+            ancestry.push(Timeline { id, parent_id, fork_sequence, incarnation_floor, cut });
+            *unfinished_cut = None;
+            manifest.properties.remove(STALE_PROPERTY);
+        })
+    }
+}

@@ -1,0 +1,289 @@
+//! A restored fleet votes only after a check that compares timelines, and members replicate only their own timeline.
+
+use std::{fs, path::Path};
+
+use xalog_client::AdminClient;
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, RestorePhase, TimelineStatus};
+
+use super::*;
+use crate::support::group::TestGroup;
+
+impl Fleet {
+    async fn serve_directory(&mut self, node_index: usize, name: &str) {
+        self.cluster.nodes[node_index].data_directory = self.get_path(name);
+        self.cluster.nodes[node_index].restart().unwrap();
+        self.create_client(node_index).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+
+    /// Restores the store of `node_index` into the directory `name`, and serves that.
+    pub async fn serve_restored_store(&mut self, node_index: usize, name: &str) {
+        self.restore_backup(name, &["--store-id", &self.get_store_id(node_index)]).assert_success();
+        self.serve_directory(node_index, name).await;
+    }
+
+    async fn accept_loss(&mut self, node_index: usize) {
+        let node = &mut self.cluster.nodes[node_index];
+        node.kill().unwrap();
+        run_xalog(&["accept-data-loss", "--data-directory", node.data_directory.to_str().unwrap()])
+            .assert_success();
+        node.restart().unwrap();
+        self.wait_until_ready().await;
+    }
+
+    fn waive_store(&self, node_index: usize) -> CommandResult {
+        self.run_command(&["status", "--waive-store", &self.get_store_id(node_index)])
+    }
+}
+
+/// Store N serves `first-N`, and no check has run.
+async fn start_restored_fleet(node_count: usize) -> Fleet {
+    let mut fleet = Fleet::start(node_count, &[]).await;
+    fleet.back_up().assert_success();
+    for node_index in 0..node_count {
+        fleet.serve_restored_store(node_index, &format!("first-{node_index}")).await;
+    }
+    fleet
+}
+
+async fn get_timeline_status(endpoint: &str) -> TimelineStatus {
+    AdminClient::new(endpoint, build_client_options()).unwrap().get_status().await.unwrap().timeline.unwrap()
+}
+
+async fn assert_writes_are_refused(fleet: &Fleet, node_index: usize) {
+    let client = fleet.create_client(node_index);
+    let mut branch = create_branch(&client, &format!("refused-{}", rand::random::<u64>()));
+    let vote = branch.execute_and_prepare(vec![operation::put("refused", "value")], Vec::new()).await;
+    assert!(assert_refused(vote, ErrorCode::InvalidState).message.contains("xalog status --endpoints"));
+    assert_refused(try_put(&client, "refused", "value").await, ErrorCode::InvalidState);
+    assert_eq!(try_get(&client, "refused").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store_has_passed() {
+    let mut fleet = start_restored_fleet(3).await;
+    assert_writes_are_refused(&fleet, 0).await;
+    let result = run_xalog(&["status", "--endpoints", &fleet.cluster.get_endpoints()[..2].join(",")]);
+    assert!(result.stdout.contains("awaits the check of its fleet restore"), "{result:?}");
+    result.assert_failure(4, &format!("together with store {}", fleet.get_store_id(2)));
+    fleet.serve_directory(0, "first-0").await;
+    assert_writes_are_refused(&fleet, 0).await;
+
+    fleet.run_command(&["status"]).assert_success();
+    fleet.cluster.nodes[0].kill().unwrap();
+    fs::remove_dir_all(fleet.get_path("first-0/index")).unwrap();
+    fleet.serve_directory(0, "first-0").await;
+    fleet.commit_everywhere("booking").await;
+    run_xalog(&["status", "--endpoint", &fleet.get_endpoint(0)]).assert_success();
+    fleet.back_up().assert_success();
+}
+
+#[tokio::test]
+async fn one_store_may_be_restored_again_only_until_another_has_voted() {
+    let mut fleet = start_restored_fleet(2).await;
+    fleet.run_command(&["status"]).assert_success();
+    try_put(&fleet.create_client(1), "local", "value").await.unwrap();
+    fleet.serve_restored_store(0, "second-0").await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+
+    fleet.serve_restored_store(0, "third-0").await;
+    fleet.serve_directory(1, "first-1").await;
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
+    fleet.back_up().assert_failure(8, "had voted");
+    assert_writes_are_refused(&fleet, 0).await;
+    fleet.serve_directory(0, "first-0").await;
+    fleet.run_command(&["status"]).assert_failure(8, "is not the restore with which");
+    fleet.serve_restored_store(1, "second-1").await;
+    fleet.run_command(&["status"]).assert_success();
+}
+
+#[tokio::test]
+async fn a_store_that_is_not_restored_needs_a_waiver_whenever_it_has_accepted_a_loss() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    fleet.waive_store(1).assert_failure(2, "no serving store was restored");
+    fleet.accept_loss(1).await;
+    fleet.commit_everywhere("later").await;
+    fleet.serve_restored_store(0, "restored").await;
+    for _ in 0..2 {
+        fleet.run_command(&["status"]).assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
+        fleet.accept_loss(1).await;
+    }
+    fleet.waive_store(1).assert_success();
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+
+    fleet.serve_restored_store(0, "restored-again").await;
+    fleet.run_command(&["status"]).assert_failure(8, "was not");
+}
+
+#[tokio::test]
+async fn a_lost_store_is_waived_and_needs_another_waiver_if_it_is_restored_after_a_vote() {
+    let mut fleet = start_restored_fleet(2).await;
+    fleet.cluster.nodes[1].kill().unwrap();
+    run_xalog(&["status", "--endpoints", &fleet.get_endpoint(0), "--waive-store", &fleet.get_store_id(1)])
+        .assert_success();
+    fleet.prepare_branch("alone", 0).await.commit().await.unwrap();
+    fleet.serve_directory(1, "first-1").await;
+    fleet.run_command(&["status"]).assert_failure(8, "had voted");
+    fleet.waive_store(1).assert_success();
+    fleet.commit_everywhere("booking").await;
+}
+
+#[tokio::test]
+async fn a_loss_that_descends_from_a_checked_restore_needs_no_waiver() {
+    let mut fleet = start_restored_fleet(2).await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.commit_everywhere("booking").await;
+    fleet.accept_loss(1).await;
+    fleet.back_up().assert_success();
+}
+
+#[tokio::test]
+async fn a_missing_branch_is_evidence_only_if_the_voter_had_logged_the_timeline_of_its_store() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.accept_loss(1).await;
+    fleet.prepare_branch("unordered", 0).await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.prepare_branch("later", 0).await;
+    // The rows keep their order with the votes when the cleaner moves them, and when the index is rebuilt.
+    for _ in 0..10 {
+        try_put(&fleet.create_client(0), "row", vec![0; 50_000]).await.unwrap();
+    }
+    let client = AdminClient::new(&fleet.get_endpoint(0), build_client_options()).unwrap();
+    client.clean_log().await.unwrap();
+    let node = &mut fleet.cluster.nodes[0];
+    node.kill().unwrap();
+    fs::remove_dir_all(node.data_directory.join("index")).unwrap();
+    node.restart().unwrap();
+    fleet.wait_until_ready().await;
+
+    fleet.back_up().assert_success();
+    let result = fleet.restore_backup("restored", &[]);
+    assert!(!result.stderr.contains("1:later:"), "{result:?}");
+    result.assert_failure(4, "1:unordered:");
+}
+
+#[tokio::test]
+async fn a_rehearsal_has_the_rows_under_other_store_ids_and_its_clients_leave_the_original_serving() {
+    let (fleet, mut rehearsal) = (Fleet::start(2, &[]).await, Fleet::start(2, &[]).await);
+    fleet.commit_everywhere("booking").await;
+    fleet.back_up().assert_success();
+    let restore_rehearsal = |backup_flag: &str, path: &Path, flags: &[&str]| {
+        let arguments = ["restore", "--rehearsal", backup_flag, "--data-directory", path.to_str().unwrap()];
+        run_xalog(&[&arguments, flags].concat()).assert_success();
+    };
+    for (node_index, name) in ["copy-0", "copy-1"].into_iter().enumerate() {
+        let flags = ["--store-id", &fleet.get_store_id(node_index)];
+        (0..2).for_each(|_| restore_rehearsal(&fleet.get_backup_flag(), &rehearsal.get_path(name), &flags));
+        rehearsal.serve_directory(node_index, name).await;
+    }
+    assert_writes_are_refused(&rehearsal, 0).await;
+    rehearsal.run_command(&["status"]).assert_success();
+    rehearsal.commit_everywhere("rehearsed").await;
+
+    let store_flag = format!("{}/cut-1/{}", fleet.get_backup_flag(), fleet.get_store_id(1));
+    restore_rehearsal(&store_flag, &rehearsal.get_path("single"), &[]);
+    run_xalog(&["verify", "--data-directory", rehearsal.get_path("single").to_str().unwrap()])
+        .assert_success();
+    rehearsal.serve_directory(1, "single").await;
+    assert_eq!(rehearsal.find_key("booking").await, [0, 1]);
+    for node_index in 0..2 {
+        assert_ne!(rehearsal.get_store_id(node_index), fleet.get_store_id(node_index));
+        let known_point =
+            rehearsal.create_client(node_index).get_store_info(Default::default()).await.unwrap().point;
+        let request = GetStoreInfoRequest { known_point, ..Default::default() };
+        assert_refused(fleet.create_client(node_index).get_store_info(request).await, ErrorCode::StaleStore);
+    }
+    fleet.commit_everywhere("later").await;
+}
+
+fn restore_member(group: &mut TestGroup, index: usize, flags: &[&str]) {
+    let member = &mut group.members[index];
+    member.kill().unwrap();
+    fs::remove_dir_all(&member.data_directory).unwrap();
+    run_xalog(&[&["restore", "--data-directory", member.data_directory.to_str().unwrap()], flags].concat())
+        .assert_success();
+}
+
+/// Restores the first member with an accepted loss, and starts the others empty.
+async fn restore_group(group: &mut TestGroup, flags: &[&str]) {
+    for member in &mut group.members[1..] {
+        member.kill().unwrap();
+        fs::remove_dir_all(&member.data_directory).unwrap();
+    }
+    restore_member(group, 0, &[flags, &["--accept-data-loss"]].concat());
+    group.start_members().await;
+}
+
+#[tokio::test]
+async fn a_member_that_was_down_during_a_repeated_check_leads_with_its_result_and_the_first_vote() {
+    let (mut fleet, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
+    let backup_flag = fleet.get_backup_flag();
+    let endpoints_flag = format!("--endpoints={},{}", fleet.get_endpoint(0), group.get_endpoint());
+    let back_up = || run_xalog(&["backup", &backup_flag, &endpoints_flag, LONG_HOLD_FLAG]);
+    back_up().assert_success();
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    restore_group(&mut group, &[&backup_flag, "--store-id", &store_id]).await;
+    fleet.serve_restored_store(0, "first").await;
+    group.transfer_leadership(1).await;
+    assert_eq!(get_timeline_status(&group.get_endpoint()).await.phase(), RestorePhase::Unconfirmed);
+    run_xalog(&["status", &endpoints_flag]).assert_success();
+
+    group.wait_until_redundant().await;
+    group.members[2].kill().unwrap();
+    fleet.serve_restored_store(0, "second").await;
+    run_xalog(&["status", &endpoints_flag]).assert_success();
+    prepare_branch(&group.connect_to_leader().await, "booking", vec![operation::put("key", "value")]).await;
+    let status = get_timeline_status(&group.get_endpoint()).await;
+    group.members[2].start().unwrap();
+    group.wait_until_redundant().await;
+    group.transfer_leadership(2).await;
+    assert_eq!(get_timeline_status(&group.get_endpoint()).await, status);
+    run_xalog(&["status", &endpoints_flag]).assert_success();
+
+    fleet.serve_restored_store(0, "third").await;
+    back_up().assert_failure(8, "had voted");
+    fleet.serve_directory(0, "second").await;
+    back_up().assert_success();
+}
+
+async fn wait_for_timeline_conflict(group: &TestGroup) {
+    let has_conflict =
+        async || group.members.iter().any(|member| member.read_log_tail().contains("is on timeline"));
+    wait_until("a member refuses the other timeline", has_conflict).await;
+}
+
+/// Its log is a prefix of the leader's, and batches would not tell it of the accepted loss.
+#[tokio::test]
+async fn a_copy_from_before_a_restore_does_not_join_the_restored_group() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    restore_group(&mut group, &[&backup_flag]).await;
+    let follower_index = (group.wait_for_leader().await + 1) % 3;
+    restore_member(&mut group, follower_index, &[&backup_flag]);
+    // It may exit at once.
+    let _ = group.members[follower_index].start();
+    wait_for_timeline_conflict(&group).await;
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_members_of_the_lost_history_do_not_overwrite_a_restored_directory() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    group.transfer_leadership(1).await;
+    try_put(&group.connect_to_leader().await, "discarded", "value").await.unwrap();
+    restore_member(&mut group, 0, &[&backup_flag, "--accept-data-loss"]);
+    // It may exit at once.
+    let _ = group.members[0].start();
+    wait_for_timeline_conflict(&group).await;
+
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    group.members[1..].iter().for_each(|member| fs::remove_dir_all(&member.data_directory).unwrap());
+    group.start_members().await;
+    assert_eq!(try_get(&group.connect_to_leader().await, "discarded").await.unwrap(), None);
+}

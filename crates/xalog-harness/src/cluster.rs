@@ -44,10 +44,6 @@ pub struct ClusterOptions {
     pub cpu_list: Option<CpuList>,
     /// Caps each node's memory, page cache included. Needs root.
     pub memory_limit_bytes: Option<u64>,
-    /// Mirror `j` of node `i` uses `node-i-mirror-j` in `mirror_directory`, and a free port.
-    pub mirror_count: usize,
-    /// By default `log_directory`.
-    pub mirror_directory: Option<PathBuf>,
     /// Starts a [`LocalGroup`] in place of each node.
     pub has_failover: bool,
     /// Several nodes together get one request thread for this many of the machine's cores.
@@ -65,8 +61,6 @@ impl ClusterOptions {
             first_port: None,
             cpu_list: None,
             memory_limit_bytes: None,
-            mirror_count: 0,
-            mirror_directory: None,
             has_failover: false,
             // Log writers and clients need the rest.
             cores_per_thread: 2,
@@ -92,16 +86,9 @@ impl LocalCluster {
         }
         let start_node = |index: usize| -> Result<LocalNode> {
             let mut node = LocalNode::new(options, index)?;
-            // A node that has lost its directory recovers it from its mirrors.
-            let has_log = |process: &LocalNode| process.data_directory.join("log").exists();
-            if !has_log(&node) && !node.mirrors.iter().any(has_log) {
+            if !node.data_directory.join("log").exists() {
                 node.create_store()?;
             }
-            let store_id = [&node].into_iter().chain(&node.mirrors).find_map(LocalNode::read_store_id);
-            if let Some(store_id) = store_id.filter(|_| !node.mirrors.is_empty()) {
-                node.serve_arguments.insert(0, format!("--store-id={store_id}"));
-            }
-            node.mirrors.iter_mut().try_for_each(LocalNode::start)?;
             node.start()?;
             Ok(node)
         };
@@ -173,9 +160,6 @@ pub struct LocalNode {
     /// generator in it for about 20 ms. Off by default because it needs util-linux; a CPU list or a
     /// memory limit forks anyway. See journal/history-checker.md.
     pub should_avoid_fork: bool,
-    /// Its `xalog mirror` processes, which are controlled in the same way. They have no mirrors.
-    pub mirrors: Vec<LocalNode>,
-    subcommand: &'static str,
     address: SocketAddr,
     cpu_list: Option<CpuList>,
     /// Where nodes share the machine: this one's share of the request threads.
@@ -187,25 +171,9 @@ pub struct LocalNode {
 }
 
 impl LocalNode {
-    fn new(options: &ClusterOptions, index: usize) -> Result<Self> {
-        let data_directory = options.data_directories[index].clone();
-        let mut node = Self::reserve_port(options, index, &format!("node-{index}"), data_directory)?;
-        for mirror_index in 0..options.mirror_count {
-            let name = format!("node-{index}-mirror-{mirror_index}");
-            let shared_options = ClusterOptions {
-                first_port: None,
-                cpu_list: None,
-                memory_limit_bytes: None,
-                ..options.clone()
-            };
-            let directory = options.mirror_directory.as_ref().unwrap_or(&options.log_directory).join(&name);
-            let mut mirror = Self::reserve_port(&shared_options, index, &name, directory)?;
-            mirror.subcommand = "mirror";
-            mirror.serve_arguments.clear();
-            node.serve_arguments.push(format!("--mirror={}", mirror.address));
-            node.mirrors.push(mirror);
-        }
-        Ok(node)
+    /// Reserves the port of node `index`, and starts nothing.
+    pub fn new(options: &ClusterOptions, index: usize) -> Result<Self> {
+        Self::reserve_port(options, index, &format!("node-{index}"), options.data_directories[index].clone())
     }
 
     fn reserve_port(
@@ -227,8 +195,6 @@ impl LocalNode {
             data_directory,
             serve_arguments: options.serve_arguments.clone(),
             log_path: options.log_directory.join(format!("{name}.log")),
-            mirrors: Vec::new(),
-            subcommand: "serve",
             address: net::getsockname(&socket)?.try_into()?,
             cpu_list: options.cpu_list,
             thread_count: (node_count > 1)
@@ -264,7 +230,7 @@ impl LocalNode {
     pub fn start(&mut self) -> Result<()> {
         ensure!(self.child.is_none(), "the node at {} is already running", self.address);
         let log = File::options().create(true).append(true).open(&self.log_path)?;
-        let mut command = self.build_command(self.subcommand);
+        let mut command = self.build_command("serve");
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
         // Variables, so that a flag among the arguments overrides them.
         command.envs(self.thread_count.map(|count| ("XALOG_THREADS", count.to_string())));
@@ -345,13 +311,13 @@ impl LocalNode {
         Ok(status)
     }
 
-    /// Fails, with the end of the node's log, if the process or a mirror has exited by itself.
+    /// Fails, with the end of the node's log, if the process has exited by itself.
     pub fn check_process(&mut self) -> Result<()> {
         match self.poll_exit()? {
             Some(status) => {
                 bail!("the node in {:?} exited ({status}):\n{}", self.data_directory, self.read_log_tail())
             }
-            None => self.mirrors.iter_mut().try_for_each(Self::check_process),
+            None => Ok(()),
         }
     }
 

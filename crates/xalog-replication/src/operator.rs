@@ -128,7 +128,7 @@ pub fn start_timeline(
     }
     directory.start_timeline(tip.sequence, cut)?;
     if let Some(mut state) = state {
-        if state.role == Role::Member {
+        if state.role == Role::Member || !state.membership.members.is_empty() {
             // With a new ID and a later version, it takes no part in the elections of its group.
             state = ReplicaState::new(environment, Role::Node);
             state.membership.version = (directory.get_manifest().get_accepted_loss_bound(), 0);

@@ -13,7 +13,6 @@ mod group;
 mod health;
 mod listener;
 mod metrics;
-mod mirror;
 mod multiplex;
 mod node;
 mod pools;
@@ -31,6 +30,5 @@ mod transport;
 mod tuning;
 mod unconfirmed_replies;
 
-pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{GroupOptions, ServerError, ServerOptions, run_server};
 pub use transport::create_runtime_builder;

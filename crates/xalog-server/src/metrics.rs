@@ -38,13 +38,13 @@ impl Snapshot {
         let state = node.get_state(&phase).await;
         let mut metrics = list_metrics! {
             serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
-            blocked = u8::from(state == NodeState::Blocked), "1 while responses wait for a stalled sync, a mirror or an admitted follower";
+            blocked = u8::from(state == NodeState::Blocked), "1 while responses wait for a stalled sync or an admitted follower";
             following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";
             rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
             unsent_response_bytes = node.pools.replies.memory.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
-        metrics.extend(crate::mirror::list_node_metrics(&node.mirroring));
+        metrics.extend(crate::group::list_node_metrics(&node.mirroring));
         metrics.extend(node.member.iter().flat_map(|member| crate::group::list_member_metrics(member)));
         let mut engine_status = None;
         match phase {
@@ -117,7 +117,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         segments = status.segment_count, "Segments in the log";
         damaged_segments = status.damaged_segment_count, "Segments in which the cleaner or the scrubber found corruption";
         damaged_index_tables = status.index.damaged_table_count, "Index tables that await their repair";
-        index_repairs_total = status.index_repair_count, "Repairs of index tables, from a mirror or from the log";
+        index_repairs_total = status.index_repair_count, "Repairs of index tables, from a follower or from the log";
         scrubbed_bytes_total = status.scrubbed_bytes, "Bytes of the files that the scrubber has checked";
         damaged_reads_total = status.damaged_read_count, "Reads that failed with DATA_CORRUPTED";
         log_written_bytes_total = status.log.written_bytes, "Bytes appended to the log, without the cleaner's";

@@ -31,11 +31,7 @@ const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; ch
 
 pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) -> std::io::Result<()> {
     let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
-    serve_router(listener, router.with_state(node)).await
-}
-
-pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::io::Result<()> {
-    axum::serve(BoundedListener::new(listener, METRICS_DESCRIPTOR_DIVISOR), router).await
+    axum::serve(BoundedListener::new(listener, METRICS_DESCRIPTOR_DIVISOR), router.with_state(node)).await
 }
 
 async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
@@ -49,10 +45,7 @@ async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
 }
 
 async fn get_metrics(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
-    encode_collector(Scrape { snapshot: Snapshot::collect(&node).await, node })
-}
-
-pub(crate) fn encode_collector(collector: impl Collector) -> impl IntoResponse {
+    let collector = Scrape { snapshot: Snapshot::collect(&node).await, node };
     let mut registry = Registry::with_prefix("xalog");
     registry.register_collector(Box::new(collector));
     let mut body = String::new();
@@ -93,15 +86,6 @@ fn encode_metrics(metrics: &[Metric], encoder: &mut DescriptorEncoder<'_>) -> fm
         }
     }
     Ok(())
-}
-
-#[derive(Debug)]
-pub(crate) struct MetricList(pub Vec<Metric>);
-
-impl Collector for MetricList {
-    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        encode_metrics(&self.0, &mut encoder)
-    }
 }
 
 impl Collector for Scrape {

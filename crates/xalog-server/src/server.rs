@@ -28,6 +28,7 @@ use crate::{
     acceptor::Acceptor,
     admin::AdminService,
     authorization::AuthorizationLayer,
+    group::check_no_mirrors,
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
@@ -193,6 +194,9 @@ pub async fn run_server(
     );
     let GroupOptions { own_address, vm_clock_path } = &options.group;
     let is_member = own_address.is_some() || mirroring.is_group_member().map_err(ServerError::Open)?;
+    if !is_member {
+        check_no_mirrors(&options.data_directory).map_err(ServerError::Open)?;
+    }
     let member = is_member.then(|| {
         let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
         GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)

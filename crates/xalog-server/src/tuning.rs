@@ -1,6 +1,6 @@
 //! The server's tuning constants. [`crate::pools`] has the memory budgets.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::time::Duration;
 
 use xalog_proto::MAX_REQUEST_SIZE;
 
@@ -70,10 +70,6 @@ pub const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 
 // Replication
 
-/// One for each connection of a node: its session's, and those of a transfer.
-pub const MIRROR_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-/// Each holds a whole chunk of a file, or the largest usual batch.
-pub const MIRROR_WINDOW_SIZE: u32 = 16 << 20;
 /// Replication requests to a node carry no data.
 pub const MAX_CONTROL_SIZE: usize = 64 << 10;
 
@@ -85,7 +81,7 @@ pub const DEFAULT_BRANCH_LIMIT: usize = 1000;
 pub const METRICS_SHARD_COUNT: usize = 16;
 /// The longest delay with which a health `Watch` reports a change.
 pub const HEALTH_WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// A node is `blocked` while a probe has waited this long for the log's sync or for a mirror.
+/// A node is `blocked` while a probe has waited this long for the log's sync or for a follower.
 pub const STALL_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const STALL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Between the log lines of a long recovery.

@@ -11,6 +11,7 @@ mod log_writer;
 mod narayana;
 mod output;
 mod path_arguments;
+mod removed_arguments;
 mod transaction_xid;
 
 use std::process::ExitCode;
@@ -27,7 +28,9 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     xalog_index::set_hash_seed(rand::random());
-    let matches = path_arguments::refuse_urls(CommandLine::command()).get_matches();
+    let matches = path_arguments::refuse_urls(CommandLine::command())
+        .try_get_matches()
+        .unwrap_or_else(|error| removed_arguments::explain_removed_argument(error).exit());
     match CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),

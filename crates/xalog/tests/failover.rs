@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::{fs, os::unix::fs::FileExt, path::Path, process::Command, time::Duration};
+use std::{fs, os::unix::fs::FileExt, time::Duration};
 
 use support::{failing_link::*, group::TestGroup, *};
 use tokio::time::{sleep, timeout};
@@ -35,11 +35,6 @@ async fn start_filled_group() -> (TestGroup, [usize; 3]) {
     fill_store(&group).await;
     let leader = group.wait_for_leader().await;
     (group, [0, 1, 2].map(|offset| (leader + offset) % 3))
-}
-
-fn copy_directory(source: &Path, destination: &Path) {
-    let _ = fs::remove_dir_all(destination);
-    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
 }
 
 async fn get_store_info(
@@ -87,7 +82,6 @@ async fn a_follower_names_the_leader_which_lists_the_members() {
     );
     let status = &group.run_command(follower, &["status", "--json"]).parse_json()[0];
     assert_eq!((&status["state"], &status["member_admitted"]), (&"following".into(), &1.into()));
-    group.run_command(leader, &["drop-mirror", &addresses[0]]).assert_failure(4, "replace-member");
 }
 
 #[tokio::test]
@@ -140,7 +134,7 @@ async fn roll_back_only_copy() -> (TestGroup, [usize; 3]) {
     let (old, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
     let image = group.directory.path().join("image");
     group.members[old].pause().unwrap();
-    copy_directory(&group.members[old].data_directory, &image);
+    replace_directory(&group.members[old].data_directory, &image);
     group.members[old].resume().unwrap();
     group.members[lagging].pause().unwrap();
     let client = group.connect_to_leader().await;
@@ -155,7 +149,7 @@ async fn roll_back_only_copy() -> (TestGroup, [usize; 3]) {
     // This many later batches show, on the leader's disk, that those records were confirmed.
     write_batches().await;
     [leader, old].iter().for_each(|index| group.members[*index].kill().unwrap());
-    copy_directory(&image, &group.members[old].data_directory);
+    replace_directory(&image, &group.members[old].data_directory);
     group.members[old].start().unwrap();
     group.members[lagging].resume().unwrap();
     (group, [leader, old, lagging])
@@ -197,11 +191,11 @@ async fn an_emptied_member_is_filled_and_can_lead() {
 async fn a_disk_from_before_the_group_follows_it() {
     let mut group = TestGroup::create(3);
     let image = group.directory.path().join("image");
-    copy_directory(&group.members[0].data_directory, &image);
+    replace_directory(&group.members[0].data_directory, &image);
     group.start_members().await;
     fill_store(&group).await;
     group.members[0].kill().unwrap();
-    copy_directory(&image, &group.members[0].data_directory);
+    replace_directory(&image, &group.members[0].data_directory);
     group.members[0].start().unwrap();
     group.transfer_leadership(0).await;
     check_store(&group).await;
@@ -361,7 +355,7 @@ async fn a_stale_group_serves_every_commit_from_the_current_disk_of_its_leader()
         .members
         .iter()
         .zip(&images)
-        .for_each(|(member, image)| copy_directory(&member.data_directory, image));
+        .for_each(|(member, image)| replace_directory(&member.data_directory, image));
     group.start_members().await;
     fill_store(&group).await;
     let leader = group.wait_for_leader().await;
@@ -369,12 +363,12 @@ async fn a_stale_group_serves_every_commit_from_the_current_disk_of_its_leader()
     let request = GetStoreInfoRequest { known_point, ..Default::default() };
     group.members.iter_mut().for_each(|member| member.kill().unwrap());
     let current_disk = group.directory.path().join("current");
-    copy_directory(&group.members[leader].data_directory, &current_disk);
+    replace_directory(&group.members[leader].data_directory, &current_disk);
     group
         .members
         .iter()
         .zip(&images)
-        .for_each(|(member, image)| copy_directory(image, &member.data_directory));
+        .for_each(|(member, image)| replace_directory(image, &member.data_directory));
     group.start_members().await;
     let error = get_store_info(&group, group.wait_for_leader().await, request.clone()).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::StaleStore, "{error:?}");
@@ -383,40 +377,12 @@ async fn a_stale_group_serves_every_commit_from_the_current_disk_of_its_leader()
         member.kill().unwrap();
         fs::remove_dir_all(&member.data_directory).unwrap();
     }
-    copy_directory(&current_disk, &group.members[leader].data_directory);
+    replace_directory(&current_disk, &group.members[leader].data_directory);
     assert!(group.members[leader].build_command("accept-data-loss").output().unwrap().status.success());
     group.start_members().await;
     group.members[leader].kill().unwrap();
     check_store(&group).await;
     get_store_info(&group, group.wait_for_leader().await, request).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_node_with_mirrors_becomes_a_group_without_a_snapshot() {
-    let mut group = TestGroup::create(3);
-    let mut options =
-        xalog_harness::cluster::ClusterOptions::new(EXECUTABLE, &group.directory.path().join("old"), 1);
-    options.mirror_count = 2;
-    let process = xalog_harness::cluster::LocalCluster::start(&options).unwrap().nodes.remove(0);
-    let node = TestNode { process, directory: create_directory() };
-    let client = node.create_client();
-    try_put(&client, "row", "value").await.unwrap();
-    prepare_branch(&client, "in-doubt", vec![operation::put("locked", "pending")]).await;
-    let is_redundant =
-        async || node.run_command(&["mirrors"]).assert_success().matches("counting").count() == 2;
-    wait_until("both mirrors count", is_redundant).await;
-    let processes = [&node.process, &node.process.mirrors[0], &node.process.mirrors[1]];
-    let directories = processes.map(|process| process.data_directory.clone());
-    drop(node);
-    group
-        .members
-        .iter_mut()
-        .zip(directories)
-        .for_each(|(member, directory)| member.data_directory = directory);
-    group.start_members().await;
-    assert!(!fs::read_to_string(&group.members[0].log_path).unwrap().contains("sending a snapshot"));
-    group.members[0].kill().unwrap();
-    check_store(&group).await;
 }
 
 #[tokio::test]
@@ -453,9 +419,9 @@ fn invalid_peers_are_refused() {
     let serve = |arguments: &[&str]| {
         run_xalog(&[&["serve", "--data-directory", directory.path().to_str().unwrap()], arguments].concat())
     };
-    serve(&["--peer=127.0.0.1:1"]).assert_failure(2, "two different addresses");
+    serve(&["--peer=127.0.0.1:1,127.0.0.1:1"]).assert_failure(2, "different addresses");
+    serve(&["--peer=no-port"]).assert_failure(2, "HOST:PORT");
     serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=127.0.0.1:2"]).assert_failure(2, "other than");
     serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=0.0.0.0:3", "--allow-insecure"])
         .assert_failure(2, "--advertise");
-    serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--mirror=127.0.0.1:3"]).assert_failure(2, "--mirror");
 }

@@ -9,7 +9,6 @@ use rustix::process::Signal;
 
 use super::{
     group_faults::inject_group_fault,
-    mirror_faults::inject_mirror_fault,
     proxy::{Condition, MAX_DELAY},
     system::{Crash, System},
 };
@@ -35,20 +34,12 @@ pub enum FaultKind {
     PowerLoss,
     /// SIGKILL a node and delete its index, which it must rebuild from the log
     IndexLoss,
-    /// SIGKILL a mirror
-    MirrorKill,
-    /// SIGSTOP a mirror, which cuts it off from its node
-    MirrorPause,
-    /// SIGKILL a mirror, and bring it back old, empty or damaged
-    MirrorDiskLoss,
-    /// SIGKILL a node and delete its directory (needs mirrors or failover)
+    /// SIGKILL a node and delete its directory (needs --failover)
     DiskLoss,
-    /// SIGKILL a node and put back an earlier copy of its directory (needs mirrors or failover)
+    /// SIGKILL a node and put back an earlier copy of its directory (needs --failover)
     OldDisk,
-    /// SIGKILL a node and delete or garble a file of its log (needs mirrors or failover)
+    /// SIGKILL a node and delete or garble a file of its log (needs --failover)
     Corruption,
-    /// SIGKILL a node, and replace its directory with a promoted mirror's
-    Promotion,
     /// Cut a member off from one or both of the others
     Partition,
     /// The same, in one direction only
@@ -79,13 +70,6 @@ pub enum FaultKind {
     CoordinatorLogLoss,
 }
 
-pub enum Requirement {
-    Nothing,
-    Mirrors,
-    Failover,
-    MirrorsOrFailover,
-}
-
 #[derive(Clone, Copy, PartialEq)]
 pub enum Target {
     Node,
@@ -102,15 +86,8 @@ impl FaultKind {
         }
     }
 
-    pub fn get_requirement(self) -> Requirement {
-        match self {
-            Self::MirrorKill | Self::MirrorPause | Self::MirrorDiskLoss | Self::Promotion => {
-                Requirement::Mirrors
-            }
-            Self::DiskLoss | Self::OldDisk | Self::Corruption => Requirement::MirrorsOrFailover,
-            kind if (Self::Partition..=Self::Replacement).contains(&kind) => Requirement::Failover,
-            _ => Requirement::Nothing,
-        }
+    pub fn needs_group(self) -> bool {
+        (Self::DiskLoss..=Self::Replacement).contains(&self)
     }
 
     pub(super) fn get_crash(self) -> Crash {
@@ -190,15 +167,6 @@ pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut
             node.process.pause()?;
             sleep(pause);
             node.process.resume()?;
-        }
-        FaultKind::MirrorKill
-        | FaultKind::MirrorPause
-        | FaultKind::MirrorDiskLoss
-        | FaultKind::DiskLoss
-        | FaultKind::OldDisk
-        | FaultKind::Corruption
-        | FaultKind::Promotion => {
-            inject_mirror_fault(&mut system.nodes[index].lock(), kind, downtime, pause, random)?
         }
         FaultKind::Cut => {
             let conditions = [Condition::RefuseStreams, Condition::DropRequests, Condition::DropResponses];

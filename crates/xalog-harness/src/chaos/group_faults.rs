@@ -11,9 +11,9 @@ use rand::{Rng, rngs::SmallRng};
 
 use super::{
     FaultKind, RESOLUTION_TIMEOUT,
+    disk_faults::{copy_directory, damage_log},
     faults::{MAX_PAUSE, MAX_RECOVERY_TIME},
     group::{ChaosGroup, SPARE_INDEX},
-    mirror_faults::{copy_directory, damage_log},
     peer_network::Flow,
     system::Crash,
 };

@@ -4,11 +4,11 @@ mod audit;
 mod coordinator_load;
 mod coordinator_process;
 mod direct_load;
+mod disk_faults;
 mod faults;
 mod group;
 mod group_faults;
 mod maintenance;
-mod mirror_faults;
 mod operations;
 mod peer_network;
 mod proxy;
@@ -30,7 +30,7 @@ use serde::Serialize;
 
 pub use coordinator_load::{CoordinatorLoad, run_coordinator_load};
 pub use faults::FaultKind;
-use faults::{Requirement, Target};
+use faults::Target;
 pub use maintenance::MaintenanceActivity;
 pub use run::run_chaos;
 
@@ -60,7 +60,6 @@ fn wait_for_exit(mut poll_exit: impl FnMut() -> Result<Option<ExitStatus>>) -> R
 pub enum Nodes {
     Local {
         count: usize,
-        mirror_count: usize,
         /// Each node is a group of three members.
         has_failover: bool,
         serve_arguments: Vec<String>,
@@ -101,18 +100,12 @@ impl Nodes {
     /// The kinds that apply to these nodes.
     pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
         let is_local = matches!(self, Self::Local { .. });
-        let has_mirrors = matches!(self, Self::Local { mirror_count: 1.., .. });
         let has_failover = matches!(self, Self::Local { has_failover: true, .. });
         FaultKind::value_variants()
             .iter()
             .copied()
             .filter(move |kind| is_local || kind.get_target() != Target::Node)
-            .filter(move |kind| match kind.get_requirement() {
-                Requirement::Nothing => true,
-                Requirement::Mirrors => has_mirrors,
-                Requirement::Failover => has_failover,
-                Requirement::MirrorsOrFailover => has_mirrors || has_failover,
-            })
+            .filter(move |kind| has_failover || !kind.needs_group())
     }
 }
 
@@ -120,11 +113,9 @@ impl ChaosOptions {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.fault_kinds.is_empty(), "the list of faults is empty");
         for kind in &self.fault_kinds {
-            let reason = match kind.get_requirement() {
-                Requirement::Nothing => "cannot be injected into nodes given by their endpoints",
-                Requirement::Mirrors => "needs --mirrors",
-                Requirement::Failover => "needs --failover",
-                Requirement::MirrorsOrFailover => "needs --mirrors or --failover",
+            let reason = match kind.needs_group() {
+                true => "needs --failover",
+                false => "cannot be injected into nodes given by their endpoints",
             };
             ensure!(
                 self.nodes.list_fault_kinds().any(|applicable| applicable == *kind),

@@ -22,8 +22,8 @@ use super::{
     ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, Nodes, RESOLUTION_TIMEOUT,
     audit::{query_unanswered_commits, read_node_contents},
     direct_load::{ROLES, Role, run_direct_client},
+    disk_faults::restart_with_empty_disk,
     faults::{Target, inject_fault},
-    mirror_faults::restart_with_empty_disk,
     operations::OperationGenerator,
     proxy::MAX_DELAY,
     system::{ChaosNode, Crash, System},
@@ -197,7 +197,7 @@ impl Run<'_> {
     }
 
     /// Reads every node as it is, then after a crash, then after a rebuild from its log alone, and
-    /// then after a recovery from its mirrors or followers alone.
+    /// then after a recovery from its followers alone.
     fn audit_nodes(&self, xids: &[Vec<Xid>]) -> Result<()> {
         self.system.recorder.record_event(EventKind::AuditStarted(()));
         let history = self.system.recorder.load_history()?;
@@ -217,7 +217,7 @@ impl Run<'_> {
             self.runtime.block_on(try_join_all(reads)).context("the audit failed")
         };
         read_nodes()?;
-        let Nodes::Local { mirror_count, has_failover, .. } = self.options.nodes else { return Ok(()) };
+        let Nodes::Local { has_failover, .. } = self.options.nodes else { return Ok(()) };
         for should_delete_index in [false, true] {
             for group in &self.system.groups {
                 let group = &mut *group.lock();
@@ -237,17 +237,12 @@ impl Run<'_> {
             }
             read_nodes()?;
         }
-        if mirror_count > 0 || has_failover {
+        if has_failover {
             for group in &self.system.groups {
                 let mut group = group.lock();
                 let leader_index = group.wait_for_redundancy()?;
                 group.nodes[leader_index].end_process(Crash::Kill)?;
                 restart_with_empty_disk(&mut group.nodes[leader_index])?;
-            }
-            for node in &self.system.nodes {
-                let mut node = node.lock();
-                node.crash(Crash::Kill)?;
-                restart_with_empty_disk(&mut node)?;
             }
             read_nodes()?;
         }

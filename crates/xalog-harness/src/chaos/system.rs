@@ -64,9 +64,8 @@ impl System {
         let (mut nodes, mut groups) = (Vec::new(), Vec::new());
         let node_endpoints: Vec<String> = match options.nodes {
             Nodes::Remote { ref endpoints } => endpoints.clone(),
-            Nodes::Local { count, mirror_count, has_failover, ref serve_arguments } => {
+            Nodes::Local { count, has_failover, ref serve_arguments } => {
                 let cluster = ClusterOptions {
-                    mirror_count,
                     serve_arguments: serve_arguments.clone(),
                     ..ClusterOptions::new(&options.executable, &options.directory, count)
                 };

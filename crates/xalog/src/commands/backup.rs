@@ -21,7 +21,7 @@ use xalog_replication::{
 use super::{
     daemon::raise_open_file_limit,
     fleet_backup::{FleetDirectory, FleetRestoreArguments, back_up_fleet, restore_fleet},
-    mirror::check_store_id,
+    members::check_store_id,
     verify::check_restored_store,
 };
 use crate::{

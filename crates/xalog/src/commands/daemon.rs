@@ -1,4 +1,4 @@
-//! What `serve` and `mirror` share: listeners, messages and signals.
+//! The listeners, messages and signals of a server process.
 
 use std::{
     io::{self, IsTerminal, Write},

@@ -27,7 +27,7 @@ const MAX_PRINTED_VALUE_LENGTH: usize = 100;
 /// The end of the year 9999, after which RFC 3339 has no form.
 const MAX_TIME_UNIX_MS: i64 = 253_402_300_799_000;
 
-/// Print the log records of a stopped node, a mirror or a backup
+/// Print the log records of a stopped node or a backup
 ///
 /// It changes nothing. Damaged parts are named on standard error and skipped.
 #[derive(Args)]

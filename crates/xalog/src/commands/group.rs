@@ -11,7 +11,7 @@ use xalog_replication::{
     protocol::{MirrorPhase, MirrorSummary, Request},
 };
 
-use super::mirror::{FailureTimer, NodeLink, find_leader, list_mirrors, parse_mirror_address};
+use super::members::{FailureTimer, NodeLink, find_leader, list_mirrors, parse_member_address};
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -78,7 +78,7 @@ async fn transfer_leadership(connection: &ConnectionArguments, address: Option<S
 #[derive(Args)]
 pub struct TransferArguments {
     /// As `xalog mirrors` prints it [default: the follower with the latest log]
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_mirror_address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_member_address)]
     to: Option<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
@@ -97,10 +97,10 @@ pub async fn run_transfer(TransferArguments { to, connection }: TransferArgument
 #[derive(Args)]
 pub struct ReplaceArguments {
     /// As `xalog mirrors` prints it; it may be down
-    #[arg(value_name = "OLD_HOST:PORT", value_parser = parse_mirror_address)]
+    #[arg(value_name = "OLD_HOST:PORT", value_parser = parse_member_address)]
     old_address: String,
     /// Where `xalog serve --peer` runs on an empty directory
-    #[arg(value_name = "NEW_HOST:PORT", value_parser = parse_mirror_address)]
+    #[arg(value_name = "NEW_HOST:PORT", value_parser = parse_member_address)]
     new_address: String,
     #[command(flatten)]
     connection: ConnectionArguments,

@@ -15,19 +15,12 @@ pub struct Arguments {
     /// Created if it is missing; must not hold a store
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
-    /// Create an empty mirror for `xalog mirror` instead; the first node that uses it fills it
-    #[arg(long, conflicts_with = "json")]
-    mirror: bool,
     /// Print the store ID as a JSON object
     #[arg(long)]
     json: bool,
 }
 
-pub async fn run(Arguments { data_directory, mirror, json }: Arguments) -> anyhow::Result<()> {
-    if mirror {
-        xalog_replication::create_mirror(&Environment::from_os(), &data_directory)?;
-        return Ok(print_line(format_args!("created a mirror in {data_directory:?}"))?);
-    }
+pub async fn run(Arguments { data_directory, json }: Arguments) -> anyhow::Result<()> {
     let store_id = create_store(&Environment::from_os(), &data_directory)?.to_string();
     Ok(print_line(if json {
         json!({ "store_id": store_id }).to_string()

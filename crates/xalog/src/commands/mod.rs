@@ -13,7 +13,7 @@ mod group;
 mod harness;
 mod init;
 mod maintenance;
-mod mirror;
+mod members;
 mod recover;
 mod resolve;
 mod rows;
@@ -55,11 +55,7 @@ pub enum Command {
     /// Clean the log now, which frees the space of overwritten and deleted rows
     Clean(maintenance::CleanArguments),
     Resolve(resolve::Arguments),
-    Mirror(mirror::Arguments),
-    Mirrors(mirror::ListArguments),
-    AddMirror(mirror::AddArguments),
-    DropMirror(mirror::DropArguments),
-    Promote(mirror::PromoteArguments),
+    Mirrors(members::ListArguments),
     TransferLeadership(group::TransferArguments),
     ReplaceMember(group::ReplaceArguments),
     AdmitMember(group::AdmitArguments),
@@ -97,11 +93,7 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
-            Self::Mirror(arguments) => mirror::run(arguments),
-            Self::Mirrors(arguments) => block_on(mirror::run_list(arguments)),
-            Self::AddMirror(arguments) => block_on(mirror::run_add(arguments)),
-            Self::DropMirror(arguments) => block_on(mirror::run_drop(arguments)),
-            Self::Promote(arguments) => block_on(mirror::run_promote(arguments)),
+            Self::Mirrors(arguments) => block_on(members::run_list(arguments)),
             Self::TransferLeadership(arguments) => block_on(group::run_transfer(arguments)),
             Self::ReplaceMember(arguments) => block_on(group::run_replace(arguments)),
             Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),

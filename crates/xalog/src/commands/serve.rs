@@ -13,7 +13,7 @@ use xalog_server::{GroupOptions, ServerOptions, run_server};
 
 use super::{
     daemon::{DaemonArguments, ListenAddress, ListenOptions},
-    mirror::parse_mirror_address,
+    members::parse_member_address,
 };
 use crate::{
     allocator::configure_heap,
@@ -21,6 +21,7 @@ use crate::{
     exit_status::ExitStatus,
     file_system_check::{FileSystemArguments, check_file_systems},
     linked_directories::claim_linked_directories,
+    removed_arguments::check_removed_variable,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -30,11 +31,10 @@ const MAX_SYNC_INTERVAL: Duration = Duration::from_millis(50);
 /// Run a node until SIGTERM or SIGINT
 #[derive(Args)]
 pub struct Arguments {
-    /// A directory in which `xalog init` has created a store; with --mirror and --store-id, an empty one
-    /// is filled
+    /// A directory in which `xalog init` has created a store; with --peer, an empty one is filled
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
-    /// Refuse any store but this one. Required to fill an empty directory from a mirror
+    /// Refuse any store but this one
     #[arg(long, env = "XALOG_STORE_ID", value_name = "HEX", value_parser = parse_store_id)]
     store_id: Option<[u8; 16]>,
     /// Address for gRPC; port 0 takes a free one
@@ -43,20 +43,15 @@ pub struct Arguments {
     /// Another member of a group of three that elects its leader; pass both. Run `xalog init` on one member
     /// only. The group remembers its members until `xalog replace-member`
     #[arg(long = "peer", env = "XALOG_PEER", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(value_parser = parse_mirror_address, conflicts_with = "mirrors")]
+    #[arg(value_parser = parse_member_address)]
     peers: Vec<String>,
     /// The address at which peers and clients reach this member [default: --listen]
-    #[arg(long, env = "XALOG_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_mirror_address)]
+    #[arg(long, env = "XALOG_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_member_address)]
     #[arg(requires = "peers")]
     advertise: Option<String>,
     /// The VMClock device, from which a member learns that its machine was restored from a memory snapshot
     #[arg(long, hide = true, default_value = VM_CLOCK_PATH)]
     vm_clock: PathBuf,
-    /// A mirror that keeps a synchronous copy of the log; may be repeated. The store remembers it
-    /// until `xalog drop-mirror`
-    #[arg(long = "mirror", env = "XALOG_MIRROR", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(value_parser = parse_mirror_address)]
-    mirrors: Vec<String>,
     /// Size to which log segments grow
     #[arg(long, env = "XALOG_SEGMENT_SIZE", value_name = "SIZE", value_parser = parse_segment_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().segment_size).to_string())]
@@ -108,11 +103,11 @@ fn find_own_address(
             "peers cannot connect to {own_address}; pass this member's address as --advertise"
         ));
     }
-    if peers.len() + 1 != MEMBER_COUNT
-        || BTreeSet::from_iter(peers.iter().chain([own_address])).len() != MEMBER_COUNT
+    if peers.len() >= MEMBER_COUNT
+        || BTreeSet::from_iter(peers.iter().chain([own_address])).len() != peers.len() + 1
     {
         return Err(format!(
-            "--peer is {peers:?}; expected two different addresses other than {own_address}"
+            "--peer is {peers:?}; expected one or two different addresses other than {own_address}"
         ));
     }
     Ok(Some(own_address.clone()))
@@ -139,6 +134,7 @@ fn parse_sync_interval(text: &str) -> anyhow::Result<Duration> {
 }
 
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
+    check_removed_variable()?;
     let mut engine = EngineOptions {
         syncs_inline: true,
         sync_interval: arguments.sync_interval,
@@ -165,13 +161,13 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         metrics_address,
         tls: tls.clone(),
         expected_store_id: arguments.store_id.map(StoreId),
-        mirror_addresses: [&arguments.mirrors[..], &arguments.peers].concat(),
+        mirror_addresses: arguments.peers.clone(),
         group: GroupOptions {
             own_address: find_own_address(arguments)
                 .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
             vm_clock_path: Some(arguments.vm_clock.clone()),
         },
-        // Whatever answers at a mirror's or member's address gets the log, and confirms commits.
+        // Whatever answers at a member's address gets the log, and confirms commits.
         mirror_transport: GrpcTransport(ClientOptions {
             tls_context: tls.map(|tls| tls.with_server_role(Role::Peer)),
             ..ClientOptions::default()

@@ -87,7 +87,7 @@ fn list_notes(status: &NodeStatus) -> String {
     let mut notes: Vec<String> =
         notes.into_iter().filter(|(name, _)| get_value(name) > 0.0).map(|(_, note)| note).collect();
     if status.state() == NodeState::Blocked {
-        notes.insert(0, "requests wait for the disk, a mirror or an admitted follower".into());
+        notes.insert(0, "requests wait for the disk or an admitted follower".into());
     }
     notes.join("; ")
 }

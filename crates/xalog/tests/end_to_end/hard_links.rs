@@ -7,9 +7,9 @@ use std::{
 
 use xalog_client::{Client, operation};
 use xalog_coordinator::{Branch, Coordinator};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_harness::cluster::LocalNode;
 
-use crate::support::*;
+use crate::support::{group::TestGroup, *};
 
 const SEGMENT_SIZE_FLAG: &str = "--segment-size=64KiB";
 
@@ -26,7 +26,7 @@ fn create_linked_copy(directory: &Path) -> PathBuf {
 }
 
 /// Fills the spare segments, and makes the cleaner remove and recycle every earlier one.
-async fn overwrite_rows(node: &TestNode, client: &Client, value: &str) {
+async fn overwrite_rows(process: &LocalNode, client: &Client, value: &str) {
     for round in 0..3 {
         try_put(client, &format!("{value}-{round}"), value).await.unwrap();
         for index in 0..40 {
@@ -34,21 +34,21 @@ async fn overwrite_rows(node: &TestNode, client: &Client, value: &str) {
             try_put(client, &key, &*value).await.unwrap();
             assert!(try_get(client, &key).await.unwrap() == Some(value));
         }
-        node.run_command(&["clean"]).assert_success();
+        run_xalog(&["clean", "--endpoint", &process.get_endpoint()]).assert_success();
     }
 }
 
 #[tokio::test]
 async fn a_store_and_its_copy_are_independent() {
     let mut node = TestNode::start_with(&[SEGMENT_SIZE_FLAG]);
-    overwrite_rows(&node, &node.create_client(), "a").await;
+    overwrite_rows(&node.process, &node.create_client(), "a").await;
     node.process.kill().unwrap();
     let original_directory = node.process.data_directory.clone();
     node.process.data_directory = create_linked_copy(&original_directory);
     let expected_checksums = compute_file_checksums(&original_directory);
 
     node.process.start().unwrap();
-    overwrite_rows(&node, &node.create_client(), "b").await;
+    overwrite_rows(&node.process, &node.create_client(), "b").await;
     assert_eq!(try_get(&node.crash_and_restart(), "b-0").await.unwrap().as_deref(), Some("b"));
     assert_eq!(compute_file_checksums(&original_directory), expected_checksums);
     node.process.data_directory = original_directory;
@@ -58,31 +58,27 @@ async fn a_store_and_its_copy_are_independent() {
 }
 
 #[tokio::test]
-async fn copies_of_a_running_node_and_its_mirror_get_no_later_writes() {
-    let directory = create_directory();
-    let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 1);
-    (options.mirror_count, options.serve_arguments) = (1, vec![SEGMENT_SIZE_FLAG.into()]);
-    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
-    let client = node.create_client();
-    overwrite_rows(&node, &client, "a").await;
+async fn copies_of_a_running_leader_and_its_follower_get_no_later_writes() {
+    let mut group = TestGroup::start().await;
+    let client = group.create_client();
+    overwrite_rows(&group.members[0], &client, "a").await;
     // The read leaves a handle of the head segment in the node's cache.
     try_put(&client, "key", "a".repeat(10_000)).await.unwrap();
     try_get(&client, "key").await.unwrap();
     let copy_directories =
-        [&node.process, &node.process.mirrors[0]].map(|process| create_linked_copy(&process.data_directory));
+        [&group.members[0], &group.members[1]].map(|process| create_linked_copy(&process.data_directory));
 
-    overwrite_rows(&node, &client, "b").await;
+    overwrite_rows(&group.members[0], &client, "b").await;
     for directory in copy_directories {
         for path in compute_file_checksums(&directory.join("log")).into_keys() {
             let bytes = std::fs::read(&path).unwrap();
             assert!(!bytes.windows(64).any(|window| window == [b'b'; 64]), "{path:?} has a later write");
         }
     }
-    // The mirror's own files have every record.
-    node.process.kill().unwrap();
-    std::fs::remove_dir_all(&node.process.data_directory).unwrap();
-    node.process.mirrors[0].restart().unwrap();
-    assert_eq!(try_get(&node.crash_and_restart(), "b-0").await.unwrap().as_deref(), Some("b"));
+    // The follower's own files have every record.
+    group.members[1].restart().unwrap();
+    group.transfer_leadership(1).await;
+    assert_eq!(try_get(&group.connect_to_leader().await, "b-0").await.unwrap().as_deref(), Some("b"));
 }
 
 #[tokio::test]
@@ -90,13 +86,13 @@ async fn updating_a_backup_leaves_its_copy_unchanged() {
     let node = TestNode::start_with(&[SEGMENT_SIZE_FLAG]);
     let (client, backup_directory) = (node.create_client(), node.directory.path().join("backup"));
     let arguments = ["backup", "--backup-directory", backup_directory.to_str().unwrap()];
-    overwrite_rows(&node, &client, "a").await;
+    overwrite_rows(&node.process, &client, "a").await;
     node.run_command(&arguments).assert_success();
     let copy_directory = create_linked_copy(&backup_directory);
     let expected_checksums = compute_file_checksums(&copy_directory);
     try_put(&client, "key", "value").await.unwrap();
     node.run_command(&arguments).assert_success();
-    overwrite_rows(&node, &client, "b").await;
+    overwrite_rows(&node.process, &client, "b").await;
     node.run_command(&arguments).assert_success();
     assert_eq!(compute_file_checksums(&copy_directory), expected_checksums);
 }

@@ -9,7 +9,6 @@ mod fleet;
 mod flow_control;
 mod grpc;
 mod hard_links;
-mod mirror_reads;
 mod offline;
 mod operations;
 mod path_arguments;

@@ -3,10 +3,9 @@
 use std::{fs, path::Path};
 
 use xalog_client::operation::put;
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::ErrorCode;
 
-use crate::support::*;
+use crate::support::{group::TestGroup, *};
 
 fn run_serve(data_directory: &Path, arguments: &[&str]) -> CommandResult {
     let data_directory = data_directory.to_str().unwrap();
@@ -80,44 +79,33 @@ fn transient_startup_failures_exit_with_status_1() {
     let missing_file = node.directory.path().join("missing.pem");
     let missing_tls_files =
         ["certificate", "key", "ca"].map(|name| format!("--tls-{name}={}", missing_file.display()));
-    for subcommand in ["serve", "mirror"] {
-        let directory = create_directory();
-        let run_server = |data_directory: &Path, listen: &str, flags: &[&str]| {
-            run_xalog(
-                &[
-                    &[subcommand, "--data-directory", data_directory.to_str().unwrap(), "--listen", listen],
-                    flags,
-                ]
+    let directory = create_directory();
+    let run_server = |data_directory: &Path, listen: &str, flags: &[&str]| {
+        run_xalog(
+            &[&["serve", "--data-directory", data_directory.to_str().unwrap(), "--listen", listen], flags]
                 .concat(),
-            )
-        };
-        run_server(&node.process.data_directory, "127.0.0.1:0", &[]).assert_failure(1, "in use");
-        for (listen, flags, expected_message) in [
-            (&unknown_host[..], &[][..], "cannot resolve --listen"),
-            (&unknown_host, &["--log-format=json"], r#""message":"cannot resolve --listen"#),
-            ("127.0.0.1:0", &["--metrics-listen", &unknown_host], "cannot resolve --metrics-listen"),
-            (&node.process.get_endpoint(), &[], "cannot listen"),
-            (
-                "127.0.0.1:0",
-                &missing_tls_files.each_ref().map(String::as_str),
-                "cannot read --tls-certificate",
-            ),
-        ] {
-            run_server(directory.path(), listen, flags).assert_failure(1, expected_message);
-        }
+        )
+    };
+    run_server(&node.process.data_directory, "127.0.0.1:0", &[]).assert_failure(1, "in use");
+    for (listen, flags, expected_message) in [
+        (&unknown_host[..], &[][..], "cannot resolve --listen"),
+        (&unknown_host, &["--log-format=json"], r#""message":"cannot resolve --listen"#),
+        ("127.0.0.1:0", &["--metrics-listen", &unknown_host], "cannot resolve --metrics-listen"),
+        (&node.process.get_endpoint(), &[], "cannot listen"),
+        ("127.0.0.1:0", &missing_tls_files.each_ref().map(String::as_str), "cannot read --tls-certificate"),
+    ] {
+        run_server(directory.path(), listen, flags).assert_failure(1, expected_message);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_starting_node_waits_for_a_mirror_whose_replies_are_undecodable() {
-    let directory = create_directory();
-    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
-    try_put(&node.create_client(), "key", "value").await.unwrap();
-    node.process.kill().unwrap();
-    node.process.mirrors[0].kill().unwrap();
-    let listener = tokio::net::TcpListener::bind(node.process.mirrors[0].get_endpoint()).await.unwrap();
-    let faulty_mirror = tokio::spawn(async move {
+async fn a_starting_member_waits_for_a_peer_whose_replies_are_undecodable() {
+    let mut group = TestGroup::start_with(2, &[]).await;
+    try_put(&group.create_client(), "key", "value").await.unwrap();
+    group.members[0].kill().unwrap();
+    group.members[1].kill().unwrap();
+    let listener = tokio::net::TcpListener::bind(group.members[1].get_endpoint()).await.unwrap();
+    let faulty_peer = tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let Ok(mut connection) = h2::server::handshake(socket).await else { continue };
             while let Some(Ok((_, mut responder))) = connection.accept().await {
@@ -127,15 +115,15 @@ async fn a_starting_node_waits_for_a_mirror_whose_replies_are_undecodable() {
             }
         }
     });
-    node.process.start().unwrap();
+    group.members[0].start().unwrap();
     wait_until("the node reports the reply", async || {
-        node.run_command(&["mirrors"]).assert_success().contains("undecodable reply")
+        group.run_command(0, &["mirrors"]).assert_success().contains("undecodable reply")
     })
     .await;
-    faulty_mirror.abort();
-    faulty_mirror.await.unwrap_err();
-    node.process.mirrors[0].start().unwrap();
-    assert_eq!(try_get(&node.create_client(), "key").await.unwrap().as_deref(), Some("value"));
+    faulty_peer.abort();
+    faulty_peer.await.unwrap_err();
+    group.members[1].start().unwrap();
+    assert_eq!(try_get(&group.create_client(), "key").await.unwrap().as_deref(), Some("value"));
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::{process::Command, time::Duration};
 
 use xalog_client::{Client, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
 use crate::support::{group::TestGroup, *};
@@ -219,16 +218,14 @@ async fn a_command_with_another_stores_id_has_no_effect_on_a_follower() {
 }
 
 #[tokio::test]
-async fn a_node_that_waits_for_its_mirror_checks_the_store_id() {
-    let directory = create_directory();
-    let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 1);
-    options.mirror_count = 1;
-    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
-    try_put(&node.create_client(), "key", "value").await.unwrap();
-    node.process.mirrors[0].kill().unwrap();
-    node.process.restart().unwrap();
-    node.run_command(&["mirrors", "--store-id", &"07".repeat(16)])
+async fn a_member_that_waits_for_its_peer_checks_the_store_id() {
+    let mut group = TestGroup::start_with(2, &[]).await;
+    try_put(&group.create_client(), "key", "value").await.unwrap();
+    group.members[1].kill().unwrap();
+    group.members[0].restart().unwrap();
+    group
+        .run_command(0, &["mirrors", "--store-id", &"07".repeat(16)])
         .assert_failure(8, "the caller expects store");
-    let store_id = node.process.read_store_id().unwrap().to_string();
-    node.run_command(&["mirrors", "--store-id", &store_id]).assert_success();
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    group.run_command(0, &["mirrors", "--store-id", &store_id]).assert_success();
 }

@@ -16,7 +16,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
+use xalog_harness::cluster::LocalNode;
 use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 use xalog_replication::{
     MirrorError,
@@ -24,7 +24,7 @@ use xalog_replication::{
     protocol::{Call, Request, Transport},
 };
 
-use crate::support::*;
+use crate::support::{group::TestGroup, *};
 
 struct Authority(CertifiedIssuer<'static, KeyPair>);
 
@@ -175,42 +175,31 @@ fn unusable_tls_files_are_refused_before_listening() {
     }
 }
 
-fn start_mirrored_node() -> TestNode {
-    let directory = create_directory();
-    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory }
-}
-
 #[tokio::test]
-async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
+async fn a_member_with_tls_answers_only_a_peer_with_a_certificate() {
     let (_files, flags) = write_files(&Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer"));
-    let mut node = start_mirrored_node();
-    try_put(&node.create_client(), "key", "value").await.unwrap();
-    node.process.kill().unwrap();
-    node.process.mirrors[0].serve_arguments.extend(flags.clone());
-    node.process.mirrors[0].restart().unwrap();
-    node.process.start().unwrap();
-    assert!(node.run_command(&["mirrors"]).assert_success().contains("awaited"));
+    let mut group = TestGroup::start_with(2, &[]).await;
+    try_put(&group.create_client(), "key", "value").await.unwrap();
+    group.members[1].serve_arguments.extend(flags.clone());
+    group.restart_members();
+    assert_ne!(group.run_command(0, &["get", "key", "--timeout=2s"]).exit_code, Some(0));
 
-    node.process.kill().unwrap();
-    fs::remove_dir_all(&node.process.data_directory).unwrap();
-    node.process.serve_arguments.extend(flags.clone());
-    node.process.start().unwrap();
-    let arguments = [&["get", "key"], &flags.each_ref().map(String::as_str)[..]].concat();
-    wait_until("the node serves its mirror's row", async || node.run_command(&arguments).stdout == "value\n")
-        .await;
+    group.members[0].serve_arguments.extend(flags.clone());
+    group.members[0].restart().unwrap();
+    let endpoint = group.get_endpoint();
+    let arguments =
+        [&["get", "key", "--endpoint", &endpoint], &flags.each_ref().map(String::as_str)[..]].concat();
+    wait_until("the group serves the row", async || run_xalog(&arguments).stdout == "value\n").await;
 }
 
-/// Returns the cluster, whose node is stopped, and the address of its mirror.
-fn start_mirror(tls: &TlsOptions) -> (TestNode, String) {
-    let mut node = start_mirrored_node();
-    node.process.kill().unwrap();
-    let (_files, flags) = write_files(tls);
-    let mirror = &mut node.process.mirrors[0];
-    mirror.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
-    mirror.restart().unwrap();
-    let address = mirror.get_endpoint();
-    (node, address)
+/// Returns a new group of two, whose member 0 is stopped, and the address of member 1.
+fn start_follower(tls: &TlsOptions) -> (TestGroup, String) {
+    let (mut group, (_files, flags)) = (TestGroup::create_with_spares(2, 0), write_files(tls));
+    let follower = &mut group.members[1];
+    follower.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
+    follower.start().unwrap();
+    let address = follower.get_endpoint();
+    (group, address)
 }
 
 async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), MirrorError> {
@@ -221,9 +210,9 @@ async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Re
 }
 
 #[tokio::test]
-async fn a_mirror_accepts_an_append_connection_only_with_a_certificate_from_the_authority() {
+async fn a_follower_accepts_an_append_connection_only_with_a_certificate_from_the_authority() {
     let authority = Authority::generate();
-    let (_node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let (_group, address) = start_follower(&authority.issue_certificate("127.0.0.1"));
     let trusted = authority.issue_with_unit("node", "xalog-peer");
     call_on_append_connection(&address, Some(trusted.clone())).await.unwrap();
 
@@ -235,43 +224,34 @@ async fn a_mirror_accepts_an_append_connection_only_with_a_certificate_from_the_
     // The preface, and an empty frame in place of a TLS handshake.
     socket.write_all(b"xalog appends 1\n\0\0\0\0\0").unwrap();
     let mut response = Vec::new();
-    // The mirror may reset the connection.
+    // The follower may reset the connection.
     let _ = socket.read_to_end(&mut response);
     assert!(!response.starts_with(b"xalog"), "{response:?}");
 }
 
 #[tokio::test]
-async fn a_node_refuses_an_append_connection_to_a_mirror_with_another_name_or_authority() {
+async fn a_leader_refuses_an_append_connection_to_a_follower_with_another_name_or_authority() {
     let authority = Authority::generate();
     for tls in [authority.issue_certificate("other"), Authority::generate().issue_certificate("127.0.0.1")] {
-        let (_node, address) = start_mirror(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
+        let (_group, address) = start_follower(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
         let result = call_on_append_connection(&address, Some(authority.issue_certificate("node"))).await;
         assert!(result.unwrap_err().to_string().contains("the server's certificate is invalid"));
     }
 }
 
 #[tokio::test]
-async fn a_batch_that_exceeds_the_socket_buffers_is_mirrored_with_and_without_tls() {
+async fn a_batch_that_exceeds_the_socket_buffers_is_replicated_with_and_without_tls() {
     let tls = Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer");
     let (_files, flags) = write_files(&tls);
     for tls in [None, Some(tls)] {
-        let mut node = start_mirrored_node();
-        node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
-        if tls.is_some() {
-            node.process.mirrors[0].serve_arguments.extend(flags.clone());
-            node.process.mirrors[0].restart().unwrap();
-            node.process.serve_arguments.extend(flags.clone());
-            node.process.restart().unwrap();
-        }
-        let options = ClientOptions { tls, ..build_client_options() };
-        let connect = |node: &TestNode| Client::new(&node.process.get_endpoint(), options.clone()).unwrap();
+        let mut group = TestGroup::create_with_spares(2, 0);
+        group.add_arguments(if tls.is_some() { &flags[..] } else { &[] });
+        group.restart_members();
+        let client =
+            Client::new(&group.get_endpoint(), ClientOptions { tls, ..build_client_options() }).unwrap();
         let value = "0123456789".repeat(800_000);
         let operations = ["a", "b", "c"].map(|key| operation::put(key, value.clone()));
-        create_branch(&connect(&node), "large").execute_and_commit(operations.into()).await.unwrap();
-
-        node.process.kill().unwrap();
-        fs::remove_dir_all(&node.process.data_directory).unwrap();
-        node.process.start().unwrap();
-        assert!(try_get(&connect(&node), "c").await.unwrap() == Some(value));
+        create_branch(&client, "large").execute_and_commit(operations.into()).await.unwrap();
+        assert!(try_get(&group.serve_alone(1), "c").await.unwrap() == Some(value));
     }
 }

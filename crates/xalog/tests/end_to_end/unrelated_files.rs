@@ -47,11 +47,11 @@ async fn backup_and_restore_need_an_empty_directory_and_keep_files_that_are_adde
 #[test]
 fn a_new_store_refuses_a_directory_that_uses_one_of_its_file_names() {
     let node = TestNode::start();
-    let mirror_flag = format!("--mirror={}", node.process.get_endpoint());
+    let peer_flag = format!("--peer={}", node.process.get_endpoint());
     for name in ["reserve", "index/checkpoint", "index/00000001.table"] {
         assert_directory_refused(&node, &["init", "--data-directory"], name, 1);
-        assert_directory_refused(&node, &["init", "--mirror", "--data-directory"], name, 4);
-        let arguments = ["serve", "--listen=127.0.0.1:0", &mirror_flag, "--data-directory"];
+        let arguments =
+            ["serve", "--listen=127.0.0.1:0", "--advertise=127.0.0.1:1", &peer_flag, "--data-directory"];
         assert_directory_refused(&node, &arguments, name, 4);
     }
     assert_directory_refused(&node, &["init", "--data-directory"], "log/manifest", 1);

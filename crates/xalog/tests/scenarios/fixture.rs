@@ -34,6 +34,13 @@ pub async fn acquire_large_test_permit() -> SemaphorePermit<'static> {
     PERMITS.acquire().await.unwrap()
 }
 
+/// Returns when the cleaner's victims have left the log.
+pub async fn clean_log(admin: &AdminClient) {
+    admin.write_checkpoint().await.unwrap();
+    admin.clean_log().await.unwrap();
+    admin.write_checkpoint().await.unwrap();
+}
+
 pub fn start_node(adjust_options: impl FnOnce(&mut ClusterOptions)) -> TestNode {
     let directory = create_directory();
     let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 1);
@@ -109,13 +116,9 @@ impl TestNode {
         self.create_admin_client().get_status().await.unwrap().metrics[name] as usize
     }
 
-    /// Returns when the cleaner's victims have left the log.
     pub async fn clean_log(&self) {
         self.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
-        let admin = self.create_admin_client();
-        admin.write_checkpoint().await.unwrap();
-        admin.clean_log().await.unwrap();
-        admin.write_checkpoint().await.unwrap();
+        clean_log(&self.create_admin_client()).await;
     }
 
     /// The next start has only the log to go by.

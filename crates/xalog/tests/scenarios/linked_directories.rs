@@ -66,10 +66,7 @@ async fn offline_commands_on_a_copy_leave_the_target_of_its_link_unchanged() {
     back_up(&node, &backup_copy).assert_failure(1, "its target belongs to");
     node.process.kill().unwrap();
     let [data_copy, backup] = [&data_copy, &backup].map(|path| path.to_str().unwrap());
-    for command in [
-        &["drop-mirror", "127.0.0.1:1", "--accept-split-brain-risk"][..],
-        &["restore", "--backup-directory", backup],
-    ] {
+    for command in [&["accept-data-loss"][..], &["restore", "--backup-directory", backup]] {
         run_xalog(&[command, &["--data-directory", data_copy]].concat())
             .assert_failure(1, "its target belongs to");
     }

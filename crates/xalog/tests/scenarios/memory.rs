@@ -116,17 +116,17 @@ async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule
 }
 
 #[tokio::test]
-async fn a_mirror_receives_a_checkpoint_of_several_chunks() {
-    let node = start_node(|options| options.mirror_count = 1);
-    let client = node.create_client();
+async fn a_follower_receives_a_checkpoint_of_several_chunks() {
+    let group = TestGroup::start_with(2, &[]).await;
+    let client = group.create_client();
     let prepare = async |index| assert!(try_prepare_with_context(&client, index).await);
     stream::iter(0..1200).for_each_concurrent(32, prepare).await;
-    node.run_command(&["checkpoint"]).assert_success();
+    group.run_command(0, &["checkpoint"]).assert_success();
     let read_checkpoint =
         |process: &LocalNode| fs::read(process.data_directory.join("index/checkpoint")).ok();
-    assert!(read_checkpoint(&node.process).unwrap().len() > 4 * MIB);
-    let is_mirrored = async || read_checkpoint(&node.process.mirrors[0]) == read_checkpoint(&node.process);
-    wait_until("the mirror has the node's checkpoint", is_mirrored).await;
+    assert!(read_checkpoint(&group.members[0]).unwrap().len() > 4 * MIB);
+    let is_replicated = async || read_checkpoint(&group.members[1]) == read_checkpoint(&group.members[0]);
+    wait_until("the follower has the leader's checkpoint", is_replicated).await;
 }
 
 #[tokio::test]

@@ -4,8 +4,11 @@ use std::{
     fs,
     path::PathBuf,
     process::{Child, Command},
+    thread::sleep,
+    time::{Duration, Instant},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use xalog_harness::{cluster::LocalNode, process::spawn_dependent_child};
 
 use crate::support::*;
@@ -14,6 +17,8 @@ use crate::support::*;
 pub struct Tracer {
     child: Child,
     trace_path: PathBuf,
+    process_id: u32,
+    has_delays: bool,
 }
 
 impl Tracer {
@@ -49,10 +54,8 @@ impl Tracer {
     ) -> Self {
         let [trace_path, message_path] =
             ["trace", "messages"].map(|name| process.log_path.with_extension(name));
-        let mut command = Command::new("strace");
-        command
-            .args(["-f", "-s", "0", "-p", &process.get_process_id().unwrap().to_string(), "-o"])
-            .arg(&trace_path);
+        let (mut command, process_id) = (Command::new("strace"), process.get_process_id().unwrap());
+        command.args(["-f", "-s", "0", "-p", &process_id.to_string(), "-o"]).arg(&trace_path);
         let system_calls: Vec<_> = injections.iter().map(|(system_calls, _)| *system_calls).collect();
         command.arg(format!("--trace={}", system_calls.join(",")));
         command.args(
@@ -62,7 +65,9 @@ impl Tracer {
             command.arg("-P").arg(process.data_directory.join(path));
         }
         command.stderr(fs::File::create(&message_path).unwrap());
-        let mut tracer = Self { child: spawn_dependent_child(command).unwrap(), trace_path };
+        let has_delays = injections.iter().any(|(_, injection)| injection.contains("delay"));
+        let mut tracer =
+            Self { child: spawn_dependent_child(command).unwrap(), trace_path, process_id, has_delays };
         wait_until("strace has attached", async || {
             let messages = fs::read_to_string(&message_path).unwrap();
             assert_eq!(tracer.child.try_wait().unwrap(), None, "strace has exited: {messages}");
@@ -78,8 +83,31 @@ impl Tracer {
 }
 
 impl Drop for Tracer {
+    /// strace injects an error in two steps: it makes the call invalid, and then replaces the resulting `ENOSYS`. So it
+    /// must end only while every thread is stopped outside a call. A delayed thread would not stop.
     fn drop(&mut self) {
+        let send_signal = |signal| kill_process(Pid::from_raw(self.process_id as i32).unwrap(), signal);
+        // strace exits with the node, whose ID may then be reused.
+        let is_attached = matches!(self.child.try_wait(), Ok(None));
+        let is_paused = is_attached && !self.has_delays && send_signal(Signal::STOP).is_ok();
+        let has_running_thread = || {
+            let trace = fs::read_to_string(&self.trace_path).unwrap_or_default();
+            let thread_count =
+                fs::read_dir(format!("/proc/{}/task", self.process_id)).map_or(0, Iterator::count);
+            trace.matches("stopped by SIGSTOP").count() < thread_count
+        };
+        let deadline = Instant::now() + LONG_TIMEOUT;
+        while is_paused
+            && has_running_thread()
+            && matches!(self.child.try_wait(), Ok(None))
+            && Instant::now() < deadline
+        {
+            sleep(Duration::from_millis(1));
+        }
         let _ = self.child.kill();
         let _ = self.child.wait();
+        if is_paused {
+            let _ = send_signal(Signal::CONT);
+        }
     }
 }

@@ -14,29 +14,18 @@ async fn a_server_starts_on_tmpfs_only_with_permission() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let data_directory = directory.path().to_str().unwrap();
     run_xalog(&["init", "--data-directory", data_directory]).assert_success();
-    for subcommand in ["serve", "mirror"] {
-        // `timeout` ends a server that has started.
-        let mut command = Command::new("timeout");
-        command.args([
-            "60",
-            EXECUTABLE,
-            subcommand,
-            "--data-directory",
-            data_directory,
-            "--listen",
-            "127.0.0.1:0",
-        ]);
-        let result =
-            CommandResult::from(command.env_remove("XALOG_ALLOW_UNSAFE_FILE_SYSTEM").output().unwrap());
-        result.assert_failure(2, "--allow-unsafe-file-system");
-    }
+    // `timeout` ends a server that has started.
+    let mut command = Command::new("timeout");
+    command.args(["60", EXECUTABLE, "serve", "--data-directory", data_directory, "--listen", "127.0.0.1:0"]);
+    let result = CommandResult::from(command.env_remove("XALOG_ALLOW_UNSAFE_FILE_SYSTEM").output().unwrap());
+    result.assert_failure(2, "--allow-unsafe-file-system");
     // The harness gives the permission.
     let mut node = TestNode::start();
     node.process.data_directory = directory.path().into();
     try_put(&node.crash_and_restart(), "key", "value").await.unwrap();
 }
 
-fn assert_refusal_of_ext4_without_a_journal(subcommand: &str, listen_address: &str) {
+fn assert_refusal_of_ext4_without_a_journal(listen_address: &str) {
     let directory = create_directory();
     let path = directory.path().join("volume");
     let _volume =
@@ -44,7 +33,7 @@ fn assert_refusal_of_ext4_without_a_journal(subcommand: &str, listen_address: &s
     let path = path.to_str().unwrap();
     run_xalog(&["init", "--data-directory", path]).assert_success();
     let mut command = Command::new(EXECUTABLE);
-    command.args([subcommand, "--data-directory", path, "--listen", listen_address, "--allow-insecure"]);
+    command.args(["serve", "--data-directory", path, "--listen", listen_address, "--allow-insecure"]);
     command.env_remove("XALOG_ALLOW_UNSAFE_FILE_SYSTEM").stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let is_listening = BufReader::new(child.stdout.take().unwrap()).lines().next().is_some();
@@ -59,8 +48,7 @@ fn assert_refusal_of_ext4_without_a_journal(subcommand: &str, listen_address: &s
 #[test]
 #[ignore = "needs root"]
 fn a_server_beyond_loopback_refuses_ext4_without_a_journal() {
-    assert_refusal_of_ext4_without_a_journal("serve", "0.0.0.0:0");
-    assert_refusal_of_ext4_without_a_journal("mirror", "0.0.0.0:0");
+    assert_refusal_of_ext4_without_a_journal("0.0.0.0:0");
 }
 
 /// An open bug: see `journal/bugs/k21-unsafe-file-system-only-warns.md`.
@@ -68,5 +56,5 @@ fn a_server_beyond_loopback_refuses_ext4_without_a_journal() {
 #[ignore = "needs root"]
 #[should_panic(expected = "the server starts on ext4 without a journal")]
 fn a_node_on_loopback_refuses_ext4_without_a_journal() {
-    assert_refusal_of_ext4_without_a_journal("serve", "127.0.0.1:0");
+    assert_refusal_of_ext4_without_a_journal("127.0.0.1:0");
 }

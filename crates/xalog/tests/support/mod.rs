@@ -72,6 +72,12 @@ pub fn create_directory() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+/// Replaces `destination`, if it exists, with a copy of `source`.
+pub fn replace_directory(source: &Path, destination: &Path) {
+    let _ = fs::remove_dir_all(destination);
+    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+}
+
 /// The CRC-32C of every file under `directory`.
 pub fn compute_file_checksums(directory: &Path) -> BTreeMap<PathBuf, u32> {
     let mut checksums = BTreeMap::new();

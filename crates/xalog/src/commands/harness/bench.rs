@@ -70,7 +70,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "NodeArguments")]
     endpoints: Vec<String>,
     /// Make each node a group of three members with automatic failover
-    #[arg(long, conflicts_with_all = ["mirrors", "endpoints"])]
+    #[arg(long, conflicts_with = "endpoints")]
     failover: bool,
     /// Print the report as JSON
     #[arg(long)]

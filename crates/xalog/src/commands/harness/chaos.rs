@@ -52,15 +52,12 @@ pub struct Arguments {
     /// Number of nodes to start
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = create_count_parser(100))]
     nodes: usize,
-    /// Mirrors for each node, which adds the faults that lose a disk
-    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=2))]
-    mirrors: u8,
     /// Make each node a group of three members with automatic failover
-    #[arg(long, conflicts_with_all = ["mirrors", "endpoints"])]
+    #[arg(long, conflicts_with = "endpoints")]
     failover: bool,
     /// Use these running nodes, whose stores must be empty, instead of starting any
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["nodes", "mirrors", "segment_size", "cache_size", "serve_arguments"])]
+    #[arg(conflicts_with_all = ["nodes", "segment_size", "cache_size", "serve_arguments"])]
     endpoints: Vec<String>,
     /// Number of coordinator processes
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = create_count_parser(100))]
@@ -115,7 +112,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ];
         Nodes::Local {
             count: arguments.nodes,
-            mirror_count: arguments.mirrors.into(),
             has_failover: arguments.failover,
             serve_arguments: [&sizes, &arguments.serve_arguments[..]].concat(),
         }

@@ -26,7 +26,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     first_port: Option<u16>,
     /// Make each node a group of three members with automatic failover
-    #[arg(long, conflicts_with_all = ["mirrors"])]
+    #[arg(long)]
     failover: bool,
     /// Print the nodes as one line of JSON
     #[arg(long)]
@@ -62,20 +62,10 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
     let (endpoints, process_ids) = (cluster.get_endpoints(), cluster.get_process_ids());
     let mut output = io::stdout();
     if is_json {
-        let describe = |mirror: &LocalNode| json!({ "endpoint": mirror.get_endpoint(), "process_id": mirror.get_process_id() });
-        let mirrors: Vec<Vec<_>> =
-            cluster.nodes.iter().map(|node| node.mirrors.iter().map(describe).collect()).collect();
-        return writeln!(
-            output,
-            "{}",
-            json!({ "endpoints": endpoints, "process_ids": process_ids, "mirrors": mirrors })
-        );
+        return writeln!(output, "{}", json!({ "endpoints": endpoints, "process_ids": process_ids }));
     }
     for (index, node) in cluster.nodes.iter().enumerate() {
         writeln!(output, "node {index:<3} {}", describe_process(node))?;
-        node.mirrors
-            .iter()
-            .try_for_each(|mirror| writeln!(output, "  mirror {}", describe_process(mirror)))?;
     }
     for (index, group) in cluster.groups.iter().enumerate() {
         writeln!(output, "node {index}")?;

@@ -28,12 +28,6 @@ pub struct NodeArguments {
     /// Passed to each `xalog serve`
     #[arg(long, global = true, value_name = "SIZE", value_parser = parse_size)]
     segment_size: Option<u64>,
-    /// Start this many mirrors for each node
-    #[arg(long, global = true, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(0..=2))]
-    mirrors: Option<u8>,
-    /// Keep the mirrors' data here, such as on another disk [default: beside the nodes']
-    #[arg(long, global = true, value_name = "DIRECTORY", requires = "mirrors")]
-    mirror_directory: Option<PathBuf>,
     /// A further argument for each `xalog serve`, as in --serve-argument=--outcome-retention=1h
     #[arg(long = "serve-argument", global = true, value_name = "ARGUMENT", allow_hyphen_values = true)]
     serve_arguments: Vec<String>,
@@ -46,8 +40,6 @@ impl NodeArguments {
         Ok(ClusterOptions {
             serve_arguments: size_arguments.chain(self.serve_arguments.iter().cloned()).collect(),
             cpu_list: self.node_cpus,
-            mirror_count: self.mirrors.unwrap_or(0).into(),
-            mirror_directory: self.mirror_directory.clone(),
             memory_limit_bytes: self.node_memory_limit,
             ..ClusterOptions::new(env::current_exe()?, directory, node_count)
         })

@@ -151,7 +151,7 @@ fn describe_next_step(error: &anyhow::Error, state_path: &Path) -> String {
             format!("an earlier run has completed it; delete {state_path:?} to start again")
         }
         Some(ErrorCode::DataCorrupted) => {
-            "overwrite or delete each key that `xalog verify` lists as a damaged `live_value`, unless a mirror repairs it; \
+            "overwrite or delete each key that `xalog verify` lists as a damaged `live_value`, unless a follower repairs it; \
              repeating the command then resumes it".into()
         }
         _ => "repeating the command resumes it".into(),

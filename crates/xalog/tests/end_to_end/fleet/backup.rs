@@ -53,10 +53,10 @@ impl Fleet {
 /// that theirs lack.
 #[test]
 fn a_fleet_that_is_backed_up_under_load_restores_to_whole_bookings() {
-    for (mirror_count, has_failover) in [(0, false), (1, false), (0, true)] {
+    for has_failover in [false, true] {
         let directory = create_directory();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 4);
-        (options.mirror_count, options.serve_arguments) = (mirror_count, vec!["--segment-size=1MiB".into()]);
+        options.serve_arguments = vec!["--segment-size=1MiB".into()];
         options.has_failover = has_failover;
         let mut bench = BackupBench::start_fleet(options, 2000.0, 64).unwrap();
         // The proxy forwards to one address, and a group has three.

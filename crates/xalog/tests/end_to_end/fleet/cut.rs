@@ -9,40 +9,45 @@ use super::*;
 use crate::support::group::TestGroup;
 
 #[tokio::test]
-async fn a_restored_store_does_not_catch_up_from_a_mirror_that_has_later_commits() {
-    let directory = create_directory();
-    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    let mut fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
-    fleet.commit_everywhere("before").await;
-    fleet.back_up().assert_success();
-    fleet.commit_everywhere("after").await;
-    // The mirror's incarnation then exceeds the one that the restore starts.
+async fn a_restored_store_does_not_catch_up_from_a_member_that_has_later_commits() {
+    let mut group = TestGroup::start_with(2, &[]).await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    try_put(&group.create_client(), "before", "value").await.unwrap();
+    run_xalog(&["backup", &backup_flag, "--endpoints", &group.get_endpoint(), LONG_HOLD_FLAG])
+        .assert_success();
+    try_put(&group.create_client(), "after", "value").await.unwrap();
+    // The other member's incarnation then exceeds the one that the restore starts.
     for _ in 0..2 {
-        fleet.cluster.nodes[0].restart().unwrap();
-        fleet.wait_until_ready().await;
+        group.start_members().await;
     }
-    fleet.restore_backup("restored", &["--store-id", &fleet.get_store_id(0)]).assert_success();
-    let path = fleet.get_path("restored");
-    let node = &mut fleet.cluster.nodes[0];
-    node.data_directory = path;
-    let _ = node.restart();
-    let client = fleet.create_client(0);
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    group.lose_disk(0);
+    let path = group.members[0].data_directory.to_str().unwrap();
+    run_xalog(&[
+        "restore",
+        &backup_flag,
+        "--store-id",
+        &store_id,
+        "--data-directory",
+        path,
+        "--accept-data-loss",
+    ])
+    .assert_success();
+    // It may exit at once.
+    let _ = group.members[0].start();
+    let client = group.create_client();
+    let is_refused = async || {
+        group.members.iter().any(|member| member.read_log_tail().contains("Two histories of one store"))
+    };
     tokio::select! {
-        result = try_get(&client, "after") => panic!("the node serves: {result:?}"),
-        () = wait_until("the node exits", async || {
-            let node = &mut fleet.cluster.nodes[0];
-            node.poll_exit().unwrap();
-            node.get_process_id().is_none()
-        }) => {}
+        Ok(Some(_)) = try_get(&client, "after") => panic!("the group serves a commit from after the cut"),
+        () = wait_until("a member refuses the other history", is_refused) => {}
     }
-    let node = &mut fleet.cluster.nodes[0];
-    assert!(node.read_log_tail().contains("Two histories of one store"), "{}", node.read_log_tail());
 
-    node.mirrors[0].kill().unwrap();
-    fs::remove_dir_all(&node.mirrors[0].data_directory).unwrap();
-    node.mirrors[0].start().unwrap();
-    node.restart().unwrap();
-    assert_eq!([fleet.find_key("before").await.len(), fleet.find_key("after").await.len()], [1, 0]);
+    group.lose_disk(1);
+    group.start_members().await;
+    assert!(try_get(&client, "before").await.unwrap().is_some());
+    assert_eq!(try_get(&client, "after").await.unwrap(), None);
 }
 
 /// Returns the group and its store ID. The cut has the key `before`, but not `after`.

@@ -98,22 +98,6 @@ async fn a_node_that_restarts_during_its_hold_yields_no_cut() {
     .await;
 }
 
-#[tokio::test]
-async fn a_node_that_is_replaced_during_its_hold_yields_no_cut() {
-    let directory = create_directory();
-    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    let fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
-    try_put(&fleet.create_client(0), "key", "old").await.unwrap();
-    run_under_hold(fleet.get_endpoint(0), LONG_HOLD_TIMEOUT, async |backup| {
-        let mut successor = TestNode::start();
-        successor.process.data_directory = successor.directory.path().join("empty");
-        successor.process.serve_arguments = fleet.cluster.nodes[0].serve_arguments.clone();
-        try_put(&successor.crash_and_restart(), "key", "new").await.unwrap();
-        backup.take_cut().await.unwrap_err();
-    })
-    .await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_group_yields_no_cut_across_a_failover_and_restores_from_its_next_leader() {
     let directory = create_directory();

@@ -39,7 +39,7 @@ async fn both_sides_name_the_cause_of_a_rejected_handshake() {
 #[tokio::test(flavor = "multi_thread")]
 async fn connections_without_a_complete_preface_are_closed_and_others_stay_open() {
     let tls = Authority::generate().issue_certificate("127.0.0.1");
-    let (tls_node, node) = (start_node(&tls), start_mirrored_node());
+    let (tls_node, group) = (start_node(&tls), TestGroup::start_with(2, &[]).await);
     let client = create_client(&tls_node, Some(tls.clone()));
     client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     let mut branch = create_branch(&client, "holder");
@@ -51,12 +51,9 @@ async fn connections_without_a_complete_preface_are_closed_and_others_stay_open(
         list_log_events(&tls_node.process, "/metrics")[0]["address"].as_str().unwrap().into();
     let tls_address = tls_node.process.get_endpoint();
     let mut sockets: Vec<Box<dyn xalog_tls::Socket>> = Vec::new();
-    for address in [
-        &tls_address,
-        &node.process.get_endpoint(),
-        &node.process.mirrors[0].get_endpoint(),
-        &metrics_address,
-    ] {
+    for address in
+        [&tls_address, &group.members[0].get_endpoint(), &group.members[1].get_endpoint(), &metrics_address]
+    {
         for prefix in [&b""[..], b"PRI * HTTP", b"\x16\x03\x01", b"xalog app"] {
             let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
             tokio::io::AsyncWriteExt::write_all(&mut socket, prefix).await.unwrap();

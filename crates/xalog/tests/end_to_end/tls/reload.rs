@@ -40,22 +40,22 @@ async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unu
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_without_the_peer_role_waits_for_its_mirror_until_both_have_reloaded() {
+async fn a_member_without_the_peer_role_waits_for_its_peer_until_both_have_reloaded() {
     let old_tls = Authority::generate().issue_certificate("127.0.0.1");
     let (directory, flags) = write_files(&old_tls);
-    let mut node = start_mirrored_node();
-    try_put(&node.create_client(), "key", "value").await.unwrap();
-    node.process.kill().unwrap();
-    node.process.mirrors[0].serve_arguments.extend(flags.clone());
-    node.process.mirrors[0].restart().unwrap();
-    node.process.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
-    node.process.start().unwrap();
-    wait_for_log_event(&node.process, "", "OU=xalog-peer").await;
+    let mut group = TestGroup::start_with(2, &[]).await;
+    try_put(&group.create_client(), "key", "value").await.unwrap();
+    group.members[0].kill().unwrap();
+    group.members[1].serve_arguments.extend(flags.clone());
+    group.members[1].restart().unwrap();
+    group.members[0].serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
+    group.members[0].start().unwrap();
+    wait_for_log_event(&group.members[0], "", "OU=xalog-peer").await;
 
     let new_tls = Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer");
     replace_files(directory.path(), &new_tls);
     let options = ClientOptions { tls: Some(new_tls), ..build_client_options() };
-    let client = Client::new(&node.process.get_endpoint(), options).unwrap();
+    let client = Client::new(&group.get_endpoint(), options).unwrap();
     try_put(&client, "other", "value").await.unwrap();
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
 }

@@ -17,15 +17,15 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
     let backup_directory = node.directory.path().join("backup");
     let backup = ["backup", "--backup-directory", backup_directory.to_str().unwrap()];
     let endpoint = node.process.get_endpoint();
-    let drop_mirror = ["drop-mirror", &endpoint];
+    let admit_member = ["admit-member", "--accept-data-loss-risk"];
 
     let other_roles = ["xalog-peer", "operator"].map(|unit| authority.issue_with_unit("other", unit));
     for tls in other_roles.iter().chain([&application, &authority.issue_certificate("xalog-operator")]) {
         for arguments in [
-            &drop_mirror[..],
+            &admit_member[..],
             &HEURISTIC_COMMIT,
             &["rollback", "1:stuck:", "--reason", "test"],
-            &["add-mirror", &endpoint],
+            &["transfer-leadership"],
             &["mirrors"],
             &["branches"],
             &["checkpoint"],
@@ -58,15 +58,15 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
         assert!(event["call"].as_str().unwrap().contains(expected_call), "{event}");
         assert_eq!(event["subject"], "CN=alice, OU=xalog-operator");
     }
-    run_with_tls(&node, &operator, &drop_mirror);
-    wait_for_log_event(&node.process, "operator call", &endpoint).await;
+    run_with_tls(&node, &operator, &admit_member);
+    wait_for_log_event(&node.process, "operator call", "ForceAdmission").await;
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
 }
 
 #[tokio::test]
-async fn only_a_peer_reaches_a_mirrors_log() {
+async fn only_a_peer_reaches_a_followers_log() {
     let authority = Authority::generate();
-    let (node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let (group, address) = start_follower(&authority.issue_certificate("127.0.0.1"));
     for tls in
         [authority.issue_certificate("application"), authority.issue_with_unit("alice", "xalog-operator")]
     {
@@ -78,7 +78,7 @@ async fn only_a_peer_reaches_a_mirrors_log() {
         let error = peer.unwrap().call(call).await.unwrap_err();
         assert!(error.to_string().contains("OU=xalog-peer, but the caller's subject"), "{error}");
     }
-    wait_for_log_event(&node.process.mirrors[0], "permission denied", "a connection for appends").await;
+    wait_for_log_event(&group.members[1], "permission denied", "a connection for appends").await;
 }
 
 #[tokio::test]
@@ -119,13 +119,13 @@ async fn a_group_of_peers_serves_applications_and_obeys_only_operators() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_refuses_a_mirror_without_the_peer_role() {
+async fn a_leader_refuses_a_follower_without_the_peer_role() {
     let authority = Authority::generate();
-    let (mut node, _) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let (mut group, _) = start_follower(&authority.issue_certificate("127.0.0.1"));
     let (_directory, flags) = write_files(&authority.issue_with_unit("127.0.0.1", "xalog-peer"));
-    node.process.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
-    node.process.start().unwrap();
-    wait_for_log_event(&node.process, "", "the server needs a certificate with OU=xalog-peer").await;
+    group.members[0].serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
+    group.members[0].start().unwrap();
+    wait_for_log_event(&group.members[0], "", "the server needs a certificate with OU=xalog-peer").await;
 }
 
 #[tokio::test]

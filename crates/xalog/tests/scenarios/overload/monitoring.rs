@@ -6,10 +6,7 @@ use std::{
 };
 
 use xalog_client::Client;
-use xalog_harness::{
-    cluster::{ClusterOptions, LocalCluster, LocalNode},
-    process::spawn_dependent_child,
-};
+use xalog_harness::{cluster::LocalNode, process::spawn_dependent_child};
 
 use super::*;
 
@@ -57,7 +54,7 @@ async fn a_node_serves_while_its_log_is_not_read_and_reports_the_dropped_lines()
 }
 
 #[tokio::test]
-async fn followers_and_mirrors_report_their_free_space() {
+async fn followers_report_their_free_space() {
     let mut group = group::TestGroup::create(3);
     group
         .members
@@ -67,13 +64,4 @@ async fn followers_and_mirrors_report_their_free_space() {
     let has_metric =
         |process: &LocalNode| get_http(process, "/metrics").contains("\nxalog_volume_available_bytes ");
     wait_until("every member has the metric", async || group.members.iter().all(has_metric)).await;
-
-    let directory = create_directory();
-    let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 1);
-    options.mirror_count = 1;
-    let mut cluster = LocalCluster::start(&options).unwrap();
-    let mirror = &mut cluster.nodes[0].mirrors[0];
-    mirror.serve_arguments.extend(METRICS_ARGUMENTS.map(String::from));
-    mirror.restart().unwrap();
-    wait_until("the mirror has the metric", async || has_metric(mirror)).await;
 }

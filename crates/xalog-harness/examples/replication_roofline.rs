@@ -1,5 +1,5 @@
-//! The syncs and messages of a mirrored node, without a database, gRPC or a second thread. What a
-//! mirror adds here is the bound that the network and the disks set. See
+//! The syncs and messages of a leader, without a database, gRPC or a second thread. What a
+//! follower adds here is the bound that the network and the disks set. See
 //! `journal/measurements-0.1.0.md`.
 //!
 //! A request is a 32-bit length, which counts itself, and padding. A reply is one byte.
@@ -27,7 +27,7 @@ const RECORD_LENGTHS: [usize; 2] = [1400, 80];
 
 #[derive(Parser)]
 enum Command {
-    /// Runs a node or a mirror, which writes all requests that have arrived as one batch
+    /// Runs a node or a follower, which writes all requests that have arrived as one batch
     Serve {
         #[arg(long)]
         listen: String,
@@ -36,7 +36,7 @@ enum Command {
         directory: Option<PathBuf>,
         /// Another `serve`, which gets each batch before it is written here
         #[arg(long)]
-        mirror: Option<String>,
+        follower: Option<String>,
     },
     /// Runs bookings of two requests each, and prints their rate and median latency
     Load {
@@ -82,16 +82,16 @@ fn take_requests(input: &mut Vec<u8>) -> (usize, usize) {
     (request_count, offset)
 }
 
-fn serve_client(mut client: &TcpStream, file: Option<&File>, mirror: Option<&TcpStream>) -> Result<()> {
+fn serve_client(mut client: &TcpStream, file: Option<&File>, follower: Option<&TcpStream>) -> Result<()> {
     client.set_nodelay(true)?;
     let (mut buffer, mut input, mut offset) = (vec![0; BUFFER_SIZE], Vec::new(), 0);
     let mut unconfirmed_request_counts = VecDeque::new();
     loop {
-        if let Some(mirror) = mirror {
-            let mut sockets = [PollFd::new(client, PollFlags::IN), PollFd::new(mirror, PollFlags::IN)];
+        if let Some(follower) = follower {
+            let mut sockets = [PollFd::new(client, PollFlags::IN), PollFd::new(follower, PollFlags::IN)];
             poll(&mut sockets, None)?;
             if !sockets[1].revents().is_empty() {
-                let batch_count = read_bytes(mirror, &mut buffer)?.len();
+                let batch_count = read_bytes(follower, &mut buffer)?.len();
                 client.write_all(&vec![0; unconfirmed_request_counts.drain(..batch_count).sum()])?;
                 continue;
             }
@@ -102,8 +102,8 @@ fn serve_client(mut client: &TcpStream, file: Option<&File>, mirror: Option<&Tcp
             continue;
         }
         let batch = create_request(length.next_multiple_of(BLOCK_SIZE));
-        if let Some(mut mirror) = mirror {
-            mirror.write_all(&batch)?;
+        if let Some(mut follower) = follower {
+            follower.write_all(&batch)?;
         }
         if let Some(file) = file {
             offset = if offset + batch.len() > FILE_SIZE { 0 } else { offset };
@@ -111,7 +111,7 @@ fn serve_client(mut client: &TcpStream, file: Option<&File>, mirror: Option<&Tcp
             file.sync_data()?;
             offset += batch.len();
         }
-        match mirror {
+        match follower {
             Some(_) => unconfirmed_request_counts.push_back(request_count),
             None => client.write_all(&vec![0; request_count])?,
         }
@@ -126,14 +126,14 @@ fn create_log_file(directory: PathBuf) -> Result<File> {
     Ok(file)
 }
 
-fn run_server(address: &str, directory: Option<PathBuf>, mirror_address: Option<&str>) -> Result<()> {
+fn run_server(address: &str, directory: Option<PathBuf>, follower_address: Option<&str>) -> Result<()> {
     let file = directory.map(create_log_file).transpose()?;
     thread::scope(|scope| {
         for client in TcpListener::bind(address)?.incoming() {
             let (client, file) = (client?, file.as_ref());
-            let mirror = mirror_address.map(connect_socket).transpose()?;
+            let follower = follower_address.map(connect_socket).transpose()?;
             scope.spawn(move || {
-                let Err(error) = serve_client(&client, file, mirror.as_ref()) else { return };
+                let Err(error) = serve_client(&client, file, follower.as_ref()) else { return };
                 eprintln!("{error}");
             });
         }
@@ -181,7 +181,7 @@ fn run_load(endpoint: &str, rate: Option<f64>, concurrency: usize, duration: Dur
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Serve { listen, directory, mirror } => run_server(&listen, directory, mirror.as_deref()),
+        Command::Serve { listen, directory, follower } => run_server(&listen, directory, follower.as_deref()),
         Command::Load { endpoint, rate, concurrency, seconds } => {
             run_load(&endpoint, rate, concurrency, Duration::from_secs_f64(seconds))
         }

@@ -1,4 +1,4 @@
-//! A node and its mirrors on real volumes of equal size, with default options.
+//! The members of a group on real volumes of equal size, with default options.
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 
@@ -10,13 +10,16 @@ use tokio::{
     sync::Mutex,
     time::sleep,
 };
-use xalog_client::{Client, operation::*};
+use xalog_client::{AdminClient, Client, operation::*};
 use xalog_harness::{cluster::LocalNode, power_loss::PowerLossVolume};
 use xalog_log::{Manifest, metadata_file};
 use xalog_platform::file_system::OsFileSystem;
 use xalog_proto::{ErrorCode, Operation};
 
-use crate::{fixture::*, support::*};
+use crate::{
+    fixture::*,
+    support::{group::TestGroup, *},
+};
 
 const VOLUME_SIZE: usize = 512 * MIB;
 const VALUE_LENGTH: usize = 16 << 10;
@@ -55,90 +58,75 @@ async fn start_slow_link(destination: String) -> String {
     address
 }
 
-/// The node and its first mirror each have a volume. The fields are dropped in this order.
+/// Member 0 leads. It and member 1, which is behind a slow link, each have a volume. The fields are dropped in this order.
 struct Setup {
-    node: TestNode,
+    group: TestGroup,
     volumes: [PowerLossVolume; 2],
     _directory: TempDir,
-    mirror_addresses: Vec<String>,
 }
 
 impl Setup {
-    async fn start(mirror_count: usize) -> Self {
-        Self::start_with(mirror_count, &[]).await
+    async fn start(follower_count: usize) -> Self {
+        Self::start_with(follower_count, &[]).await
     }
 
-    async fn start_with(mirror_count: usize, serve_arguments: &[&str]) -> Self {
+    async fn start_with(follower_count: usize, serve_arguments: &[&str]) -> Self {
         let directory = create_directory();
-        let volumes = ["node", "mirror"]
+        let volumes = ["leader", "follower"]
             .map(|name| PowerLossVolume::create(&directory.path().join(name), VOLUME_SIZE as u64).unwrap());
-        let mut node = start_node(|options| options.mirror_count = mirror_count);
-        let process = &mut node.process;
-        process.kill().unwrap();
-        process.data_directory = volumes[0].get_directory().join("data");
-        process.create_store().unwrap();
-        for (index, mirror) in process.mirrors.iter_mut().enumerate() {
-            let parent = if index == 0 { volumes[1].get_directory() } else { directory.path() };
-            mirror.data_directory = parent.join("data");
-            mirror.restart().unwrap();
+        let mut group = TestGroup::create_with_spares(follower_count + 1, 0);
+        for (member, volume) in group.members.iter_mut().zip(&volumes) {
+            member.data_directory = volume.get_directory().join("data");
         }
-        let mut mirror_addresses: Vec<_> = process.mirrors.iter().map(LocalNode::get_endpoint).collect();
-        mirror_addresses[0] = start_slow_link(mirror_addresses[0].clone()).await;
-        process.serve_arguments =
-            mirror_addresses.iter().map(|address| format!("--mirror={address}")).collect();
-        process.serve_arguments.extend(serve_arguments.iter().map(ToString::to_string));
-        process.start().unwrap();
-        let setup = Self { node, volumes, _directory: directory, mirror_addresses };
-        setup.wait_for_mirrors().await;
+        group.members[0].create_store().unwrap();
+        let mut addresses: Vec<_> = group.members.iter().map(LocalNode::get_endpoint).collect();
+        addresses[1] = start_slow_link(addresses[1].clone()).await;
+        for (member, address) in group.members.iter_mut().zip(&addresses) {
+            member.serve_arguments = serve_arguments.iter().map(ToString::to_string).collect();
+            member.set_member_addresses(address, &addresses);
+        }
+        let mut setup = Self { group, volumes, _directory: directory };
+        setup.group.start_members().await;
+        setup.group.ensure_leader(0).await;
+        setup.wait_for_followers().await;
         setup
     }
 
-    async fn wait_for_mirrors(&self) {
-        let list_sealed_segments = |process: &LocalNode| {
-            let manifest: Option<Manifest> =
-                metadata_file::read(&OsFileSystem, &process.data_directory.join("log/manifest")).unwrap();
+    async fn connect_admin_client(&self) -> AdminClient {
+        let leader = &self.group.members[self.group.wait_for_leader().await];
+        AdminClient::new(&leader.get_endpoint(), build_client_options()).unwrap()
+    }
+
+    async fn get_metric(&self, name: &str) -> usize {
+        self.connect_admin_client().await.get_status().await.unwrap().metrics[name] as usize
+    }
+
+    async fn wait_for_followers(&self) {
+        let list_sealed_segments = |index: usize| {
+            let path = self.group.members[index].data_directory.join("log/manifest");
+            let manifest: Option<Manifest> = metadata_file::read(&OsFileSystem, &path).unwrap();
             manifest.map(|manifest| {
                 Vec::from_iter(manifest.segments.into_keys().filter(|segment| !segment.is_head()))
             })
         };
-        let process = &self.node.process;
-        wait_until("all mirrors count, and the first has the cleaner's output", async || {
-            list_sealed_segments(process) == list_sealed_segments(&process.mirrors[0])
-                && self.node.get_metric("counting_mirrors").await == self.mirror_addresses.len()
-                && self.node.get_metric("failing_mirrors").await == 0
-                && self.node.get_metric("mirror_lag_records").await == 0
+        wait_until("all followers count, and the first has the cleaner's output", async || {
+            list_sealed_segments(0) == list_sealed_segments(1)
+                && self.get_metric("counting_mirrors").await + 1 == self.group.member_count
+                && self.get_metric("failing_mirrors").await == 0
+                && self.get_metric("mirror_lag_records").await == 0
         })
         .await;
     }
 
-    /// Loses the node and any other mirror, and checks the rows of the first mirror.
-    async fn promote_and_audit(&mut self, expected_keys: &[String], generation: usize) {
-        let process = &mut self.node.process;
-        process.kill().unwrap();
-        process.mirrors.iter_mut().for_each(|mirror| mirror.kill().unwrap());
-        (process.data_directory, process.serve_arguments) =
-            (process.mirrors[0].data_directory.clone(), Vec::new());
-        let drop_arguments = self.mirror_addresses[1..]
-            .iter()
-            .flat_map(|address| ["--drop-mirror", address, "--accept-split-brain-risk"]);
-        CommandResult::from(process.build_command("promote").args(drop_arguments).output().unwrap())
-            .assert_success();
+    /// Loses every other member, and checks the rows of member 1.
+    async fn audit_follower(&mut self, expected_keys: &[String], generation: usize) {
         let mut remaining_keys = expected_keys.iter();
         let check_row = |key: String, value| {
             assert!(value == create_row_value(&key, generation), "{key} has the wrong value");
             assert_eq!(Some(&key), remaining_keys.next());
         };
-        visit_rows(&self.node.crash_and_restart(), "row", "rox", check_row).await.unwrap();
+        visit_rows(&self.group.serve_alone(1), "row", "rox", check_row).await.unwrap();
         assert_eq!(remaining_keys.next(), None);
-    }
-}
-
-impl Drop for Setup {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            let process = &self.node.process;
-            println!("{}\n{}", process.read_log_tail(), process.mirrors[0].read_log_tail());
-        }
     }
 }
 
@@ -182,23 +170,23 @@ async fn delete_every_fifth_row(client: &Client, keys: &[String]) -> Vec<String>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root"]
-async fn the_only_mirror_follows_a_cleaning_of_the_whole_store_and_commits_continue() {
+async fn the_only_follower_follows_a_cleaning_of_the_whole_store_and_commits_continue() {
     let _permit = acquire_large_test_permit().await;
     let mut setup = Setup::start(1).await;
-    let (client, keys) = (setup.node.create_client(), create_keys(70));
+    let (client, keys) = (setup.group.create_client(), create_keys(70));
     write_rows(&client, &keys, 0).await;
     let remaining_keys = delete_every_fifth_row(&client, &keys).await;
     let (in_doubt_names, is_cleaned) = (create_names("held", 3000), Cell::new(false));
     prepare_named_branches(&client, &in_doubt_names).await;
 
     let clean_log = async {
-        // One run ends when its output and its victims have filled the node's volume.
+        // One run ends when its output and its victims have filled the leader's volume.
         wait_until("the cleaner has rewritten the store", async || {
-            setup.node.clean_log().await;
-            setup.node.get_metric("cleaner_written_bytes_total").await > VOLUME_SIZE / 2
+            clean_log(&setup.connect_admin_client().await).await;
+            setup.get_metric("cleaner_written_bytes_total").await > VOLUME_SIZE / 2
         })
         .await;
-        setup.wait_for_mirrors().await;
+        setup.wait_for_followers().await;
         is_cleaned.set(true);
     };
     let commit_singly = async {
@@ -212,48 +200,48 @@ async fn the_only_mirror_follows_a_cleaning_of_the_whole_store_and_commits_conti
         println!("the slowest commit during the cleaning took {max_latency:?}");
     };
     tokio::join!(clean_log, commit_singly);
-    setup.promote_and_audit(&remaining_keys, 0).await;
+    setup.audit_follower(&remaining_keys, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root"]
-async fn a_mirror_that_missed_a_full_turnover_catches_up_across_a_power_loss() {
+async fn a_follower_that_missed_a_full_turnover_catches_up_across_a_power_loss() {
     let _permit = acquire_large_test_permit().await;
     let mut setup = Setup::start(2).await;
-    let (client, keys) = (setup.node.create_client(), create_keys(50));
+    let (client, keys) = (setup.group.create_client(), create_keys(50));
     write_rows(&client, &keys, 0).await;
-    setup.wait_for_mirrors().await;
-    setup.node.process.mirrors[0].kill().unwrap();
+    setup.wait_for_followers().await;
+    setup.group.members[1].kill().unwrap();
     write_rows(&client, &keys, 1).await;
-    setup.node.clean_log().await;
+    clean_log(&setup.connect_admin_client().await).await;
 
-    let mirror = &mut setup.node.process.mirrors[0];
-    mirror.start().unwrap();
-    let marker_path = mirror.data_directory.join("log/incomplete");
+    let follower = &mut setup.group.members[1];
+    follower.start().unwrap();
+    let marker_path = follower.data_directory.join("log/incomplete");
     let has_staged_file = || {
-        let paths = list_directory(&mirror.data_directory.join("log"));
+        let paths = list_directory(&follower.data_directory.join("log"));
         paths.iter().any(|path| get_file_name(path).ends_with(".staged"))
     };
-    wait_until("the mirror replaces its copy", async || marker_path.exists() && has_staged_file()).await;
+    wait_until("the follower replaces its copy", async || marker_path.exists() && has_staged_file()).await;
     setup.volumes[1].cut_power().unwrap();
-    mirror.kill().unwrap();
+    follower.kill().unwrap();
     setup.volumes[1].remount().unwrap();
-    let promotion = CommandResult::from(mirror.build_command("promote").output().unwrap());
-    assert!(promotion.exit_code != Some(0) && promotion.stderr.contains("incomplete"), "{promotion:?}");
-    assert_eq!(setup.node.get_metric("counting_mirrors").await, 1);
+    let result = CommandResult::from(follower.build_command("accept-data-loss").output().unwrap());
+    assert!(result.exit_code != Some(0) && result.stderr.contains("incomplete"), "{result:?}");
+    assert_eq!(setup.get_metric("counting_mirrors").await, 1);
 
-    setup.node.process.mirrors[0].start().unwrap();
+    setup.group.members[1].start().unwrap();
     write_rows(&client, &keys, 2).await;
-    setup.wait_for_mirrors().await;
-    setup.promote_and_audit(&keys, 2).await;
+    setup.wait_for_followers().await;
+    setup.audit_follower(&keys, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root"]
-async fn the_only_mirror_follows_a_full_node_that_recovers_through_deletes() {
+async fn the_only_follower_follows_a_full_leader_that_recovers_through_deletes() {
     let _permit = acquire_large_test_permit().await;
     let mut setup = Setup::start(1).await;
-    let (client, mut keys) = (setup.node.create_client(), Vec::new());
+    let (client, mut keys) = (setup.group.create_client(), Vec::new());
     for branch_keys in create_keys(100).chunks(4 * ROWS_PER_BRANCH) {
         let result = commit_operations(&client, create_row_puts(branch_keys, 0)).await;
         match result.map_err(|error| error.get_code()) {
@@ -265,16 +253,16 @@ async fn the_only_mirror_follows_a_full_node_that_recovers_through_deletes() {
     assert!(keys.len() > create_keys(75).len(), "the volume was full after {} rows", keys.len());
     let remaining_keys = delete_every_fifth_row(&client, &keys).await;
     write_rows(&client, &scatter_keys(&remaining_keys), 1).await;
-    setup.wait_for_mirrors().await;
-    setup.promote_and_audit(&remaining_keys, 1).await;
+    setup.wait_for_followers().await;
+    setup.audit_follower(&remaining_keys, 1).await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
+async fn values_are_refused_before_the_only_follower_has_used_its_last_inode() {
     // From the first start, or the old rows would be in its large spare segments, and deleting them would free no inode.
     let setup = Setup::start_with(1, &["--segment-size=64KiB"]).await;
-    let client = setup.node.create_client();
+    let client = setup.group.create_client();
     const OLD_ROW_COUNT: usize = 400;
     for number in 0..OLD_ROW_COUNT {
         try_put(&client, &format!("old{number}"), "v".repeat(VALUE_LENGTH)).await.unwrap();
@@ -282,7 +270,7 @@ async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
     let volume_directory = setup.volumes[1].get_directory();
     let count_inodes =
         || std::fs::read_dir(volume_directory.join("data/reserve.inodes")).map_or(0, Iterator::count);
-    wait_until("the mirror has reserved its inodes", async || count_inodes() > 0).await;
+    wait_until("the follower has reserved its inodes", async || count_inodes() > 0).await;
     let file_count = std::fs::read_dir(volume_directory.join("data/log")).unwrap().count();
     assert!(file_count > OLD_ROW_COUNT / 8, "the old rows are in only {file_count} files");
     (0u64..).find(|number| std::fs::File::create(volume_directory.join(number.to_string())).is_err());
@@ -303,16 +291,15 @@ async fn values_are_refused_before_the_only_mirror_has_used_its_last_inode() {
     };
     tokio::select! {
         () = delete_rows => {}
-        () = async { while count_inodes() > 0 { sleep(Duration::from_millis(10)).await } } => panic!("the mirror has used its last inode"),
+        () = async { while count_inodes() > 0 { sleep(Duration::from_millis(10)).await } } => panic!("the follower has used its last inode"),
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root"]
-async fn the_store_answers_after_other_files_take_the_inodes_of_the_only_mirror_under_load() {
-    let mut setup = Setup::start(1).await;
-    setup.node.process.serve_arguments.push("--segment-size=64KiB".into());
-    let (client, volume_directory) = (setup.node.crash_and_restart(), setup.volumes[1].get_directory());
+async fn the_store_answers_after_other_files_take_the_inodes_of_the_only_follower_under_load() {
+    let setup = Setup::start_with(1, &["--segment-size=64KiB"]).await;
+    let (client, volume_directory) = (setup.group.create_client(), setup.volumes[1].get_directory());
     try_put(&client, "first", "value").await.unwrap();
     let create_file = |number: &u64| std::fs::File::create(volume_directory.join(number.to_string())).is_ok();
     let file_count = (0..).take_while(create_file).count() as u64;
@@ -320,7 +307,7 @@ async fn the_store_answers_after_other_files_take_the_inodes_of_the_only_mirror_
     for number in last_numbers.clone() {
         std::fs::remove_file(volume_directory.join(number.to_string())).unwrap();
     }
-    // The node gets a report of those inodes, and the writes follow their loss directly.
+    // The leader gets a report of those inodes, and the writes follow their loss directly.
     sleep(Duration::from_secs(2)).await;
     commit_when_admitted(&client, vec![put("second", "value")]).await;
     (last_numbers.start..).take_while(create_file).for_each(drop);

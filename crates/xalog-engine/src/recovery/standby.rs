@@ -149,6 +149,15 @@ impl Standby {
         }
     }
 
+    /// Closes every file, so that deleting one frees its space. The next installation starts a new replay. Blocks.
+    pub fn discard_replays(&self) {
+        let mut current = self.0.current.lock();
+        self.0.has_files_changed.store(false, Ordering::SeqCst);
+        *current = None;
+        *self.0.staged.lock() = None;
+        *self.0.source.lock() = None;
+    }
+
     /// Stops the replay. `log` must be the log that was last reported.
     pub fn stop_for_promotion(&self, log: FollowerLog) -> Promotion {
         self.stop_replay();

@@ -49,14 +49,14 @@ impl FollowerReserve {
         }
     }
 
-    /// Sets aside `length` bytes or as many as before, and at least the space for votes. The caller holds the lock of
+    /// Sets aside `length` bytes or as many as before, beside the space for votes. The caller holds the lock of
     /// the directory, which must have a copy of the store: an empty one with a reserve is refused.
     pub fn refill(&self, length: Option<u64>) -> Result<(), LogError> {
         if !self.is_loaded.swap(true, Ordering::Relaxed) {
             self.reserve.load_files()?;
         }
         self.reserve.check_files();
-        self.reserve.lower_target_to(length.unwrap_or(u64::MAX));
-        self.reserve.refill_to(length.unwrap_or(0).max(self.vote_bytes))
+        self.reserve.lower_target_to(length.unwrap_or(u64::MAX).saturating_add(self.vote_bytes));
+        self.reserve.refill_to(length.unwrap_or(0).saturating_add(self.vote_bytes))
     }
 }

@@ -184,6 +184,7 @@ impl Replica {
         }
         // The simulation accepts a missing table only on a mirror that has reached this point.
         drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
+        self.close_standby_files();
         self.staging.delete_files(|_, name| is_obsolete_table(name))?;
         Ok(self.staging.sync_directories().map(|()| true)?)
     }
@@ -242,6 +243,7 @@ impl Replica {
         self.staging.mark_incomplete()?;
         *content = Content::Damaged(content.describe_damage(self.staging.create_incomplete_error()));
         drop(content);
+        self.close_standby_files();
         tracing::warn!("the volume is too small for two copies; replacing the old one with a snapshot");
         let result = self.staging.delete_files(|_, name| is_obsolete(&offer.kept_names, name));
         self.files.forget_headers();

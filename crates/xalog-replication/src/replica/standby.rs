@@ -21,6 +21,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn close_standby_files(&self) {
+        self.standby.get().inspect(|standby| standby.discard_replays());
+    }
+
     /// Precedes [`Self::execute`]. It may replay a long tail, so the caller holds no lock that a vote needs.
     pub fn prepare_standby(&self, request: &Request) {
         if let (Some(standby), Request::Install { snapshot, .. }) = (self.standby.get(), request)

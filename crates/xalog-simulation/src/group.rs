@@ -4,7 +4,8 @@
 #[cfg(test)]
 mod directed_tests;
 mod faults;
-mod machine;
+pub mod machine;
+pub mod network;
 
 use std::{
     cell::{Cell, RefCell},

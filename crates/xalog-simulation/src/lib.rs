@@ -5,7 +5,7 @@ mod campaign;
 pub mod clients;
 mod coordinated;
 pub mod coverage;
-mod group;
+pub mod group;
 pub mod index_damage;
 pub mod inspection;
 pub mod mirrored;

@@ -2,7 +2,7 @@
 //! come back old, empty or damaged. One copy at a time loses data, as `docs/replication.md` assumes.
 
 mod deployment;
-pub mod network;
+use crate::group::network;
 mod operator_errors;
 mod round;
 

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     World,
-    mirrored::network::{Host, Network},
+    group::network::{Host, Network},
     requests::{build_delete, build_execute, build_put},
 };
 

@@ -26,8 +26,8 @@ use super::machine::{Leadership, MemberProcess};
 use crate::{
     DATA_DIRECTORY, World,
     coverage::Coverage,
+    group::network::{Host, Network},
     index_damage::TableDamage,
-    mirrored::network::{Host, Network},
     workload::choose_one,
 };
 

@@ -24,7 +24,7 @@ use xalog_replication::{
 
 use crate::{
     DATA_DIRECTORY,
-    mirrored::network::{Host, Network},
+    group::network::{Host, Network},
 };
 
 /// An engine that has begun to serve.
@@ -78,6 +78,10 @@ impl Pause {
 impl Transport for PausableTransport {
     fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
         self.transport.connect(address)
+    }
+
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+        self.transport.connect_for_files(address)
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -141,7 +145,25 @@ impl MemberProcess {
         options: EngineOptions,
         leaderships: mpsc::UnboundedSender<Leadership>,
     ) -> Self {
-        let transport = network.create_transport(&host);
+        let process = Self::start_with_transport(
+            host.clone(),
+            network.create_transport(&host),
+            peers,
+            options,
+            leaderships,
+        );
+        network.0.lock().listeners.insert(host.name.clone(), (host, process.create_peer()));
+        process
+    }
+
+    /// The caller passes the process's calls to [`Self::create_peer`].
+    pub fn start_with_transport(
+        host: Host,
+        transport: Arc<dyn Transport>,
+        peers: Vec<String>,
+        options: EngineOptions,
+        leaderships: mpsc::UnboundedSender<Leadership>,
+    ) -> Self {
         let transport =
             Arc::new(PausableTransport { transport, pause: Arc::default(), tasks: Mutex::default() });
         let node = MirroredNode::new(
@@ -152,13 +174,15 @@ impl MemberProcess {
             None,
         );
         let member = GroupMember::start(node, Some(host.name.clone()), None);
-        let peer = Arc::new(PausablePeer(member.create_peer(), transport.pause.clone()));
-        network.0.lock().listeners.insert(host.name.clone(), (host.clone(), peer));
         let exit = run_member(member.clone(), host.clone(), options, leaderships);
         let process = Self { host, member, transport, exit_reason: Arc::default() };
         let exit_reason = process.exit_reason.clone();
         process.transport.spawn(exit.map(move |reason| *exit_reason.lock() = Some(reason)).boxed());
         process
+    }
+
+    pub fn create_peer(&self) -> Arc<dyn Peer> {
+        Arc::new(PausablePeer(self.member.create_peer(), self.transport.pause.clone()))
     }
 
     pub fn pause_tasks(&self) {

@@ -25,7 +25,8 @@ fn extract_fixture(name: &str, directory: &Path) {
 fn replace_stored_address(path: &Path, old_address: &str, new_address: &str) {
     let Ok(mut bytes) = fs::read(path) else { return };
     let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
-    if let Some(offset) = content.windows(old_address.len()).position(|bytes| bytes == old_address.as_bytes())
+    while let Some(offset) =
+        content.windows(old_address.len()).position(|bytes| bytes == old_address.as_bytes())
     {
         content[offset..][..old_address.len()].copy_from_slice(new_address.as_bytes());
     }

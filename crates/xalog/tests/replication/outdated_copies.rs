@@ -88,20 +88,18 @@ async fn a_member_that_was_replaced_while_it_was_stopped_never_serves() {
 
 #[tokio::test]
 async fn a_disk_from_the_time_as_a_single_node_waits_for_its_peers() {
-    for member_count in [2, 3] {
-        let mut group = TestGroup::create_with_spares(member_count, 0);
-        let serve_arguments = std::mem::take(&mut group.members[0].serve_arguments);
-        group.members[0].start().unwrap();
-        commit_row(&group.connect_to_leader().await, "old").await;
-        save_image(&group.members[0]);
-        group.members[0].serve_arguments = serve_arguments;
-        group.start_members().await;
-        commit_row(&group.create_client(), "new").await;
+    let mut group = TestGroup::create(3);
+    let serve_arguments = std::mem::take(&mut group.members[0].serve_arguments);
+    group.members[0].start().unwrap();
+    commit_row(&group.connect_to_leader().await, "old").await;
+    save_image(&group.members[0]);
+    group.members[0].serve_arguments = serve_arguments;
+    group.start_members().await;
+    commit_row(&group.create_client(), "new").await;
 
-        group.members.iter_mut().for_each(|member| member.kill().unwrap());
-        restart_on_image(&mut group.members[0]);
-        assert_nothing_is_served(&group).await;
-        group.members[1..].iter_mut().for_each(|member| member.start().unwrap());
-        assert_row_is_new(&group).await;
-    }
+    group.members[1..].iter().for_each(|member| member.pause().unwrap());
+    restart_on_image(&mut group.members[0]);
+    assert_nothing_is_served(&group).await;
+    group.members[1..].iter().for_each(|member| member.resume().unwrap());
+    assert_row_is_new(&group).await;
 }

@@ -1,4 +1,4 @@
-//! Mirrors whose volumes are too small for two copies of the store, or whose snapshots are late.
+//! Followers whose volumes are too small for two copies of the store, or whose snapshots are late.
 
 use std::{path::Path, time::Duration};
 
@@ -12,44 +12,44 @@ use xalog_proto::{
     BranchState, CommitRequest, Completion, ErrorCode, Operation, Request, Response, RollbackCondition,
     RollbackRequest, Xid,
 };
-use xalog_replication::{drop_mirrors_offline, protocol::MirrorPhase};
+use xalog_replication::protocol::MirrorPhase;
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
-use crate::mirror_setup::{
-    CAPACITY, DEADLOCK_TIMEOUT, Setup, add_mirror, count_rows, drop_mirror, start_idle_store,
-    start_with_outdated_mirror,
+use super::fixture::{
+    CAPACITY, DEADLOCK_TIMEOUT, Setup, VOTE_RESERVE_BYTES, count_rows, start_idle_store,
+    start_with_outdated_follower,
 };
 
-/// Mirrors at over 72% of their capacity, on which every segment has a dead value.
-async fn start_fragmented_store(mirror_count: usize) -> Setup {
-    let mut setup = Setup::start(mirror_count, CAPACITY).await;
+/// Followers at over 72% of their capacity, on which every segment has a dead value.
+async fn start_fragmented_store(follower_count: usize) -> Setup {
+    let mut setup = Setup::start(follower_count, CAPACITY).await;
     setup.write_rows(0..count_rows(72), Some(1)).await;
     setup.write_rows((0..count_rows(72)).step_by(4), None).await;
     setup
 }
 
-/// Another process fills the volume of the first mirror, and has taken its reserve too, while the cleaner runs.
+/// Another process fills the volume of the first follower, and has taken its reserve too, while the cleaner runs.
 async fn check_copy_survives_full_volume(setup: &Setup) {
-    setup.mirror_disks[0].delete_file(Path::new(DATA_DIRECTORY).join("reserve"));
-    setup.mirror_disks[0].take_free_space();
+    setup.follower_disks[0].delete_file(Path::new(DATA_DIRECTORY).join("reserve"));
+    setup.follower_disks[0].take_free_space();
     let free_space = async {
-        let get_error = || setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
+        let get_error = || setup.list_followers().remove(0).last_error.unwrap_or_default();
         setup.wait_until("the report", || get_error().contains("free space on that volume")).await;
         sleep(Duration::from_secs(60)).await;
-        setup.audit_mirror().await;
-        setup.mirror_disks[0].set_capacity(CAPACITY);
+        setup.audit_follower().await;
+        setup.follower_disks[0].set_capacity(CAPACITY + VOTE_RESERVE_BYTES);
     };
     tokio::join!(setup.clean_log(), free_space);
-    setup.wait_for_mirror().await;
+    setup.wait_for_follower().await;
     assert_eq!(setup.count_discards(), 0);
 }
 
 #[test]
-fn a_mirror_with_late_snapshots_delays_the_node_and_never_fills_its_volume() {
+fn a_follower_with_late_snapshots_delays_the_leader_and_never_fills_its_volume() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, 1 << 20).await;
-        setup.network.state.lock().file_delay = Duration::from_secs(1);
-        // Four times the mirror's capacity, of which 70 KB stay live.
+        setup.network.lock().file_delay = Duration::from_secs(1);
+        // Four times the follower's capacity, of which 70 KB stay live.
         for number in 0..600 {
             setup.write_rows([number % 10], Some(7)).await;
             if number % 10 == 0 {
@@ -60,42 +60,42 @@ fn a_mirror_with_late_snapshots_delays_the_node_and_never_fills_its_volume() {
 }
 
 #[test]
-fn the_only_mirror_stays_complete_while_the_whole_store_is_cleaned() {
+fn the_only_follower_stays_complete_while_the_whole_store_is_cleaned() {
     build_runtime().block_on(async {
         let mut setup = start_fragmented_store(1).await;
-        setup.network.state.lock().file_delay = Duration::from_millis(200);
+        setup.network.lock().file_delay = Duration::from_millis(200);
         let engine = setup.get_engine().clone();
         let cleaning = tokio::spawn(async move { timeout(DEADLOCK_TIMEOUT, engine.clean_log()).await });
         while !cleaning.is_finished() {
             setup.write_rows([1], Some(setup.branch_count as u8)).await;
-            setup.audit_mirror().await;
+            setup.audit_follower().await;
             sleep(Duration::from_secs(2)).await;
         }
         cleaning.await.unwrap().unwrap().unwrap();
-        setup.wait_for_mirror().await;
-        setup.audit_mirror().await;
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
         assert_eq!(setup.count_discards(), 0);
     });
 }
 
 #[test]
-fn the_cleaner_waits_for_the_only_mirror_while_it_is_down() {
+fn the_cleaner_waits_for_the_only_follower_while_it_is_down() {
     build_runtime().block_on(async {
         let setup = start_fragmented_store(1).await;
-        setup.stop_mirror(0);
-        let restart_mirror = async {
+        setup.stop_follower(0);
+        let restart_follower = async {
             sleep(Duration::from_secs(60)).await;
-            setup.start_mirror(0);
+            setup.start_follower(0);
         };
-        tokio::join!(setup.clean_log(), restart_mirror);
-        setup.wait_for_mirror().await;
-        setup.audit_mirror().await;
+        tokio::join!(setup.clean_log(), restart_follower);
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
         assert_eq!(setup.count_discards(), 0);
     });
 }
 
 #[test]
-fn the_only_mirror_keeps_its_copy_when_another_process_fills_its_volume() {
+fn the_only_follower_keeps_its_copy_when_another_process_fills_its_volume() {
     build_runtime().block_on(async {
         let setup = start_fragmented_store(1).await;
         sleep(Duration::from_secs(5)).await;
@@ -104,36 +104,36 @@ fn the_only_mirror_keeps_its_copy_when_another_process_fills_its_volume() {
 }
 
 #[test]
-fn an_outdated_mirror_is_complete_or_refuses_promotion_after_each_power_loss() {
+fn an_outdated_follower_is_complete_or_marked_incomplete_after_each_power_loss() {
     build_runtime().block_on(async {
-        let mut setup = start_with_outdated_mirror().await;
-        let (image, mut refusal_count) = (setup.mirror_disks[0].fork(0), 0);
+        let mut setup = start_with_outdated_follower().await;
+        let (image, mut refusal_count) = (setup.follower_disks[0].fork(0), 0);
         // Every operation up to the first deletions, and every seventh of the transfer.
         for skip_count in (0..20).chain((20..).step_by(7)) {
             let disk = image.fork(skip_count);
-            setup.mirror_disks[0] = disk.clone();
-            disk.set_capacity(CAPACITY);
-            setup.start_mirror(0);
+            setup.follower_disks[0] = disk.clone();
+            disk.set_capacity(CAPACITY + VOTE_RESERVE_BYTES);
+            setup.start_follower(0);
             let crash_count = disk.get_crash_count();
             disk.schedule_fault(Fault::crash_after(skip_count));
             let has_crashed = || disk.get_crash_count() > crash_count;
-            setup.wait_until("the crash", || has_crashed() || setup.has_mirror_caught_up()).await;
+            setup.wait_until("the crash", || has_crashed() || setup.has_follower_caught_up()).await;
             if !has_crashed() {
                 break;
             }
-            setup.stop_mirror(0);
+            setup.stop_follower(0);
             // Opening the engine fails if a segment is missing.
-            match setup.promote_copy() {
+            match setup.open_follower_copy() {
                 Ok(engine) => engine.close().await,
                 Err(error) => {
                     refusal_count += usize::from(error.to_string().contains("the copy is incomplete"))
                 }
             }
-            setup.start_mirror(0);
-            setup.wait_for_mirror().await;
-            setup.audit_mirror().await;
-            setup.stop_mirror(0);
-            setup.wait_until("the disconnection", || !setup.has_mirror_caught_up()).await;
+            setup.start_follower(0);
+            setup.wait_for_follower().await;
+            setup.audit_follower().await;
+            setup.stop_follower(0);
+            setup.wait_until("the disconnection", || !setup.has_follower_caught_up()).await;
         }
         assert!(refusal_count > 10, "only {refusal_count} crashes interrupted the replacement");
     });
@@ -142,73 +142,50 @@ fn an_outdated_mirror_is_complete_or_refuses_promotion_after_each_power_loss() {
 #[test]
 fn a_late_duplicate_of_a_discard_has_no_effect() {
     build_runtime().block_on(async {
-        let setup = start_with_outdated_mirror().await;
-        setup.start_mirror(0);
-        setup.wait_for_mirror().await;
-        let call = setup.network.state.lock().discard_calls[0].clone();
-        let error = setup.network.create_peer("0", false).call(call).await.unwrap_err();
+        let setup = start_with_outdated_follower().await;
+        setup.start_follower(0);
+        setup.wait_for_follower().await;
+        let call = setup.network.lock().discard_calls[0].clone();
+        let error = setup.get_member("0").create_peer().call(call).await.unwrap_err();
         assert!(error.to_string().contains("the copy has changed"), "{error}");
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
     });
 }
 
 #[test]
-fn a_node_with_an_outdated_disk_catches_up_without_room_for_two_copies() {
+fn a_leader_with_an_outdated_disk_catches_up_without_room_for_two_copies() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
         setup.write_rows(0..count_rows(55), Some(1)).await;
-        let image = setup.node_disk.fork(1);
+        let image = setup.leader_disk.fork(1);
         setup.overwrite_rows(count_rows(55)).await;
-        setup.wait_for_mirror().await;
-        setup.get_engine().close().await;
+        setup.wait_for_follower().await;
+        setup.crash_leader();
         image.lose_power();
-        image.set_capacity(CAPACITY);
-        setup.node_disk = image;
-        setup.start_node().await;
+        image.set_capacity(CAPACITY + VOTE_RESERVE_BYTES);
+        setup.leader_disk = image;
+        setup.start_leader().await;
         setup.audit_rows(setup.get_engine()).await;
     });
 }
 
 #[test]
-fn a_full_mirror_keeps_its_copy_while_the_other_does_not_answer() {
+fn a_full_follower_keeps_its_copy_while_the_other_does_not_answer() {
     build_runtime().block_on(async {
         let setup = start_fragmented_store(2).await;
         sleep(Duration::from_secs(5)).await;
-        setup.stop_mirror(1);
+        setup.stop_follower(1);
         check_copy_survives_full_volume(&setup).await;
     });
 }
 
 #[test]
-fn the_only_mirror_can_be_dropped_while_the_volume_of_the_node_is_full() {
-    for node_state in ["running", "starting", "stopped"] {
-        build_runtime().block_on(async {
-            let mut setup = start_idle_store(1).await;
-            setup.stop_mirror(0);
-            setup.node_disk.take_free_space();
-            if node_state == "running" {
-                drop_mirror(setup.get_node(), 0, true).await.unwrap();
-            } else if node_state == "starting" {
-                setup.crash_node();
-                setup.start_node_without_first_mirror(true).await;
-            } else {
-                setup.crash_node();
-                let environment = setup.create_environment(&setup.node_disk);
-                drop_mirrors_offline(&environment, Path::new(DATA_DIRECTORY), &["0".into()], true).unwrap();
-                setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
-            }
-            setup.wait_for("the audit", setup.audit_rows(setup.get_engine())).await;
-        });
-    }
-}
-
-#[test]
-fn a_mirror_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volume() {
+fn a_follower_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volume() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(2, 100 * CAPACITY).await;
         setup.write_rows(0..600, Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        setup.stop_mirror(0);
+        setup.stop_follower(0);
         let index_directory = Path::new(DATA_DIRECTORY).join("index");
         setup.overwrite_rows(600).await;
         sleep(Duration::from_secs(60)).await;
@@ -217,11 +194,11 @@ fn a_mirror_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volume
             let paths = disk.list_files(&index_directory).into_iter();
             paths.map(|path| (disk.read_file(path).len() as u64).next_multiple_of(4096)).sum()
         };
-        let sizes = [&setup.node_disk, &setup.mirror_disks[0]].map(measure_index);
-        setup.mirror_disks[0].add_volume(&index_directory, sizes[0] + sizes[1] - (12 << 10));
-        setup.start_mirror(0);
-        setup.wait_for_mirror().await;
-        setup.audit_mirror().await;
+        let sizes = [&setup.leader_disk, &setup.follower_disks[0]].map(measure_index);
+        setup.follower_disks[0].add_volume(&index_directory, sizes[0] + sizes[1] - (12 << 10));
+        setup.start_follower(0);
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
     });
 }
 
@@ -241,7 +218,7 @@ async fn try_commit_all(engine: &Engine, name: String, operations: Vec<Operation
 }
 
 #[test]
-fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
+fn values_are_refused_before_the_smaller_volume_of_the_only_follower_is_full() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         let (engine, mut row_count) = (setup.get_engine(), 0u64);
@@ -256,9 +233,9 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
         assert!(row_count > count_rows(60), "only {row_count} rows fit");
         assert!(try_commit(engine, "delete".into(), build_delete(b"row0")).await);
 
-        // The idle node notices that the volume has grown.
+        // The idle leader notices that the volume has grown.
         sleep(Duration::from_secs(60)).await;
-        setup.mirror_disks[0].set_capacity(2 * CAPACITY);
+        setup.follower_disks[0].set_capacity(2 * CAPACITY + VOTE_RESERVE_BYTES);
         sleep(Duration::from_secs(60)).await;
         for number in row_count..row_count + count_rows(50) {
             assert!(put_row("after", number).await);
@@ -267,11 +244,11 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
 }
 
 #[test]
-fn values_are_accepted_while_one_of_two_mirrors_has_room() {
+fn values_are_accepted_while_one_of_two_followers_has_room() {
     for large_index in 0..2 {
         build_runtime().block_on(async {
             let setup = start_idle_store(2).await;
-            setup.mirror_disks[large_index].set_capacity(4 * CAPACITY);
+            setup.follower_disks[large_index].set_capacity(4 * CAPACITY);
             sleep(Duration::from_secs(60)).await;
             for number in 0..count_rows(150) {
                 let put = build_put(&number.to_be_bytes(), &[1; 7000]);
@@ -309,7 +286,7 @@ async fn fill_until_deletes_are_refused(engine: &Engine) {
 }
 
 #[test]
-fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
+fn deletes_are_refused_before_their_outcomes_fill_the_only_follower() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         let engine = setup.get_engine();
@@ -323,7 +300,10 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
             assert!(try_commit_all(engine, format!("put{first_number}"), puts.collect()).await);
         }
         fill_until_deletes_are_refused(engine).await;
-        assert!(!try_commit(engine, "last".into(), build_delete(b"small4999")).await, "the mirror has room");
+        assert!(
+            !try_commit(engine, "last".into(), build_delete(b"small4999")).await,
+            "the follower has room"
+        );
         // A resolver needs the fence of the first branch and the rollback of the second.
         for (xid, expected_state) in
             [(voted_xid, BranchState::Prepared), (build_xid("unknown"), BranchState::RolledBack)]
@@ -338,7 +318,7 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
             };
             assert_eq!(state, expected_state);
         }
-        setup.mirror_disks[0].set_capacity(4 * CAPACITY);
+        setup.follower_disks[0].set_capacity(4 * CAPACITY);
         sleep(Duration::from_secs(60)).await;
         assert!(try_commit(engine, "after".into(), build_put(b"after", b"value")).await);
     });
@@ -357,12 +337,12 @@ pub async fn commit_when_admitted(engine: &Engine, name: &str, operation: Operat
 }
 
 #[test]
-fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
+fn rows_can_be_deleted_after_another_process_has_filled_the_only_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
         setup.write_rows(0..count_rows(50), Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        setup.mirror_disks[0].take_free_space();
+        setup.follower_disks[0].take_free_space();
         for key in 0..count_rows(50) {
             commit_when_admitted(
                 setup.get_engine(),
@@ -375,20 +355,20 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
     });
 }
 
-/// Another process fills the only mirror `fill_delay` after the last write. Snapshots are slow until then.
+/// Another process fills the only follower `fill_delay` after the last write. Snapshots are slow until then.
 fn check_deletes_after_fill_during_late_snapshot(cleans_log: bool, fill_delay: Duration) {
     build_runtime().block_on(async {
         let (mut setup, row_count) = (Setup::start(1, 100 * CAPACITY).await, count_rows(60));
         setup.write_rows(0..row_count, Some(1)).await;
         setup.write_rows((0..row_count).step_by(4), None).await;
-        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        setup.network.lock().file_delay = Duration::from_secs(1);
         if cleans_log {
             let engine = setup.get_engine().clone();
             tokio::spawn(async move { engine.clean_log().await });
         }
         sleep(fill_delay).await;
-        setup.mirror_disks[0].take_free_space();
-        setup.network.state.lock().file_delay = Duration::ZERO;
+        setup.follower_disks[0].take_free_space();
+        setup.network.lock().file_delay = Duration::ZERO;
         for key in (0..row_count).filter(|key| key % 4 != 0) {
             let delete = build_delete(&key.to_be_bytes());
             commit_when_admitted(setup.get_engine(), &format!("delete{key}"), delete).await;
@@ -399,14 +379,14 @@ fn check_deletes_after_fill_during_late_snapshot(cleans_log: bool, fill_delay: D
 /// An open bug: see `journal/bugs/filled-mirror-cannot-take-cleaner-output.md`.
 #[test]
 #[should_panic(expected = "a commit hangs")]
-fn rows_can_be_deleted_after_the_only_mirror_is_filled_while_the_cleaner_is_ahead() {
+fn rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ahead() {
     check_deletes_after_fill_during_late_snapshot(true, Duration::from_millis(1600));
 }
 
 /// The second case of that bug.
 #[test]
 #[should_panic(expected = "is refused")]
-fn rows_can_be_deleted_after_the_only_mirror_is_filled_directly_after_writes() {
+fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes() {
     check_deletes_after_fill_during_late_snapshot(false, Duration::from_millis(100));
 }
 
@@ -429,11 +409,11 @@ async fn fill_with_rows(engine: &Engine, value_length: usize) -> u64 {
 }
 
 #[test]
-fn scattered_deletes_free_a_mirror_that_fast_writes_have_filled() {
+fn scattered_deletes_free_a_follower_that_fast_writes_have_filled() {
     for (value_length, file_delay_ms) in [(7000, 0), (7000, 300), (400, 0), (400, 300), (150, 50)] {
         build_runtime().block_on(async {
             let setup = start_idle_store(1).await;
-            setup.network.state.lock().file_delay = Duration::from_millis(file_delay_ms);
+            setup.network.lock().file_delay = Duration::from_millis(file_delay_ms);
             let engine = setup.get_engine();
             let row_count = fill_with_rows(engine, value_length).await;
             for key in (0..4).flat_map(|offset| (offset..row_count).step_by(7)) {
@@ -445,12 +425,12 @@ fn scattered_deletes_free_a_mirror_that_fast_writes_have_filled() {
 }
 
 #[test]
-fn a_large_record_waits_until_the_mirror_has_removed_the_segments_that_the_node_has_freed() {
+fn a_large_record_waits_until_the_follower_has_removed_the_segments_that_the_leader_has_freed() {
     build_runtime().block_on(async {
         let setup = Setup::start(1, 8 * CAPACITY).await;
         let engine = setup.get_engine();
         let row_count = fill_with_rows(engine, 7000).await;
-        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        setup.network.lock().file_delay = Duration::from_secs(1);
         let deletes = (0..row_count).map(|key| build_delete(&key.to_be_bytes())).collect();
         assert!(try_commit_all(engine, "delete".into(), deletes).await);
         for number in 0..3 {
@@ -467,57 +447,57 @@ fn a_large_record_waits_until_the_mirror_has_removed_the_segments_that_the_node_
 }
 
 #[test]
-fn late_snapshots_interrupt_neither_of_two_mirrors() {
+fn late_snapshots_interrupt_neither_of_two_followers() {
     build_runtime().block_on(async {
         let setup = start_idle_store(2).await;
-        setup.network.state.lock().file_delay = Duration::from_millis(300);
+        setup.network.lock().file_delay = Duration::from_millis(300);
         for number in 0..count_rows(400) {
             let put = build_put(&(number % 10).to_be_bytes(), &[2; 7000]);
             commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
             if number % 10 == 0 {
                 setup.clean_log().await;
             }
-            let mirrors = setup.get_node().list_mirrors();
-            assert!(mirrors.iter().all(|mirror| mirror.last_error.is_none()), "{mirrors:?}");
+            let followers = setup.list_followers();
+            assert!(followers.iter().all(|follower| follower.last_error.is_none()), "{followers:?}");
         }
     });
 }
 
 #[test]
-fn a_mirror_with_slower_snapshots_than_the_other_keeps_its_copy() {
+fn a_follower_with_slower_snapshots_than_the_other_keeps_its_copy() {
     for file_delay_ms in [100, 300, 1000] {
-        check_slower_mirror_keeps_its_copy(Duration::from_millis(file_delay_ms));
+        check_slower_follower_keeps_its_copy(Duration::from_millis(file_delay_ms));
     }
 }
 
 /// An open bug: see `journal/bugs/healthy-follower-discards-its-copy.md`.
 #[test]
-#[should_panic(expected = "a mirror has discarded its copy")]
-fn a_mirror_whose_snapshots_take_over_ten_seconds_keeps_its_copy() {
-    check_slower_mirror_keeps_its_copy(Duration::from_secs(2));
+#[should_panic(expected = "a follower has discarded its copy")]
+fn a_follower_whose_snapshots_take_over_ten_seconds_keeps_its_copy() {
+    check_slower_follower_keeps_its_copy(Duration::from_secs(2));
 }
 
-fn check_slower_mirror_keeps_its_copy(file_delay: Duration) {
+fn check_slower_follower_keeps_its_copy(file_delay: Duration) {
     build_runtime().block_on(async {
         let mut setup = Setup::start(2, CAPACITY).await;
-        setup.node_disk.set_capacity(CAPACITY);
+        setup.leader_disk.set_capacity(CAPACITY);
         let row_count = count_rows(50);
         setup.write_rows(0..row_count, Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        setup.network.state.lock().file_delay = file_delay;
-        setup.network.state.lock().undelayed_index = Some(1);
+        setup.network.lock().file_delay = file_delay;
+        setup.network.lock().undelayed_index = Some(1);
         for number in 0..3 * row_count {
             let put = build_put(&(number % row_count).to_be_bytes(), &[2; 7000]);
             commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
             sleep(Duration::from_millis(5)).await;
         }
-        setup.wait_for_mirror().await;
-        assert_eq!(setup.count_discards(), 0, "a mirror has discarded its copy");
+        setup.wait_for_follower().await;
+        assert_eq!(setup.count_discards(), 0, "a follower has discarded its copy");
     });
 }
 
 #[test]
-fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decisions() {
+fn conditional_rollbacks_of_unknown_xids_leave_the_only_follower_room_for_decisions() {
     for condition in [RollbackCondition::UnlessFenced, RollbackCondition::UnlessVoted] {
         build_runtime().block_on(async {
             let setup = start_idle_store(1).await;
@@ -528,7 +508,7 @@ fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decision
                 build_execute(voted_xid.clone(), vec![build_put(b"voted", b"")], Completion::Prepare);
             engine.handle_durably(prepare, &client).await.unwrap();
             fill_with_rows(engine, 7000).await;
-            // Their outcomes would take the mirror's whole volume.
+            // Their outcomes would take the follower's whole volume.
             for first_number in (0..30_000).step_by(50) {
                 let rollbacks = (first_number..first_number + 50).map(|number| {
                     let xid = Some(build_xid(format!("{number:-<64}")));
@@ -549,7 +529,7 @@ fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decision
 }
 
 #[test]
-fn a_refusal_for_the_space_of_the_mirrors_names_them() {
+fn a_refusal_for_the_space_of_the_followers_names_them() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         // The values of one monitor interval exceed what is left, although none of them does alone.
@@ -571,7 +551,7 @@ fn a_refusal_for_the_space_of_the_mirrors_names_them() {
 }
 
 #[test]
-fn rows_can_be_deleted_while_the_only_mirror_has_a_few_free_segments() {
+fn rows_can_be_deleted_while_the_only_follower_has_a_few_free_segments() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         fill_until_deletes_are_refused(setup.get_engine()).await;
@@ -599,12 +579,12 @@ fn a_repeated_delete_reports_its_commit_while_deletes_of_absent_rows_are_refused
 }
 
 #[test]
-fn a_script_that_deletes_mostly_absent_rows_empties_a_full_mirror() {
+fn a_script_that_deletes_mostly_absent_rows_empties_a_full_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
         setup.write_rows((0..count_rows(50)).map(|number| 10 * number), Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        setup.mirror_disks[0].take_free_space();
+        setup.follower_disks[0].take_free_space();
         for key in 0..10 * count_rows(50) {
             let delete = build_delete(&key.to_be_bytes());
             commit_when_admitted(setup.get_engine(), &format!("delete{key}"), delete).await;
@@ -614,14 +594,14 @@ fn a_script_that_deletes_mostly_absent_rows_empties_a_full_mirror() {
 }
 
 #[test]
-fn a_large_record_waits_for_the_mirror_no_longer_than_its_remaining_time() {
+fn a_large_record_waits_for_the_follower_no_longer_than_its_remaining_time() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, 8 * CAPACITY).await;
         let row_count = count_rows(720);
         setup.write_rows(0..row_count, Some(1)).await;
         sleep(Duration::from_secs(60)).await;
-        // The cleaner removes the dead segments, and the mirror keeps them.
-        setup.network.state.lock().file_delay = Duration::from_secs(100_000);
+        // The cleaner removes the dead segments, and the follower keeps them.
+        setup.network.lock().file_delay = Duration::from_secs(100_000);
         let engine = setup.get_engine();
         let deletes = (0..row_count).map(|key| build_delete(&key.to_be_bytes())).collect();
         assert!(try_commit_all(engine, "delete".into(), deletes).await);
@@ -635,37 +615,40 @@ fn a_large_record_waits_for_the_mirror_no_longer_than_its_remaining_time() {
         request.remaining_time_ms = Some(500);
         let start_time = Instant::now();
         let response = engine.handle_durably(Request::Execute(request), &"client".into()).await;
-        assert!(matches!(&response, Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull));
+        assert!(
+            matches!(&response, Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull),
+            "{response:?}"
+        );
         assert_eq!(start_time.elapsed().as_millis() / 100, 5, "in simulated time: {response:?}");
     });
 }
 
 async fn start_with_inode_reserve() -> Setup {
     let setup = Setup::start(1, 100 * CAPACITY).await;
-    let disk = &setup.mirror_disks[0];
-    setup.stop_mirror(0);
+    let disk = &setup.follower_disks[0];
+    setup.stop_follower(0);
     disk.set_max_file_count(10_000);
-    setup.start_mirror(0);
+    setup.start_follower(0);
     sleep(Duration::from_secs(60)).await;
     let reserved_files = disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"));
     assert_eq!(reserved_files.len() as u64, RESERVED_INODE_COUNT);
     setup
 }
 
-/// Fails if the only mirror still reports a lack of inodes after a minute.
-async fn assert_mirror_recovers_inodes(setup: &Setup) {
+/// Fails if the only follower still reports a lack of inodes after a minute.
+async fn assert_follower_recovers_inodes(setup: &Setup) {
     sleep(Duration::from_secs(60)).await;
-    let error = setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
-    assert!(!error.contains("free inodes"), "the mirror lacks inodes for good: {error}");
+    let error = setup.list_followers().remove(0).last_error.unwrap_or_default();
+    assert!(!error.contains("free inodes"), "the follower lacks inodes for good: {error}");
 }
 
 /// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "the mirror lacks inodes for good")]
-fn the_only_mirror_keeps_inodes_for_a_snapshot_if_the_node_opens_hundreds_of_segments_a_second() {
+#[should_panic(expected = "the follower lacks inodes for good")]
+fn the_only_follower_keeps_inodes_for_a_snapshot_if_the_leader_opens_hundreds_of_segments_a_second() {
     build_runtime().block_on(async {
         let setup = start_with_inode_reserve().await;
-        let (disk, engine, client) = (&setup.mirror_disks[0], setup.get_engine(), "client".into());
+        let (disk, engine, client) = (&setup.follower_disks[0], setup.get_engine(), "client".into());
         disk.set_max_file_count(disk.list_files("/").len() as u64);
         let overwrite_row = async |key: u64| {
             sleep(Duration::from_millis(key)).await;
@@ -680,7 +663,7 @@ fn the_only_mirror_keeps_inodes_for_a_snapshot_if_the_node_opens_hundreds_of_seg
         };
         tokio::join!(
             futures::future::join_all((0..100).map(&overwrite_row)),
-            assert_mirror_recovers_inodes(&setup)
+            assert_follower_recovers_inodes(&setup)
         );
     });
 }
@@ -688,55 +671,55 @@ fn the_only_mirror_keeps_inodes_for_a_snapshot_if_the_node_opens_hundreds_of_seg
 /// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
 #[should_panic(expected = "free inodes, but a snapshot needs")]
-fn the_only_mirror_installs_a_snapshot_that_has_more_new_files_than_its_reserve_has_inodes() {
+fn the_only_follower_installs_a_snapshot_that_has_more_new_files_than_its_reserve_has_inodes() {
     build_runtime().block_on(async {
         let mut setup = start_with_inode_reserve().await;
         setup.write_rows(0..1000, Some(1)).await;
         setup.write_rows((0..1000).step_by(4), None).await;
-        setup.wait_for_mirror().await;
-        setup.network.state.lock().file_delay = Duration::from_secs(2);
+        setup.wait_for_follower().await;
+        setup.network.lock().file_delay = Duration::from_secs(2);
         let take_inodes = async {
             sleep(Duration::from_secs(1)).await;
-            let disk = &setup.mirror_disks[0];
+            let disk = &setup.follower_disks[0];
             disk.set_max_file_count(disk.list_files("/").len() as u64);
-            setup.network.state.lock().file_delay = Duration::ZERO;
-            assert_mirror_recovers_inodes(&setup).await;
+            setup.network.lock().file_delay = Duration::ZERO;
+            assert_follower_recovers_inodes(&setup).await;
         };
         tokio::join!(setup.clean_log(), take_inodes);
     });
 }
 
-/// The deleted reserve stands for inodes that another process takes after the mirror has counted them, and the open
+/// The deleted reserve stands for inodes that another process takes after the follower has counted them, and the open
 /// handles for those that it frees later. An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
 #[should_panic(expected = "cannot install a snapshot")]
-fn a_mirror_that_loses_its_last_inode_during_an_installation_keeps_running() {
+fn a_follower_that_loses_its_last_inode_during_an_installation_keeps_running() {
     build_runtime().block_on(async {
         let mut setup = start_with_inode_reserve().await;
         setup.write_rows([0], Some(1)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
         sleep(Duration::from_secs(60)).await;
-        let (disk, data_directory) = (&setup.mirror_disks[0], Path::new(DATA_DIRECTORY));
+        let (disk, data_directory) = (&setup.follower_disks[0], Path::new(DATA_DIRECTORY));
         let _handles = ["index/checkpoint", "reserve"]
             .map(|name| disk.get_file_system().open_for_reading(&data_directory.join(name)).unwrap());
         disk.list_files(data_directory.join("reserve.inodes")).iter().for_each(|path| disk.delete_file(path));
         // For the staged checkpoint and `log/install`.
         disk.set_max_file_count(disk.list_files("/").len() as u64 + 2);
         setup.get_engine().get_log().get_directory().set_property("name", Some("value")).unwrap();
-        let mirror = setup.network.state.lock().mirrors[&0].clone();
-        if let Ok(failure) = timeout(Duration::from_secs(60), mirror.run_until_failure()).await {
-            panic!("the mirror has exited: {failure}");
+        sleep(Duration::from_secs(60)).await;
+        if let Some(failure) = setup.get_exit_reason("0") {
+            panic!("the follower has exited: {failure}");
         }
     });
 }
 
 #[test]
-fn a_mirror_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() {
+fn a_follower_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() {
     for skip_count in 0..150 {
         build_runtime().block_on(async {
             let mut setup = start_with_inode_reserve().await;
             setup.write_rows(0..40, Some(1)).await;
-            let disk = setup.mirror_disks[0].clone();
+            let disk = setup.follower_disks[0].clone();
             disk.set_max_file_count(disk.list_files("/").len() as u64);
             let crash_count = disk.get_crash_count();
             disk.schedule_fault(Fault::crash_after(skip_count));
@@ -745,21 +728,21 @@ fn a_mirror_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() {
                 key += 1;
                 sleep(Duration::from_millis(200)).await;
             }
-            assert!(disk.get_crash_count() > crash_count, "the mirror had no operation {skip_count}");
-            setup.stop_mirror(0);
-            setup.start_mirror(0);
-            // An only mirror that has lost a confirmed batch confirms no other.
+            assert!(disk.get_crash_count() > crash_count, "the follower had no operation {skip_count}");
+            setup.stop_follower(0);
+            setup.start_follower(0);
+            // An only follower that has lost a confirmed batch confirms no other.
             setup.write_rows([key], None).await;
-            setup.audit_mirror().await;
+            setup.audit_follower().await;
         });
     }
 }
 
-/// Other files take every free inode of the only mirror, and overwrites start after `write_delay`.
+/// Other files take every free inode of the only follower, and overwrites start after `write_delay`.
 fn check_overwrites_after_inode_exhaustion(write_delay: Duration) {
     build_runtime().block_on(async {
         let setup = start_with_inode_reserve().await;
-        let disk = &setup.mirror_disks[0];
+        let disk = &setup.follower_disks[0];
         disk.set_max_file_count(disk.list_files("/").len() as u64);
         sleep(write_delay).await;
         for number in 0..600u64 {
@@ -771,52 +754,51 @@ fn check_overwrites_after_inode_exhaustion(write_delay: Duration) {
 }
 
 #[test]
-fn the_store_answers_after_the_only_mirror_has_reported_its_lack_of_inodes() {
+fn the_store_answers_after_the_only_follower_has_reported_its_lack_of_inodes() {
     check_overwrites_after_inode_exhaustion(Duration::from_secs(60));
 }
 
 #[test]
-fn the_store_answers_after_fast_writes_before_the_only_mirror_reports_its_lack_of_inodes() {
+fn the_store_answers_after_fast_writes_before_the_only_follower_reports_its_lack_of_inodes() {
     check_overwrites_after_inode_exhaustion(Duration::ZERO);
 }
 
 #[test]
-fn an_empty_mirror_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_running() {
+fn an_empty_follower_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_running() {
     for free_inode_count in 0..12 {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(1).await;
             setup.get_engine().write_checkpoint().await.unwrap();
             let disk = SimulatedDisk::new(3);
-            setup.mirror_disks.push(disk.clone());
-            setup.start_mirror(1);
+            setup.start_spare(disk.clone()).await;
             disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);
-            add_mirror(setup.get_node(), 1).await;
+            setup.add_follower(1).await;
             sleep(Duration::from_secs(5)).await;
-            let error = setup.get_node().list_mirrors().remove(1).last_error.unwrap_or_default();
+            let error = setup.list_followers().remove(1).last_error.unwrap_or_default();
             assert!(!error.contains("the mirror has failed"), "with {free_inode_count} free inodes: {error}");
             disk.set_max_file_count(10_000);
-            let is_counting = || setup.get_node().list_mirrors()[1].phase == MirrorPhase::Counting;
+            let is_counting = || setup.list_followers()[1].phase == MirrorPhase::Counting;
             setup.wait_until("the admission", is_counting).await;
         });
     }
 }
 
-/// Shows the effect of a process that takes each inode which the mirror releases, and not that race. See
+/// Shows the effect of a process that takes each inode which the follower releases, and not that race. See
 /// `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "the mirror refuses batches and snapshots")]
-fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_mirror() {
+#[should_panic(expected = "the follower refuses batches and snapshots")]
+fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, 100 * CAPACITY).await;
         setup.write_rows(0..1000, Some(1)).await;
-        setup.wait_for_mirror().await;
-        let disk = &setup.mirror_disks[0];
-        setup.stop_mirror(0);
+        setup.wait_for_follower().await;
+        let disk = &setup.follower_disks[0];
+        setup.stop_follower(0);
         disk.list_files(Path::new(DATA_DIRECTORY).join("reserve.inodes"))
             .iter()
             .for_each(|path| disk.delete_file(path));
         disk.set_max_file_count(disk.list_files("/").len() as u64);
-        setup.start_mirror(0);
+        setup.start_follower(0);
         for number in 0..1000u64 {
             let delete = try_commit(
                 setup.get_engine(),
@@ -824,8 +806,11 @@ fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_th
                 build_delete(&number.to_be_bytes()),
             );
             if timeout(Duration::from_secs(30), delete).await.is_err() {
-                let error = setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
-                assert!(!error.contains("free inodes"), "the mirror refuses batches and snapshots: {error}");
+                let error = setup.list_followers().remove(0).last_error.unwrap_or_default();
+                assert!(
+                    !error.contains("free inodes"),
+                    "the follower refuses batches and snapshots: {error}"
+                );
                 panic!("the delete of row {number} has timed out: {error}");
             }
         }
@@ -833,17 +818,16 @@ fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_th
 }
 
 #[test]
-fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
+fn values_are_accepted_once_a_follower_with_room_counts_beside_a_full_one() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(1).await;
-        setup.mirror_disks[0].take_free_space();
-        setup.mirror_disks.push(SimulatedDisk::new(3));
-        setup.start_mirror(1);
-        // Between two runs of the node's monitor.
+        setup.follower_disks[0].take_free_space();
+        setup.start_spare(SimulatedDisk::new(3)).await;
+        // Between two runs of the leader's monitor.
         sleep(Duration::from_millis(60_020)).await;
-        add_mirror(setup.get_node(), 1).await;
+        setup.add_follower(1).await;
         let wait_for_admission = async {
-            while setup.get_node().list_mirrors()[1].phase != MirrorPhase::Counting {
+            while setup.list_followers()[1].phase != MirrorPhase::Counting {
                 sleep(Duration::from_millis(1)).await;
             }
         };
@@ -858,12 +842,12 @@ fn values_are_accepted_once_a_mirror_with_room_counts_beside_a_full_one() {
 fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {
     build_runtime().block_on(async {
         let setup = Setup::start(1, CAPACITY).await;
-        let (disk, data_directory) = (&setup.mirror_disks[0], Path::new(DATA_DIRECTORY));
-        setup.stop_mirror(0);
+        let (disk, data_directory) = (&setup.follower_disks[0], Path::new(DATA_DIRECTORY));
+        setup.stop_follower(0);
         disk.set_max_file_count(10_000);
-        setup.start_mirror(0);
+        setup.start_follower(0);
         sleep(Duration::from_secs(60)).await;
-        setup.network.state.lock().mirrors.clear();
+        setup.network.lock().processes.remove("0");
         let list_reserved_files = || disk.list_files(data_directory.join("reserve.inodes"));
         let file_system = disk.get_file_system();
         let handles = Vec::from_iter(

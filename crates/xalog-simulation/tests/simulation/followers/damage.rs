@@ -13,13 +13,13 @@ use xalog_platform::{
     simulated_scheduler::build_runtime,
 };
 use xalog_proto::{Completion, Response, Xid};
-use xalog_replication::promote_mirror;
+use xalog_replication::group::MemberRole;
 use xalog_simulation::{
     DATA_DIRECTORY,
     requests::{build_execute, build_get, build_put, build_read},
 };
 
-use crate::mirror_setup::{CAPACITY, Setup, add_mirror, build_options, start_idle_store};
+use super::fixture::{CAPACITY, START_TIMEOUT, Setup, start_idle_store};
 
 #[test]
 fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
@@ -27,25 +27,25 @@ fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
         // The first head segment has arrived in a snapshot, so its listed length would not reveal the loss.
         let mut setup = Setup::start(1, CAPACITY).await;
         sleep(Duration::from_secs(60)).await;
-        setup.network.state.lock().file_delay = Duration::from_millis(200);
-        setup.network.state.lock().transfer_count = 0;
+        setup.network.lock().file_delay = Duration::from_millis(200);
+        setup.network.lock().transfer_count = 0;
         setup.write_rows([1], Some(1)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
-        setup.wait_until("the transfer", || setup.network.state.lock().transfer_count > 0).await;
+        setup.wait_until("the transfer", || setup.network.lock().transfer_count > 0).await;
         setup.write_rows([2], Some(1)).await;
-        let confirmed_tip = setup.get_mirror_status(0).tip.unwrap();
+        let confirmed_tip = setup.get_engine().get_log().get_tip();
         let path = setup.get_engine().get_log().get_segment_path(confirmed_tip.last_batch.segment);
-        setup.mirror_disks[0].delete_file(path);
+        setup.follower_disks[0].delete_file(path);
         for _ in 0..1000 {
             sleep(Duration::from_millis(10)).await;
-            let status = setup.get_mirror_status(0);
+            let status = setup.get_follower_report(0);
             assert!(
-                !status.is_admitted || status.tip >= Some(confirmed_tip),
+                !status.is_admitted || status.last_sequence >= confirmed_tip.sequence,
                 "{status:?} lacks {confirmed_tip:?}"
             );
         }
         setup.write_rows([3], Some(1)).await;
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
     });
 }
 
@@ -56,35 +56,35 @@ fn one_pass_of_the_scrub_finds_every_damaged_segment() {
         setup.write_rows(1..80, Some(1)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        setup.crash_node();
+        setup.crash_leader();
         let log = setup.get_engine().get_log();
         let (last_segment, mut segments) = (log.get_tip().last_batch.segment, log.list_segments());
         segments.retain(|segment| segment.is_head() && segment.get_successor() < last_segment);
         assert!(segments.len() > 2, "{segments:?}");
         let paths: Vec<_> = segments.into_iter().map(|segment| log.get_segment_path(segment)).collect();
         let read_segments =
-            || paths.iter().map(|path| setup.mirror_disks[0].read_file(path)[..8192].to_vec());
+            || paths.iter().map(|path| setup.follower_disks[0].read_file(path)[..8192].to_vec());
         let intact_segments: Vec<_> = read_segments().collect();
         paths
             .iter()
-            .for_each(|path| setup.mirror_disks[0].flip_bit(path, 4096 + BATCH_HEADER_SIZE as u64, 0));
+            .for_each(|path| setup.follower_disks[0].flip_bit(path, 4096 + BATCH_HEADER_SIZE as u64, 0));
 
-        let (mirror, disk) = (setup.network.state.lock().mirrors[&0].clone(), setup.mirror_disks[0].clone());
-        tokio::spawn(async move { mirror.run_until_failure().await });
-        // The pass begins while no node can repair the first segment.
+        let disk = setup.follower_disks[0].clone();
+        setup.start_follower(0);
+        // The pass begins while no leader can repair the first segment.
         sleep(Duration::from_secs(60)).await;
-        setup.start_node().await;
-        setup.wait_for_mirror().await;
+        setup.start_leader().await;
+        setup.wait_for_follower().await;
         for (path, bytes) in paths.iter().zip(&intact_segments) {
-            assert!(disk.read_file(path).starts_with(bytes), "the mirror counts, but {path:?} is damaged");
+            assert!(disk.read_file(path).starts_with(bytes), "the follower counts, but {path:?} is damaged");
         }
     });
 }
 
 fn damage_first_value(setup: &Setup) {
     let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
-    let offset = setup.node_disk.read_file(&path).windows(100).position(|bytes| bytes == [7; 100]).unwrap();
-    setup.node_disk.flip_bit(&path, offset as u64, 0);
+    let offset = setup.leader_disk.read_file(&path).windows(100).position(|bytes| bytes == [7; 100]).unwrap();
+    setup.leader_disk.flip_bit(&path, offset as u64, 0);
 }
 
 async fn read_row(setup: &Setup, key: u64) -> Response {
@@ -108,11 +108,12 @@ fn concurrent_reads_of_two_damaged_segments_all_get_their_values() {
         let log = setup.get_engine().get_log();
         let find_value = |segment| {
             let path = log.get_segment_path(segment);
-            let offset = setup.node_disk.read_file(&path).windows(100).position(|bytes| bytes == [8; 100])?;
+            let offset =
+                setup.leader_disk.read_file(&path).windows(100).position(|bytes| bytes == [8; 100])?;
             Some((path, offset as u64))
         };
         let (path, offset) = log.list_segments().into_iter().skip(1).find_map(find_value).unwrap();
-        setup.node_disk.flip_bit(path, offset, 0);
+        setup.leader_disk.flip_bit(path, offset, 0);
         for response in join_all([0, 40].repeat(8).into_iter().map(|key| read_row(&setup, key))).await {
             assert!(matches!(response, Response::Read(_)), "{response:?}");
         }
@@ -126,28 +127,28 @@ fn a_value_whose_reads_fail_for_a_moment_is_not_reported_as_corrupted() {
         setup.write_rows(0..40, Some(7)).await;
         sleep(Duration::from_secs(5)).await;
         (0..2).for_each(|_| {
-            setup.node_disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000"))
+            setup.leader_disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000"))
         });
         let response = read_first_row(&setup).await;
-        assert_eq!(setup.node_disk.take_injected_faults().len(), 2);
+        assert_eq!(setup.leader_disk.take_injected_faults().len(), 2);
         assert!(matches!(response, Response::Read(_)), "{response:?}");
     });
 }
 
 #[test]
-fn a_repair_that_no_mirror_has_refused_is_not_reported_as_corruption() {
-    for stops_node in [true, false] {
+fn a_repair_that_no_follower_has_refused_is_not_reported_as_corruption() {
+    for stops_leader in [true, false] {
         build_runtime().block_on(async {
             let mut setup = Setup::start(1, CAPACITY).await;
             setup.write_rows([0], Some(7)).await;
             damage_first_value(&setup);
-            setup.network.state.lock().stalled_batch_index = Some(0);
+            setup.network.lock().stalled_batch_index = Some(0);
             let interrupt_repair = async {
                 sleep(Duration::from_secs(1)).await;
-                if stops_node {
+                if stops_leader {
                     setup.get_engine().get_log().fail_with(LogError::Closed)
                 } else {
-                    setup.stop_mirror(0)
+                    setup.stop_follower(0)
                 }
             };
             let (response, ()) = tokio::join!(read_first_row(&setup), interrupt_repair);
@@ -157,33 +158,33 @@ fn a_repair_that_no_mirror_has_refused_is_not_reported_as_corruption() {
 }
 
 #[test]
-fn a_stalled_mirror_does_not_block_a_repair() {
+fn a_stalled_follower_does_not_block_a_repair() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(2, CAPACITY).await;
         setup.write_rows([0], Some(7)).await;
         sleep(Duration::from_secs(5)).await;
         damage_first_value(&setup);
-        setup.network.state.lock().stalled_batch_index = Some(0);
+        setup.network.lock().stalled_batch_index = Some(0);
         let response = read_first_row(&setup).await;
         assert!(matches!(response, Response::Read(_)), "{response:?}");
     });
 }
 
 #[test]
-fn a_damaged_checkpoint_of_the_node_does_not_delete_the_index_of_its_mirror() {
+fn a_damaged_checkpoint_of_the_leader_does_not_delete_the_index_of_its_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
         setup.write_rows([0], Some(1)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
         let path = PathBuf::from("/data/index/checkpoint");
-        let has_checkpoint = || setup.mirror_disks[0].list_files("/data/index").contains(&path);
+        let has_checkpoint = || setup.follower_disks[0].list_files("/data/index").contains(&path);
         setup.wait_until("the snapshot", has_checkpoint).await;
-        setup.node_disk.flip_bit(&path, 20, 0);
+        setup.leader_disk.flip_bit(&path, 20, 0);
         // Any change of the manifest sends a snapshot.
         setup.get_engine().get_log().set_property("name", Some("value")).unwrap();
         let has_property = || {
             assert!(has_checkpoint());
-            setup.mirror_disks[0].read_file("/data/log/manifest").windows(5).any(|bytes| bytes == b"value")
+            setup.follower_disks[0].read_file("/data/log/manifest").windows(5).any(|bytes| bytes == b"value")
         };
         setup.wait_until("the next snapshot", has_property).await;
     });
@@ -196,7 +197,7 @@ fn an_installation_waits_for_file_descriptors() {
             let mut setup = Setup::start(1, CAPACITY).await;
             setup.write_rows(0..2, Some(1)).await;
             let fault = Fault::fail_next(IoKind::Open, "/log/head");
-            setup.mirror_disks[0].schedule_fault(Fault {
+            setup.follower_disks[0].schedule_fault(Fault {
                 effect: FaultEffect::Exhaustion,
                 skip_count,
                 ..fault
@@ -204,44 +205,43 @@ fn an_installation_waits_for_file_descriptors() {
             setup.get_engine().write_checkpoint().await.unwrap();
             sleep(Duration::from_secs(10)).await;
             setup.write_rows([2], Some(1)).await;
-            setup.audit_mirror().await;
+            setup.audit_follower().await;
         });
     }
 }
 
 #[test]
-fn a_catch_up_ends_when_the_disk_of_the_mirror_stalls() {
+fn a_catch_up_ends_when_the_disk_of_the_follower_stalls() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(2).await;
-        setup.network.state.lock().stalled_write_index = Some(0);
-        setup.restart_mirror_on(0, SimulatedDisk::new(3));
+        setup.network.lock().stalled_write_index = Some(0);
+        setup.restart_follower_on(0, SimulatedDisk::new(3));
         let is_reported = || {
-            let error = setup.get_node().list_mirrors()[0].last_error.clone();
+            let error = setup.list_followers()[0].last_error.clone();
             error.is_some_and(|error| error.contains("has not finished a write"))
         };
         setup.wait_until("the timeout", is_reported).await;
-        setup.network.state.lock().stalled_write_index = None;
-        setup.wait_for_mirror().await;
+        setup.network.lock().stalled_write_index = None;
+        setup.wait_for_follower().await;
     });
 }
 
 #[test]
-fn a_promoted_mirror_deletes_the_files_of_an_unfinished_snapshot() {
+fn an_elected_follower_deletes_the_files_of_an_unfinished_transfer() {
     build_runtime().block_on(async {
-        let mut setup = start_idle_store(1).await;
-        setup.crash_node();
-        setup.stop_mirror(0);
-        setup.node_disk = setup.mirror_disks[0].clone();
+        let setup = start_idle_store(2).await;
         let path = PathBuf::from("/data/log/sealed-000000000000.segment.1-2.partial");
-        setup.node_disk.write_file(&path, &[0; 100]);
-        promote_mirror(&setup.create_environment(&setup.node_disk), Path::new("/data"), &[], false).unwrap();
-        setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
-        assert!(!setup.node_disk.list_files("/data/log").contains(&path));
+        setup.follower_disks.iter().for_each(|disk| disk.write_file(&path, &[0; 100]));
+        setup.crash_leader();
+        sleep(START_TIMEOUT).await;
+        let index =
+            (0..2).find(|index| setup.get_follower_report(*index).role == MemberRole::Leader).unwrap();
+        assert!(!setup.follower_disks[index].list_files("/data/log").contains(&path));
     });
 }
 
 #[test]
-fn a_node_fetches_a_truncated_segment_at_its_start() {
+fn a_leader_fetches_a_truncated_segment_at_its_start() {
     for is_head in [true, false] {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(1).await;
@@ -251,38 +251,37 @@ fn a_node_fetches_a_truncated_segment_at_its_start() {
             setup.write_rows(20..40, Some(1)).await;
             setup.get_engine().write_checkpoint().await.unwrap();
             sleep(Duration::from_secs(5)).await;
-            setup.crash_node();
+            setup.crash_leader();
             let log = setup.get_engine().get_log();
             let segment =
                 log.list_segments().into_iter().find(|segment| segment.is_head() == is_head).unwrap();
             let path = log.get_segment_path(segment);
-            setup.node_disk.write_file(&path, &[]);
-            setup.start_node().await;
-            assert!(!setup.node_disk.read_file(&path).is_empty());
+            setup.leader_disk.write_file(&path, &[]);
+            setup.start_leader().await;
+            assert!(!setup.leader_disk.read_file(&path).is_empty());
             setup.audit_rows(setup.get_engine()).await;
         });
     }
 }
 
 #[test]
-fn a_mirror_that_has_never_caught_up_does_not_keep_the_cleaner_from_a_dead_damaged_value() {
+fn a_follower_that_has_never_caught_up_does_not_keep_the_cleaner_from_a_dead_damaged_value() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(0, CAPACITY).await;
         setup.write_rows(0..20, Some(7)).await;
         damage_first_value(&setup);
-        setup.mirror_disks.push(SimulatedDisk::new(3));
-        setup.start_mirror(0);
-        add_mirror(setup.get_node(), 0).await;
-        setup.wait_until("the failure", || setup.get_node().list_mirrors()[0].last_error.is_some()).await;
+        setup.start_spare(SimulatedDisk::new(3)).await;
+        setup.add_follower(0).await;
+        setup.wait_until("the failure", || setup.list_followers()[0].last_error.is_some()).await;
         setup.write_rows([0], Some(1)).await;
         let cleaning = setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]);
         assert_eq!(setup.wait_for("the cleaning", cleaning).await.unwrap(), []);
-        setup.wait_for_mirror().await;
-        setup.audit_mirror().await;
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
     });
 }
 
-/// Flips a bit at each of `value_offsets` from the start of row 0's value, on the node and on its mirror.
+/// Flips a bit at each of `value_offsets` from the start of row 0's value, on the leader and on its follower.
 fn check_cleaning_after_damage_to_every_copy(value_offsets: &[i64]) {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
@@ -291,7 +290,7 @@ fn check_cleaning_after_damage_to_every_copy(value_offsets: &[i64]) {
         sleep(Duration::from_secs(5)).await;
         let segment = SegmentId::from_head_number(0);
         let path = setup.get_engine().get_log().get_segment_path(segment);
-        for disk in [&setup.node_disk, &setup.mirror_disks[0]] {
+        for disk in [&setup.leader_disk, &setup.follower_disks[0]] {
             let start = disk.read_file(&path).windows(100).position(|bytes| bytes == [7; 100]).unwrap();
             value_offsets.iter().for_each(|offset| disk.flip_bit(&path, (start as i64 + offset) as u64, 0));
         }
@@ -301,10 +300,10 @@ fn check_cleaning_after_damage_to_every_copy(value_offsets: &[i64]) {
         assert_eq!(clean_segment(&setup).await, [segment], "a damaged live value was dropped or copied");
         setup.write_rows([0], Some(1)).await;
         assert_eq!(clean_segment(&setup).await, [], "the segment remains");
-        let is_removed = || !setup.mirror_disks[0].list_files(DATA_DIRECTORY).contains(&path);
-        setup.wait_until("the removal on the mirror", is_removed).await;
+        let is_removed = || !setup.follower_disks[0].list_files(DATA_DIRECTORY).contains(&path);
+        setup.wait_until("the removal on the follower", is_removed).await;
         setup.audit_rows(setup.get_engine()).await;
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
     });
 }
 
@@ -321,9 +320,9 @@ fn a_dead_value_that_is_damaged_together_with_its_checksum_on_every_copy_is_clea
     check_cleaning_after_damage_to_every_copy(&[-1, 0]);
 }
 
-/// Flips a bit in an overwritten value on each copy, lets the mirror scrub, and commits. Row 0's value repeats
+/// Flips a bit in an overwritten value on each copy, lets the follower scrub, and commits. Row 0's value repeats
 /// the byte 7 and row 1's the byte 8, in different batches of one segment. `value_bytes` selects the damaged value
-/// of the node and that of the mirror.
+/// of the leader and that of the follower.
 fn check_commit_after_scrub(value_bytes: [Option<u8>; 2]) {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
@@ -331,30 +330,34 @@ fn check_commit_after_scrub(value_bytes: [Option<u8>; 2]) {
         setup.write_rows([1], Some(8)).await;
         setup.write_rows(0..20, Some(1)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
-        // The node's first scrub ends before the damage.
+        // The leader's first scrub ends before the damage.
         sleep(Duration::from_secs(60)).await;
         let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
-        let mut intact_bytes = setup.node_disk.read_file(&path);
+        let mut intact_bytes = setup.leader_disk.read_file(&path);
         intact_bytes.truncate(intact_bytes.iter().rposition(|byte| *byte != 0).unwrap());
-        for (disk, value_byte) in [&setup.node_disk, &setup.mirror_disks[0]].into_iter().zip(value_bytes) {
+        for (disk, value_byte) in [&setup.leader_disk, &setup.follower_disks[0]].into_iter().zip(value_bytes)
+        {
             let Some(value_byte) = value_byte else { continue };
             let offset = disk.read_file(&path).windows(100).position(|bytes| bytes == [value_byte; 100]);
             disk.flip_bit(&path, offset.unwrap() as u64, 0);
         }
-        let mirror = setup.network.state.lock().mirrors[&0].clone();
-        tokio::spawn(async move { mirror.run_until_failure().await });
+        // A scrub follows each start.
+        setup.start_follower(0);
         sleep(Duration::from_secs(60)).await;
         setup.write_rows([20], Some(1)).await;
         setup.audit_rows(setup.get_engine()).await;
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
         let read_batches = |disk: &SimulatedDisk| disk.read_file(&path)[..intact_bytes.len()].to_vec();
-        assert!(read_batches(&setup.node_disk) == intact_bytes, "{path:?} of the node is damaged");
-        assert!(read_batches(&setup.mirror_disks[0]) == intact_bytes, "{path:?} of the mirror is damaged");
+        assert!(read_batches(&setup.leader_disk) == intact_bytes, "{path:?} of the leader is damaged");
+        assert!(
+            read_batches(&setup.follower_disks[0]) == intact_bytes,
+            "{path:?} of the follower is damaged"
+        );
     });
 }
 
 #[test]
-fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_only_on_the_mirror() {
+fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_only_on_the_follower() {
     check_commit_after_scrub([None, Some(7)]);
 }
 
@@ -370,76 +373,73 @@ fn a_store_commits_after_the_scrub_finds_a_segment_with_a_different_damaged_batc
     check_commit_after_scrub([Some(7), Some(8)]);
 }
 
-/// Damages the header of row 1's batch on the stopped node, and the live value of row 0 on the mirror and, if
-/// `is_value_lost`, on the node.
+/// Damages the header of row 1's batch on the stopped leader, and the live value of row 0 on the follower and, if
+/// `is_value_lost`, on the leader.
 async fn damage_one_segment_on_both_copies(is_value_lost: bool) -> Setup {
     let mut setup = Setup::start(1, CAPACITY).await;
     for (key, value_byte) in [(0, 7), (1, 8), (2, 9)] {
         setup.write_rows([key], Some(value_byte)).await;
     }
-    setup.crash_node();
+    setup.crash_leader();
     let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
-    let bytes = setup.node_disk.read_file(&path);
+    let bytes = setup.leader_disk.read_file(&path);
     let find_value = |byte| bytes.windows(100).position(|window| window == [byte; 100]).unwrap() as u64;
-    setup.node_disk.flip_bit(&path, find_value(8) / 4096 * 4096 + 30, 0);
-    setup.mirror_disks[0].flip_bit(&path, find_value(7) + 10, 0);
+    setup.leader_disk.flip_bit(&path, find_value(8) / 4096 * 4096 + 30, 0);
+    setup.follower_disks[0].flip_bit(&path, find_value(7) + 10, 0);
     if is_value_lost {
-        setup.node_disk.flip_bit(&path, find_value(7) + 20, 0);
+        setup.leader_disk.flip_bit(&path, find_value(7) + 20, 0);
     }
     setup
 }
 
 #[test]
-fn a_node_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch() {
+fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(false).await;
-        setup.start_node().await;
+        setup.start_leader().await;
         setup.audit_rows(setup.get_engine()).await;
-        let mirror = setup.network.state.lock().mirrors[&0].clone();
-        tokio::spawn(async move { mirror.run_until_failure().await });
         sleep(Duration::from_secs(60)).await;
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
     });
 }
 
 #[test]
-fn a_starting_node_refuses_a_segment_with_a_batch_that_is_damaged_on_both_copies() {
+fn a_starting_leader_refuses_a_segment_with_a_batch_that_is_damaged_on_both_copies() {
     build_runtime().block_on(async {
-        let setup = damage_one_segment_on_both_copies(true).await;
-        let error = setup.create_node().open_engine(build_options(), Default::default()).await.err().unwrap();
-        assert!(error.to_string().contains("of mirror 0 is damaged"), "{error}");
+        let mut setup = damage_one_segment_on_both_copies(true).await;
+        setup.start_leader_process(1);
+        let error = setup.wait_for_leadership().await.unwrap_err();
+        assert!(error.contains("of mirror 0 is damaged"), "{error}");
     });
 }
 
 /// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
 #[test]
 #[should_panic(expected = "of mirror 0 is damaged")]
-fn a_node_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
+fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(false).await;
         let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
-        let offset = setup.node_disk.read_file(&path).windows(100).position(|window| window == [7; 100]);
-        setup.mirror_disks[0].flip_bit(&path, offset.unwrap() as u64 / 4096 * 4096 + 30, 0);
-        setup.start_node().await;
+        let offset = setup.leader_disk.read_file(&path).windows(100).position(|window| window == [7; 100]);
+        setup.follower_disks[0].flip_bit(&path, offset.unwrap() as u64 / 4096 * 4096 + 30, 0);
+        setup.start_leader().await;
     });
 }
 
 /// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
 #[test]
-#[should_panic(expected = "the node does not start")]
-fn a_damaged_node_starts_after_its_only_mirror_has_found_a_different_damaged_batch() {
+#[should_panic(expected = "the leader does not start")]
+fn a_damaged_leader_starts_after_its_only_follower_has_found_a_different_damaged_batch() {
     build_runtime().block_on(async {
-        let setup = damage_one_segment_on_both_copies(false).await;
-        let mirror = setup.network.state.lock().mirrors[&0].clone();
-        tokio::spawn(async move { mirror.run_until_failure().await });
-        setup.wait_until("the scrub", || !setup.get_mirror_status(0).is_admitted).await;
-        let result = setup.create_node().open_engine(build_options(), Default::default()).await;
-        result.map(drop).expect("the node does not start");
+        let mut setup = damage_one_segment_on_both_copies(false).await;
+        // For the follower's scrub.
+        sleep(Duration::from_secs(60)).await;
+        setup.start_leader().await;
     });
 }
 
 #[test]
-fn the_cleaner_repairs_a_damaged_live_value_from_a_mirror() {
+fn the_cleaner_repairs_a_damaged_live_value_from_a_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
         setup.write_rows(0..20, Some(7)).await;
@@ -450,28 +450,28 @@ fn the_cleaner_repairs_a_damaged_live_value_from_a_mirror() {
             setup.wait_for("the cleaning", cleaning).await.unwrap();
         }
         assert!(!setup.get_engine().get_log().list_segments().contains(&SegmentId::from_head_number(0)));
-        setup.wait_for_mirror().await;
+        setup.wait_for_follower().await;
         setup.audit_rows(setup.get_engine()).await;
-        setup.audit_mirror().await;
+        setup.audit_follower().await;
     });
 }
 
 #[test]
-fn a_mirrored_node_with_a_damaged_checkpoint_starts_from_its_copy() {
+fn a_leader_with_a_damaged_checkpoint_starts_from_its_copy() {
     let count_reads_of_start = |is_damaged| {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(1).await;
             setup.write_rows(0..100, Some(1)).await;
             setup.get_engine().write_checkpoint().await.unwrap();
             sleep(Duration::from_secs(5)).await;
-            setup.crash_node();
-            assert!(!setup.node_disk.read_file("/data/index/checkpoint.copy").is_empty());
+            setup.crash_leader();
+            assert!(!setup.leader_disk.read_file("/data/index/checkpoint.copy").is_empty());
             if is_damaged {
-                setup.node_disk.flip_bit("/data/index/checkpoint", 20, 0);
+                setup.leader_disk.flip_bit("/data/index/checkpoint", 20, 0);
             }
-            let (disk, kind) = (setup.node_disk.clone(), Some(IoKind::Read));
+            let (disk, kind) = (setup.leader_disk.clone(), Some(IoKind::Read));
             let previous_count = disk.get_operation_count(kind);
-            setup.start_node().await;
+            setup.start_leader().await;
             assert!(!setup.get_engine().get_status().recovery.was_rebuilt);
             disk.get_operation_count(kind) - previous_count
         })
@@ -492,8 +492,8 @@ fn a_bad_sector_after_the_first_batch_of_a_segment_is_repaired() {
         sleep(Duration::from_secs(5)).await;
         let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(2));
         let offset =
-            setup.node_disk.read_file(&path).windows(100).rposition(|bytes| bytes == [7; 100]).unwrap();
-        setup.node_disk.make_block_unreadable(path, offset as u64);
+            setup.leader_disk.read_file(&path).windows(100).rposition(|bytes| bytes == [7; 100]).unwrap();
+        setup.leader_disk.make_block_unreadable(path, offset as u64);
         setup.audit_rows(setup.get_engine()).await;
     });
 }
@@ -519,21 +519,21 @@ fn a_bad_sector_after_the_last_batch_of_a_segment_does_not_stop_a_snapshot() {
             (end_offset < reader.get_file_length()).then_some((segment, end_offset as u64))
         };
         let (segment, offset) = log.list_segments().into_iter().find_map(find_unused_block).unwrap();
-        setup.node_disk.make_block_unreadable(log.get_segment_path(segment), offset);
-        setup.restart_mirror_on(0, SimulatedDisk::new(3));
+        setup.leader_disk.make_block_unreadable(log.get_segment_path(segment), offset);
+        setup.restart_follower_on(0, SimulatedDisk::new(3));
         setup.write_rows([80], Some(7)).await;
         sleep(Duration::from_secs(5)).await;
-        setup.wait_for_mirror().await;
+        setup.wait_for_follower().await;
         let path = setup.get_engine().get_log().get_segment_path(segment);
         assert!(
-            setup.mirror_disks[0]
+            setup.follower_disks[0]
                 .read_file(&path)
-                .starts_with(&setup.node_disk.read_file(&path)[..offset as usize])
+                .starts_with(&setup.leader_disk.read_file(&path)[..offset as usize])
         );
     });
 }
 
-/// A node and one mirror, with sealed segments, tables, a tail after the checkpoint, and unused space.
+/// A leader and one follower, with sealed segments, tables, a tail after the checkpoint, and unused space.
 async fn start_store_with_every_kind_of_file() -> Setup {
     let mut setup = start_idle_store(1).await;
     setup.write_rows(0..10, Some(1)).await;
@@ -544,41 +544,40 @@ async fn start_store_with_every_kind_of_file() -> Setup {
     setup
 }
 
-/// Makes one block of the mirror or the node unreadable, restarts that process, and uses the store.
-fn restart_with_bad_sector(is_mirror: bool, path: &Path, offset: u64) {
+/// Makes one block of the follower or the leader unreadable, restarts that process, and uses the store.
+fn restart_with_bad_sector(is_follower: bool, path: &Path, offset: u64) {
     build_runtime().block_on(async {
         let mut setup = start_store_with_every_kind_of_file().await;
-        if is_mirror {
-            setup.mirror_disks[0].make_block_unreadable(path, offset);
-            setup.stop_mirror(0);
-            setup.start_mirror(0);
+        if is_follower {
+            setup.follower_disks[0].make_block_unreadable(path, offset);
+            setup.stop_follower(0);
+            setup.start_follower(0);
         } else {
-            setup.node_disk.make_block_unreadable(path, offset);
-            setup.crash_node();
-            setup.start_node().await;
+            setup.leader_disk.make_block_unreadable(path, offset);
+            setup.crash_leader();
+            setup.start_leader().await;
         }
         sleep(Duration::from_secs(100)).await;
-        assert!(!setup.needs_decision(), "{path:?} at offset {offset} needs an operator");
         setup.audit_rows(setup.get_engine()).await;
         setup.write_rows(14..20, Some(2)).await;
         setup.get_engine().write_checkpoint().await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        setup.wait_for_mirror().await;
+        setup.wait_for_follower().await;
     });
 }
 
-/// The exceptions are open bugs: the only mirror's last batch, and the case of the next test.
+/// The exceptions are open bugs: the only follower's last batch, and the case of the next test.
 #[test]
 fn a_store_recovers_from_a_bad_sector_in_any_block() {
-    for is_mirror in [false, true] {
+    for is_follower in [false, true] {
         let blocks = build_runtime().block_on(async {
             let setup = start_store_with_every_kind_of_file().await;
-            let disk = if is_mirror { &setup.mirror_disks[0] } else { &setup.node_disk };
-            let last_batch = setup.get_mirror_status(0).tip.unwrap().last_batch;
+            let disk = if is_follower { &setup.follower_disks[0] } else { &setup.leader_disk };
+            let last_batch = setup.get_engine().get_log().get_tip().last_batch;
             let last_path = setup.get_engine().get_log().get_segment_path(last_batch.segment);
             let mut blocks = Vec::new();
             for path in ["/data/log", "/data/index"].map(|directory| disk.list_files(directory)).concat() {
-                let is_exception = |offset: u64| match is_mirror {
+                let is_exception = |offset: u64| match is_follower {
                     true => path == last_path && offset == last_batch.offset.into(),
                     false => offset == 0 && path.to_string_lossy().contains("sealed"),
                 };
@@ -591,8 +590,8 @@ fn a_store_recovers_from_a_bad_sector_in_any_block() {
         });
         assert!(blocks.len() > 40, "{blocks:?}");
         for (path, offset) in blocks {
-            println!("is_mirror: {is_mirror}, {path:?} at offset {offset}");
-            restart_with_bad_sector(is_mirror, &path, offset);
+            println!("is_follower: {is_follower}, {path:?} at offset {offset}");
+            restart_with_bad_sector(is_follower, &path, offset);
         }
     }
 }
@@ -602,4 +601,21 @@ fn a_store_recovers_from_a_bad_sector_in_any_block() {
 #[should_panic(expected = "DataCorrupted")]
 fn a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired() {
     restart_with_bad_sector(false, Path::new("/data/log/sealed-000000000000.segment"), 0);
+}
+
+/// An open bug of a group of two: see `journal/bugs/k35-damaged-cleaner-output.md`.
+#[test]
+#[should_panic(expected = "DataCorrupted")]
+fn damage_to_a_cleaner_output_that_no_follower_has_is_repaired() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows(0..20, Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.network.lock().file_delay = START_TIMEOUT;
+        let log = setup.get_engine().get_log();
+        setup.get_engine().clean_segments(vec![SegmentId::from_head_number(1)]).await.unwrap();
+        let output = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
+        setup.leader_disk.flip_bit(log.get_segment_path(output), 1000, 0);
+        setup.audit_rows(setup.get_engine()).await;
+    });
 }

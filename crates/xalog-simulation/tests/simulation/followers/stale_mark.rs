@@ -4,12 +4,12 @@ use std::{path::Path, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use xalog_engine::Engine;
-use xalog_platform::simulated_scheduler::build_runtime;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint, Request, Response};
 use xalog_replication::accept_data_loss;
 use xalog_simulation::requests::{build_get, build_read};
 
-use crate::mirror_setup::{START_TIMEOUT, Setup, start_idle_store};
+use super::fixture::{START_TIMEOUT, Setup, start_idle_store};
 
 async fn is_refused_as_stale(engine: &Engine, request: Request) -> bool {
     let response = engine.handle_durably(request, &"client".into()).await.unwrap();
@@ -28,37 +28,37 @@ async fn present_later_point(engine: &Engine) {
     assert!(is_refused_as_stale(engine, Request::GetStoreInfo(request)).await);
 }
 
-/// No snapshot takes the manifest's property to a mirror.
-async fn start_without_snapshots(mirror_count: usize) -> Setup {
-    let setup = start_idle_store(mirror_count).await;
-    setup.network.state.lock().file_delay = 100 * START_TIMEOUT;
+/// No snapshot takes the manifest's property to a follower.
+async fn start_without_snapshots(follower_count: usize) -> Setup {
+    let setup = start_idle_store(follower_count).await;
+    setup.network.lock().file_delay = 100 * START_TIMEOUT;
     sleep(Duration::from_secs(2)).await;
     setup
 }
 
 #[test]
-fn a_promoted_mirror_is_stale_although_it_has_received_no_snapshot() {
+fn a_follower_is_stale_although_it_has_received_no_snapshot() {
     build_runtime().block_on(async {
         let setup = start_without_snapshots(1).await;
         present_later_point(setup.get_engine()).await;
-        assert!(is_stale(&setup.promote_copy().unwrap()).await, "the successor serves");
+        assert!(is_stale(&setup.open_follower_copy().unwrap()).await, "the successor serves");
     });
 }
 
 #[test]
-fn an_old_node_disk_gets_the_mark_from_either_mirror() {
+fn an_old_leader_disk_gets_the_mark_from_either_follower() {
     for stopped_index in 0..2 {
         build_runtime().block_on(async {
             let mut setup = start_without_snapshots(2).await;
-            let image = setup.node_disk.fork(1);
-            setup.stop_mirror(stopped_index);
+            let image = setup.leader_disk.fork(1);
+            setup.stop_follower(stopped_index);
             present_later_point(setup.get_engine()).await;
-            setup.crash_node();
+            setup.crash_leader();
             image.crash_process();
-            setup.node_disk = image;
-            setup.network.state.lock().file_delay = Duration::ZERO;
-            setup.start_mirror(stopped_index);
-            setup.start_node().await;
+            setup.leader_disk = image;
+            setup.network.lock().file_delay = Duration::ZERO;
+            setup.start_follower(stopped_index);
+            setup.start_leader().await;
             assert!(is_stale(setup.get_engine()).await, "the successor serves");
         });
     }
@@ -76,9 +76,9 @@ fn a_second_client_waits_for_the_mark_of_a_single_node() {
             is_stale = is_stale(&engine) => assert!(is_stale),
             () = first_request => {}
         }
-        setup.crash_node();
-        setup.start_node().await;
-        assert!(is_stale(setup.get_engine()).await, "the restarted node serves");
+        setup.crash_leader();
+        setup.start_leader().await;
+        assert!(is_stale(setup.get_engine()).await, "the restarted leader serves");
     });
 }
 
@@ -92,7 +92,7 @@ fn a_transaction_lookup_waits_for_the_mark() {
             tokio::task::yield_now().await;
             assert!(futures::poll!(&mut first_request).is_pending());
         }
-        setup.stop_mirror(0);
+        setup.stop_follower(0);
         let lookup = engine.get_transaction(None);
         tokio::select! {
             result = timeout(START_TIMEOUT, lookup) => assert!(result.is_err(), "no copy has the mark: {result:?}"),
@@ -102,7 +102,7 @@ fn a_transaction_lookup_waits_for_the_mark() {
 }
 
 #[test]
-fn an_accepted_loss_removes_the_mark_of_a_mirrored_store_until_the_next_one() {
+fn an_accepted_loss_removes_the_mark_of_a_replicated_store_until_the_next_one() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(1).await;
         for has_checkpoint in [false, true] {
@@ -111,15 +111,14 @@ fn an_accepted_loss_removes_the_mark_of_a_mirrored_store_until_the_next_one() {
                 setup.get_engine().write_checkpoint().await.unwrap();
             }
             sleep(Duration::from_secs(5)).await;
-            assert!(is_stale(&setup.promote_copy().unwrap()).await);
-            setup.crash_node();
-            accept_data_loss(&setup.create_environment(&setup.node_disk), Path::new("/data")).unwrap();
-            setup.restart_mirror_on(0, xalog_platform::simulated_disk::SimulatedDisk::new(3));
-            setup.start_node_without_first_mirror(true).await;
-            crate::mirror_setup::add_mirror(setup.get_node(), 0).await;
+            assert!(is_stale(&setup.open_follower_copy().unwrap()).await);
+            setup.crash_leader();
+            accept_data_loss(&setup.create_environment(&setup.leader_disk), Path::new("/data")).unwrap();
+            setup.restart_follower_on(0, SimulatedDisk::new(3));
+            setup.start_leader().await;
             assert!(!is_stale(setup.get_engine()).await);
             sleep(Duration::from_secs(5)).await;
-            assert!(!is_stale(&setup.promote_copy().unwrap()).await);
+            assert!(!is_stale(&setup.open_follower_copy().unwrap()).await);
         }
     });
 }

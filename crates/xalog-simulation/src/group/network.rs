@@ -69,7 +69,7 @@ pub struct NetworkState {
     pub loss_probability: f64,
     /// By address.
     pub max_delays_ms: BTreeMap<String, u64>,
-    /// The mirrors that a node has asked to discard their copies.
+    /// The followers that a leader has asked to discard their copies.
     pub discard_addresses: Vec<String>,
     /// Applies to the calls outside a stream.
     pub is_call_lost: CallFilter,
@@ -212,6 +212,6 @@ impl Transport for Connection {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.sender.scheduler.spawn_worker("mirror", task);
+        self.sender.scheduler.spawn_worker("replication", task);
     }
 }

@@ -1,0 +1,9 @@
+//! Chosen faults of the disks and transfers of a leader and its followers.
+
+mod damage;
+mod fixture;
+mod network;
+mod slow_disk;
+mod space;
+mod stale_mark;
+mod state_files;

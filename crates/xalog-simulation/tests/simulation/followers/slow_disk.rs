@@ -1,0 +1,117 @@
+//! One of two followers is slow to begin a session, or confirms batches while its snapshots are late.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use xalog_platform::simulated_scheduler::build_runtime;
+use xalog_proto::{Completion, Response, Xid};
+use xalog_replication::protocol::MirrorPhase;
+use xalog_simulation::requests::{build_execute, build_put};
+
+use super::fixture::{CAPACITY, Setup, count_rows, start_idle_store};
+use super::space::commit_when_admitted;
+
+#[test]
+fn the_cleaner_leaves_a_slow_follower_behind_when_the_volume_of_the_leader_is_full() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, 2 * CAPACITY).await;
+        setup.leader_disk.set_capacity(2 * CAPACITY);
+        let row_count = count_rows(25);
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(5)).await;
+        // Otherwise it would soon refuse batches, and the cleaner does not wait for a follower that has failed.
+        setup.follower_disks[0].set_capacity(16 * CAPACITY);
+        setup.network.lock().stalled_write_index = Some(0);
+        let mut is_reported = false;
+        // The cleaner's output exceeds the budget, and the batches exceed the leader's volume.
+        for number in 0..count_rows(800) {
+            let key = (number * number % row_count).to_be_bytes();
+            let commit_row = async {
+                for attempt in 0.. {
+                    let xid =
+                        Xid { global_transaction_id: format!("{number}-{attempt}").into(), ..Xid::default() };
+                    let request = build_execute(xid, vec![build_put(&key, &[1; 7000])], Completion::Commit);
+                    let response = setup.get_engine().handle_durably(request, &"client".into()).await;
+                    if matches!(response, Ok(Response::Execute(_))) {
+                        return;
+                    }
+                    sleep(Duration::from_secs(1)).await;
+                }
+            };
+            setup.wait_for("a commit", commit_row).await;
+            let error = setup.list_followers().remove(0).last_error;
+            is_reported |= error.is_some_and(|error| error.contains("too slowly"));
+        }
+        assert!(is_reported);
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+/// Two followers and a leader on equal volumes, of which rows take an eighth.
+async fn start_on_equal_volumes() -> Setup {
+    let mut setup = Setup::start(2, 2 * CAPACITY).await;
+    setup.leader_disk.set_capacity(2 * CAPACITY);
+    setup.write_rows(0..count_rows(25), Some(1)).await;
+    sleep(Duration::from_secs(60)).await;
+    setup
+}
+
+/// Writes twice the capacity of a volume. The rows die in their order, so the cleaner writes little.
+async fn overwrite_beyond_capacity(setup: &Setup) {
+    for number in 0..count_rows(400) {
+        let put = build_put(&(number % count_rows(25)).to_be_bytes(), &[1; 7000]);
+        commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+        sleep(Duration::from_millis(5)).await;
+    }
+    setup.audit_rows(setup.get_engine()).await;
+}
+
+#[test]
+fn values_are_accepted_while_the_first_snapshot_to_one_of_two_followers_stalls() {
+    build_runtime().block_on(async {
+        let mut setup = start_on_equal_volumes().await;
+        setup.crash_leader();
+        setup.network.lock().file_delay = Duration::from_secs(100_000);
+        setup.network.lock().undelayed_index = Some(1);
+        setup.start_leader().await;
+        overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+#[test]
+fn values_are_accepted_while_the_space_report_of_one_of_two_followers_stalls() {
+    build_runtime().block_on(async {
+        let setup = start_on_equal_volumes().await;
+        setup.network.lock().stalled_report_index = Some(0);
+        sleep(Duration::from_secs(5)).await;
+        overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+#[test]
+fn values_are_accepted_while_a_follower_stalls_within_its_cleaning_budget() {
+    build_runtime().block_on(async {
+        let setup = start_on_equal_volumes().await;
+        setup.network.lock().stalled_write_index = Some(0);
+        overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+/// `xalog add-member` and `xalog replace-member` wait for as long as no follower has an error.
+fn assert_follower_is_unreachable(setup: &Setup, index: usize, expected_text: &str) {
+    let follower = setup.list_followers().remove(index);
+    assert_eq!(follower.phase, MirrorPhase::Unreachable, "{follower:?}");
+    assert!(follower.last_error.as_ref().unwrap().contains(expected_text), "{follower:?}");
+}
+
+#[test]
+fn a_follower_has_an_error_while_the_first_space_report_of_its_session_stalls() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.crash_leader();
+        setup.network.lock().stalled_report_index = Some(0);
+        setup.start_leader().await;
+        sleep(Duration::from_secs(10)).await;
+        assert_follower_is_unreachable(&setup, 0, "space report");
+    });
+}

@@ -195,7 +195,8 @@ fn a_follower_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volu
             paths.map(|path| (disk.read_file(path).len() as u64).next_multiple_of(4096)).sum()
         };
         let sizes = [&setup.leader_disk, &setup.follower_disks[0]].map(measure_index);
-        setup.follower_disks[0].add_volume(&index_directory, sizes[0] + sizes[1] - (12 << 10));
+        setup.follower_disks[0]
+            .add_volume(&index_directory, VOTE_RESERVE_BYTES + sizes[0] + sizes[1] - (12 << 10));
         setup.start_follower(0);
         setup.wait_for_follower().await;
         setup.audit_follower().await;

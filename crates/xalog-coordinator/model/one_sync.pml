@@ -7,6 +7,8 @@
  * sender still runs. A process that takes no more steps has crashed or is paused. A response
  * follows the node's sync, except for a lock conflict.
  *
+ * A node's watermark may pass the transaction at any time, which covers every error of a clock.
+ *
  * Each -DWITHOUT_* removes one rule, and must make the check fail.
  */
 #ifndef NODE_COUNT
@@ -14,7 +16,8 @@
 #endif
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
 
-mtype = { UNKNOWN, PREPARED, READ_ONLY, COMMITTED, ROLLED_BACK, HEURISTIC_COMMIT, HEURISTIC_ROLLBACK, RELEASED };
+mtype = { UNKNOWN, PREPARED, READ_ONLY, COMMITTED, ROLLED_BACK, HEURISTIC_COMMIT, HEURISTIC_ROLLBACK, RELEASED,
+          EXPIRED };
 
 mtype state[NODE_COUNT] = UNKNOWN;
 mtype durable_state[NODE_COUNT] = UNKNOWN;
@@ -45,9 +48,21 @@ bit is_commit_logged;
 #define MAY_REPORT_ROLLBACK(n) PROVES_ROLLBACK(n)
 #endif
 #ifdef WITHOUT_RESTORE_CHECK
-#define CAN_ANSWER(n) true
+#define IS_INTACT(n) true
 #else
-#define CAN_ANSWER(n) (!is_restored[n] || state[n] == COMMITTED || state[n] == RELEASED)
+#define IS_INTACT(n) (!is_restored[n] || state[n] == COMMITTED || state[n] == RELEASED)
+#endif
+#ifdef WITHOUT_IGNORING_EXPIRED
+#define CAN_ANSWER(n) IS_INTACT(n)
+#else
+#define CAN_ANSWER(n) (IS_INTACT(n) && state[n] != EXPIRED)
+#endif
+#if defined(WITHOUT_EXPIRED_DISTINCT_FROM_UNKNOWN)
+#define STATE_AFTER_EXPIRY UNKNOWN
+#elif defined(WITHOUT_EXPIRED_DISTINCT_FROM_RELEASED)
+#define STATE_AFTER_EXPIRY RELEASED
+#else
+#define STATE_AFTER_EXPIRY EXPIRED
 #endif
 
 inline choose_node() {
@@ -165,6 +180,9 @@ active [2] proctype run_resolver() {
 #ifdef WITHOUT_ASKING_AGAIN
        :: state[node] == RELEASED && voted_nodes != 0 -> decide_rollback(); break
 #endif
+#ifndef WITHOUT_DURABLE_EXPIRY
+       :: state[node] == EXPIRED -> sync_node()
+#endif
        :: CAN_ANSWER(node) ->
           if
           :: state[node] == UNKNOWN -> state[node] = ROLLED_BACK
@@ -211,7 +229,11 @@ active proctype run_nodes() {
        :: is_conditional_rollback_sent && CAN_ANSWER(node) -> roll_back_unless_fenced()
        :: is_commit_decided && state[node] == PREPARED -> state[node] = COMMITTED
        :: is_rollback_decided && state[node] == PREPARED -> state[node] = ROLLED_BACK
-       :: is_release_sent && state[node] != PREPARED -> state[node] = RELEASED
+       :: is_release_sent && state[node] != PREPARED && state[node] != EXPIRED -> state[node] = RELEASED
+       :: state[node] != PREPARED -> state[node] = STATE_AFTER_EXPIRY
+#ifdef WITHOUT_REFUSING_EXPIRED_STARTS
+       :: state[node] == EXPIRED -> state[node] = PREPARED
+#endif
        :: state[node] == PREPARED && node == 0 -> state[node] = HEURISTIC_COMMIT
        :: state[node] == PREPARED && node == 0 -> state[node] = HEURISTIC_ROLLBACK
        :: sync_node()

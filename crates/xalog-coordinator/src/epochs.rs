@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{id::TransactionId, tuning::MAX_RECORDED_EPOCH_COUNT};
 
+pub(crate) fn get_epoch_range(epoch: u64) -> Range<TransactionId> {
+    TransactionId { epoch, sequence: 0 }..TransactionId { epoch: epoch + 1, sequence: 0 }
+}
+
 /// Sorted. Encoded with postcard in the decision log.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EpochHistory(Vec<u64>);
@@ -35,6 +39,14 @@ impl EpochHistory {
         self.0.binary_search(&epoch).is_ok()
     }
 
+    /// Returns the previous recorded epoch, if `range` is a whole epoch with the same format ID.
+    pub fn find_epoch_before_gap(&self, range: &Range<TransactionId>) -> Option<u64> {
+        let previous_epoch = self.0[self.0.binary_search(&range.start.epoch).ok()?.checked_sub(1)?];
+        let has_same_format =
+            get_epoch_range(previous_epoch).end.get_format_id() == range.start.get_format_id();
+        (has_same_format && *range == get_epoch_range(range.start.epoch)).then_some(previous_epoch)
+    }
+
     /// The parts of `range` that recorded epochs have issued. Each lies in one epoch, and so has one format ID.
     pub fn list_recorded_ranges(
         &self,
@@ -42,7 +54,7 @@ impl EpochHistory {
     ) -> impl Iterator<Item = Range<TransactionId>> {
         let epochs = &self.0[self.0.partition_point(|&epoch| epoch < range.start.epoch)..];
         let intersect = move |&epoch: &u64| {
-            let [start, end] = [epoch, epoch + 1].map(|epoch| TransactionId { epoch, sequence: 0 });
+            let Range { start, end } = get_epoch_range(epoch);
             range.start.max(start)..range.end.min(end)
         };
         epochs.iter().map(intersect).take_while(|range| !range.is_empty())

@@ -13,11 +13,15 @@ pub(crate) fn send_probe(client: &Client) -> ResponseFuture<GetStoreInfoResponse
     client.get_store_info(GetStoreInfoRequest::default())
 }
 
-/// An unconditional `Commit` or `Rollback` that is not heuristic.
+/// An unconditional `Commit` or `Rollback` that is not heuristic, from a caller that knows the decision.
 pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
     match decision {
-        Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
-        Decision::Rollback => Request::Rollback(RollbackRequest { xid: Some(xid), ..Default::default() }),
+        Decision::Commit => {
+            Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None, unless_fenced: false })
+        }
+        Decision::Rollback => {
+            Request::Rollback(RollbackRequest { xid: Some(xid), is_verified: true, ..Default::default() })
+        }
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
     store_view::StoreView,
     xa::{
         commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
-        stale_mark::StaleMark,
+        resolver_groups::ResolverGroups, stale_mark::StaleMark, watermark::WatermarkProgress,
     },
 };
 
@@ -47,6 +47,8 @@ pub(crate) struct Node {
     pub index_repair: IndexRepair,
     pub scrubber: Scrubber,
     pub retention_clock: RetentionClock,
+    pub watermark_progress: WatermarkProgress,
+    pub resolver_groups: ResolverGroups,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
     pub stale_mark: StaleMark,

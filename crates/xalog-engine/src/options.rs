@@ -64,6 +64,8 @@ pub struct EngineOptions {
     /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
     pub outcome_retention: Option<Duration>,
+    /// The age at which the watermark passes an ordered ID, unless the node has too many released ranges.
+    pub ordered_id_retention: Duration,
     /// A longer gap between two ticks of the monitor does not count towards `outcome_retention`, because the
     /// process was suspended. Only a test that skips simulated time needs another value.
     pub max_uptime_step: Duration,
@@ -109,6 +111,7 @@ impl Default for EngineOptions {
             cache_size: 256 << 20,
             has_fixed_cache_shares: false,
             outcome_retention: None,
+            ordered_id_retention: Duration::from_secs(30 * 24 * 3600),
             max_uptime_step: Duration::from_secs(1),
             limits: Limits::default(),
             checkpoint_log_bytes: 48 << 20,

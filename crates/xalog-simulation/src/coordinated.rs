@@ -3,21 +3,26 @@
 //!
 //! In the end the owner is gone for good. The resolvers must then free every key, and each booking must
 //! be on all of its nodes or on none, as its caller was told.
+//!
+//! In half of the runs the owner issues ordered IDs, and renames some bookings for a transaction manager. Their
+//! outcomes may expire within a second, and then a branch may stay in doubt if a sibling answers that it has expired.
 
+mod manager;
 mod network;
 mod owner;
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{cell::RefCell, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
+use manager::Manager;
 use network::{Cluster, Link, NODE_COUNT};
 use owner::{Booking, Owner};
 use rand::Rng;
 use tokio::time::{sleep, timeout};
-use xalog_coordinator::{Decision, StoreKey, resolver::run_resolver};
+use xalog_coordinator::{Decision, StoreKey, one_sync::MarkedTransaction, resolver::run_resolver};
 use xalog_platform::simulated_scheduler::build_runtime;
-use xalog_proto::{ForgetRequest, Request, Response, Xid};
+use xalog_proto::{ErrorCode, ForgetRequest, Request, Response, Xid};
 
 use crate::{World, catch_task_panics, requests::*};
 
@@ -28,6 +33,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(300);
 const MAX_PROCESS_LIFETIME: Duration = Duration::from_secs(2);
 /// Far shorter than the default, so that resolvers race with a live owner.
 const MAX_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(60);
+const ORDERED_ID_RETENTIONS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(300);
 /// From the last fault until every key is free.
 const MAX_RESOLUTION_TIME: Duration = Duration::from_secs(3);
 
@@ -44,9 +50,14 @@ impl World {
     pub fn run_coordinated_schedules(&mut self) -> Result<()> {
         catch_task_panics(|| {
             build_runtime().block_on(async {
-                let cluster = Cluster::start(self.random.random(), self.options.clone(), self.delays, self.is_traced)?;
+                let mut options = self.options.clone();
+                if self.random.random_bool(0.7) {
+                    options.ordered_id_retention = self.random.random_range(ORDERED_ID_RETENTIONS);
+                }
+                let manager = self.random.random_bool(0.5).then(Manager::default);
+                let cluster = Cluster::start(self.random.random(), options, self.delays, self.is_traced)?;
                 let run = Run {
-                    owner: Owner { link: Link::new(&cluster), bookings: RefCell::default(), decision_log: RefCell::default() },
+                    owner: Owner { link: Link::new(&cluster), manager, bookings: RefCell::default(), decision_log: RefCell::default() },
                     resolver_links: [Link::new(&cluster), Link::new(&cluster)],
                     heuristic_branches: RefCell::default(),
                     cluster,
@@ -84,13 +95,33 @@ impl Run {
             () = self.restart_owner() => {}
         }
         *self.cluster.fault_probability.lock() = 0.0;
+        if let Some(manager) = &self.owner.manager {
+            timeout(MAX_RESOLUTION_TIME, manager.recover_bookings(&self.owner.link)).await?;
+        }
         sleep(MAX_RESOLUTION_TIME).await;
         for store in self.cluster.list_stores() {
-            let xids = self.list_in_doubt_xids(store).await;
-            ensure!(xids.as_ref().is_some_and(Vec::is_empty), "store {store} still lists {xids:?}");
+            self.check_remaining_votes(store).await?;
         }
         for booking in self.owner.bookings.take() {
             self.check_booking(booking).await?;
+        }
+        Ok(())
+    }
+
+    /// Exempts each vote from the later checks, since it is left to an operator.
+    async fn check_remaining_votes(&self, store: StoreKey) -> Result<()> {
+        let response = self.cluster.call_node(store, build_recover(0)).await;
+        let Some(Response::Recover(page)) = response else { bail!("listing store {store} got {response:?}") };
+        for vote in page.branches {
+            let xid = vote.xid.unwrap_or_default();
+            let transaction = MarkedTransaction::from_branch(&xid, &vote.coordinator_context);
+            let voters = transaction.into_iter().flat_map(|transaction| transaction.voters);
+            let probes =
+                voters.map(|voter| self.cluster.call_node(voter.store, build_get_branch(xid.clone())));
+            let is_expired = |response| matches!(response, Some(Response::Error(error)) if error.code() == ErrorCode::OutcomeExpired);
+            ensure!(join_all(probes).await.into_iter().any(is_expired), "store {store} still lists {xid}");
+            self.cluster.count_event("an expiry leaves a vote in doubt");
+            self.heuristic_branches.borrow_mut().push((store, xid));
         }
         Ok(())
     }
@@ -141,9 +172,11 @@ impl Run {
 
     async fn check_booking(
         &self,
-        Booking { xid, mut written_stores, reported_decision }: Booking,
+        Booking { xid, mut written_stores, manager_xid, reported_decision }: Booking,
     ) -> Result<()> {
-        written_stores.retain(|&store| !self.heuristic_branches.borrow().contains(&(store, xid.clone())));
+        let vote_xid = manager_xid.unwrap_or(xid.clone());
+        written_stores
+            .retain(|&store| !self.heuristic_branches.borrow().contains(&(store, vote_xid.clone())));
         let mut expected_presence = reported_decision.map(|decision| decision == Decision::Commit);
         for store in written_stores {
             let request = build_read(vec![build_get(&xid.global_transaction_id, false)]);

@@ -53,7 +53,7 @@ pub fn build_execute(xid: Xid, operations: Vec<Operation>, completion: Completio
 
 pub fn build_decision(xid: Xid, is_commit: bool, heuristic_reason: Option<String>) -> Request {
     if is_commit {
-        Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason })
+        Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason, unless_fenced: false })
     } else {
         Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason, ..Default::default() })
     }

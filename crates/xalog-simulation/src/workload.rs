@@ -374,7 +374,7 @@ impl Workload {
             format_id: self.format_ids[format_index],
             start_id: self.build_transaction_id(start_index),
             end_id: self.build_transaction_id(end_index.max(start_index + 1)),
-            gap_start_id: Vec::new(),
+            ..Default::default()
         })
     }
 

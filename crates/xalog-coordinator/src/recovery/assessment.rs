@@ -2,11 +2,13 @@
 //!
 //! It turns each store's response into an [`Answer`], and applies the rule of the coordinator's recovery.
 
-use xalog_proto::{BranchState, GetTransactionResponse, InDoubtBranch, TransactionBranch, Xid};
+use xalog_proto::{
+    BranchState, GetTransactionResponse, InDoubtBranch, OutcomeExpiry, TransactionBranch, Xid,
+};
 
 use crate::{
-    Decision, FORMAT_ID, StoreKey,
-    id::{LEGACY_FORMAT_ID, Voter, decode_context, decode_marked_context},
+    Decision, StoreKey,
+    id::{LEGACY_FORMAT_ID, MARKED_FORMAT_IDS, Voter, decode_context, decode_marked_context},
     inquiry::{Answer, CommitRule, Evidence, Verdict, weigh_evidence},
 };
 
@@ -67,10 +69,9 @@ impl Assessment {
 /// What the XID and the oldest vote tell about the transaction.
 struct TransactionDescription {
     format_id: i32,
-    /// `None` if no branch is in doubt.
-    prepare_time_unix_ms: Option<i64>,
-    /// The greatest age of a vote, by the clock of its own store. `None` if no such store has reported its clock.
-    vote_age_ms: Option<i64>,
+    is_in_doubt: bool,
+    /// The least age that a store reports for a vote. A commit follows every vote, so it is younger.
+    vote_age_ms: Option<u64>,
     /// Empty unless xalog's coordinator has listed them.
     participants: Vec<StoreKey>,
     /// Empty unless the transaction is marked.
@@ -84,24 +85,26 @@ fn get_store_key(response: &GetTransactionResponse) -> Option<StoreKey> {
 }
 
 fn is_coordinator_format(format_id: i32) -> bool {
-    [FORMAT_ID, LEGACY_FORMAT_ID].contains(&format_id)
+    MARKED_FORMAT_IDS.contains(&format_id) || format_id == LEGACY_FORMAT_ID
 }
 
 impl TransactionDescription {
     fn new(
         format_id: i32,
         oldest_vote: Option<&InDoubtBranch>,
-        vote_age_ms: Option<i64>,
+        vote_age_ms: Option<u64>,
         earlier_timeline_ids: Vec<u64>,
     ) -> Self {
         let own_vote = oldest_vote.filter(|_| is_coordinator_format(format_id));
         let context = own_vote.map_or(&[][..], |vote| &vote.coordinator_context);
-        let voters = decode_marked_context(context).filter(|_| format_id == FORMAT_ID).unwrap_or_default();
+        let voters = decode_marked_context(context)
+            .filter(|_| MARKED_FORMAT_IDS.contains(&format_id))
+            .unwrap_or_default();
         let participants = decode_context(context)
             .map_or_else(|| voters.iter().map(|voter| voter.store).collect(), |keys| keys.to_vec());
         Self {
             format_id,
-            prepare_time_unix_ms: oldest_vote.map(|vote| vote.prepare_time_unix_ms),
+            is_in_doubt: oldest_vote.is_some(),
             vote_age_ms,
             participants,
             voters,
@@ -114,19 +117,12 @@ impl TransactionDescription {
             || get_store_key(response).is_some_and(|key| self.participants.contains(&key))
     }
 
-    fn may_precede(&self, time_unix_s: i64) -> bool {
-        self.prepare_time_unix_ms.unwrap_or(0) < time_unix_s.saturating_mul(1000)
-    }
-
-    /// Compares both the times and the ages, so that neither an offset between two clocks nor a later step of one
-    /// suffices to hide an expiry.
+    /// A vote of unknown age may be older than any outcome.
     fn may_have_expired(&self, response: &GetTransactionResponse) -> bool {
-        let horizon_unix_s = response.outcome_horizon_unix_s;
-        let is_older = |(now_ms, age_ms): (i64, i64)| {
-            now_ms.saturating_sub(age_ms) < horizon_unix_s.saturating_mul(1000)
-        };
-        self.may_precede(horizon_unix_s)
-            || (horizon_unix_s > 0 && response.time_unix_ms.zip(self.vote_age_ms).is_some_and(is_older))
+        let may_be_older = |retained_age_ms| self.vote_age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
+        response.is_expired
+            || (OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
+                && response.retained_age_ms.is_some_and(may_be_older))
     }
 
     /// Whether the store is an old or restored copy that may lack records of the transaction.
@@ -149,7 +145,7 @@ impl TransactionDescription {
         let may_have_lost_records = self.may_have_lost_records(response);
         let convert_branch = |branch: &TransactionBranch| {
             let evidence = Evidence::from_state(branch.state(), branch.is_heuristic);
-            let may_have_lost_records = may_have_lost_records && self.prepare_time_unix_ms.is_some();
+            let may_have_lost_records = may_have_lost_records && self.is_in_doubt;
             let predicate = match branch.state() {
                 _ if may_have_lost_records && evidence != Evidence::Committed => LOSS_PREDICATE,
                 BranchState::Committed => "has committed",
@@ -171,7 +167,7 @@ impl TransactionDescription {
                 )
             } else if may_have_lost_records {
                 (Answer::LOST, LOSS_PREDICATE)
-            } else if self.format_id != FORMAT_ID && self.may_have_expired(response) {
+            } else if self.may_have_expired(response) {
                 (Answer::LOST, "may have discarded an expired outcome")
             } else if are_participants_known {
                 (Evidence::NotVoted.into(), "has not voted")
@@ -220,10 +216,8 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     let list_responses = || answers.iter().filter_map(|(_, response)| *response);
     let oldest_vote =
         list_responses().filter_map(find_oldest_vote).min_by_key(|vote| vote.prepare_time_unix_ms);
-    let get_vote_age = |response: &GetTransactionResponse| {
-        Some(response.time_unix_ms?.saturating_sub(find_oldest_vote(response)?.prepare_time_unix_ms))
-    };
-    let vote_age_ms = list_responses().filter_map(get_vote_age).max();
+    let vote_age_ms =
+        list_responses().flat_map(|response| &response.branches).filter_map(|branch| branch.age_ms).min();
     let earlier_timeline_ids = list_earlier_timeline_ids(list_responses());
     let description =
         TransactionDescription::new(xid.format_id, oldest_vote, vote_age_ms, earlier_timeline_ids);
@@ -294,7 +288,7 @@ mod tests {
     use xalog_proto::HistoryPoint;
 
     use super::*;
-    use crate::id::{encode_context, encode_marked_context};
+    use crate::id::{FORMAT_ID, encode_context, encode_marked_context};
 
     const PREPARE_TIME_UNIX_S: i64 = 1000;
 
@@ -305,6 +299,7 @@ mod tests {
             ("active", BranchState::Active),
             ("prepared", BranchState::Prepared),
             ("read_only", BranchState::ReadOnly),
+            ("renamed", BranchState::Renamed),
             ("committed", BranchState::Committed),
             ("rolled_back", BranchState::RolledBack),
         ];
@@ -314,6 +309,7 @@ mod tests {
                 state: state.into(),
                 is_heuristic: has_word("heuristic"),
                 was_unknown: has_word("was_unknown"),
+                age_ms: has_word("prepared").then_some(2000),
                 precedes_accepted_loss: has_word("restored") && has_word("prepared"),
                 earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),
                 in_doubt: has_word("prepared").then(|| InDoubtBranch {
@@ -327,10 +323,11 @@ mod tests {
             store_id: vec![store_index as u8; 16],
             branches: branches.collect(),
             is_released: has_word("released"),
-            outcome_horizon_unix_s: PREPARE_TIME_UNIX_S + i64::from(has_word("expired")),
+            retained_age_ms: has_word("expired").then_some(1000),
+            is_expired: has_word("below_watermark"),
             timeline_id: has_word("restored").into(),
             intact_history: vec![HistoryPoint { incarnation: 1, synced_position, ..Default::default() }],
-            time_unix_ms: Some((PREPARE_TIME_UNIX_S + 7200) * 1000),
+            ..Default::default()
         })
     }
 
@@ -342,6 +339,7 @@ mod tests {
             (131077, Vec::new()),
             (FORMAT_ID, encode_context(keys.into_iter())),
             (FORMAT_ID, encode_marked_context(voters.into_iter())),
+            (xalog_proto::ORDERED_FORMAT_ID, encode_marked_context(voters.into_iter())),
         ];
         // The third store is no participant. Results are for a foreign, an unmarked and a marked transaction.
         // "?" marks a decision that is not proven, and "!" a split.
@@ -366,12 +364,16 @@ mod tests {
             (["prepared", "expired", ""], ["", "rollback?", "rollback?"]),
             (["prepared", "expired rolled_back was_unknown", ""], ["", "rollback?", "rollback?"]),
             (["prepared expired", "prepared expired", ""], ["rollback?", "rollback?", "commit?"]),
+            (["prepared", "below_watermark", ""], ["", "", ""]),
+            (["prepared below_watermark", "committed below_watermark", ""], ["commit", "commit", "commit"]),
+            (["prepared", "prepared", "below_watermark"], ["", "rollback?", "commit?"]),
+            (["renamed", "", ""], ["", "", ""]),
             (["prepared", "committed heuristic", ""], ["commit?", "commit?", "commit?"]),
             (["prepared", "rolled_back heuristic", ""], ["rollback?", "rollback?", "commit?!"]),
             (["committed", "rolled_back heuristic", ""], ["commit!", "commit!", "commit!"]),
             (["released", "released", "released"], ["", "", ""]),
         ];
-        for (stores, expected) in cases {
+        for (stores, [foreign, unmarked, marked]) in cases {
             let results = managers.clone().map(|(format_id, context)| {
                 let responses = [0, 1, 2].map(|index| build_response(index, stores[index], &context));
                 let answers = responses.each_ref().map(|response| ("node", response.as_ref()));
@@ -381,30 +383,22 @@ mod tests {
                 };
                 format!("{decision}{}{}", if is_proven { "" } else { "?" }, if is_split { "!" } else { "" })
             });
-            assert_eq!(results, expected, "{stores:?}");
+            assert_eq!(results, [foreign, unmarked, marked, marked], "{stores:?}");
         }
     }
 
-    /// The store of the vote had a clock that was one hour ahead. It still has if `is_still_ahead`.
-    fn assert_expired_commit_is_doubted(is_still_ahead: bool) {
-        let mut responses =
-            [build_response(0, "prepared", &[]), build_response(1, "expired", &[])].map(Option::unwrap);
-        responses[0].branches[0].in_doubt.as_mut().unwrap().prepare_time_unix_ms += 3_600_000;
-        *responses[0].time_unix_ms.as_mut().unwrap() += 3_600_000 * i64::from(is_still_ahead);
-        let answers = responses.each_ref().map(|response| ("node", Some(response)));
-        let assessment = assess_transaction(&Xid::default(), &answers);
-        assert_eq!(assessment.decision, None, "the expired commit is taken for no branch");
-    }
-
     #[test]
-    fn expired_commit_is_doubted_although_the_clock_of_the_vote_is_ahead() {
-        assert_expired_commit_is_doubted(true);
-    }
-
-    /// See `journal/bugs/k20-unproven-decisions.md`.
-    #[test]
-    #[should_panic(expected = "the expired commit is taken for no branch")]
-    fn expired_commit_is_doubted_although_the_clock_of_the_vote_has_been_set_back_since() {
-        assert_expired_commit_is_doubted(false);
+    fn missing_outcome_is_doubted_unless_a_monotonic_age_excludes_its_expiry() {
+        let cases = [(Some(999), Some(Decision::Rollback)), (Some(1000), None), (None, None)];
+        for ((age_ms, expected), clock_offset_ms) in
+            cases.into_iter().flat_map(|case| [-3_600_000, 0, 3_600_000].map(|offset| (case, offset)))
+        {
+            let mut responses = [(0, "prepared"), (1, "expired")]
+                .map(|(index, words)| build_response(index, words, &[]).unwrap());
+            responses[0].branches[0].in_doubt.as_mut().unwrap().prepare_time_unix_ms += clock_offset_ms;
+            responses[0].branches[0].age_ms = age_ms;
+            let answers = responses.each_ref().map(|response| ("node", Some(response)));
+            assert_eq!(assess_transaction(&Xid::default(), &answers).decision, expected, "{age_ms:?}");
+        }
     }
 }

@@ -15,7 +15,7 @@ use std::{collections::hash_map, sync::atomic::Ordering};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Request, Xid};
+use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Xid};
 
 use crate::{
     Decision,
@@ -113,7 +113,7 @@ impl<'a> RecoveryWorker<'a> {
         // One branch that keeps failing must not stop the release of the others.
         let queue_result = self.process_queue().await;
         let Some(ranges) = self.store.releasable_ranges.lock().take() else { return queue_result };
-        queue_result.and(self.released_ranges.release_outcomes(self.shared.id, self.store, ranges).await)
+        queue_result.and(self.released_ranges.release_outcomes(self.shared, self.store, ranges).await)
     }
 
     fn enqueue_here(&self, id: TransactionId) {
@@ -224,11 +224,7 @@ impl<'a> RecoveryWorker<'a> {
                 }
                 _ => continue,
             };
-            let mut request = build_decision_request(decision, xid);
-            // The format ID of release 0.1.0 does not tell the node that the participants were asked.
-            if let Request::Rollback(rollback) = &mut request {
-                rollback.is_verified = true;
-            }
+            let request = build_decision_request(decision, xid);
             requests.push((id, decision, self.store.get_stream(id).client.send_request(request)));
         }
         let mut failures = Vec::new();

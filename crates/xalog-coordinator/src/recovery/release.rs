@@ -15,10 +15,11 @@ use std::{
 use foldhash::HashMap;
 use futures::future::{OptionFuture, join_all};
 use xalog_client::{ClientError, ResponseFuture};
-use xalog_proto::{ErrorCode, ReleaseOutcomesRequest, ReleaseOutcomesResponse};
+use xalog_proto::{ErrorCode, ReleaseOutcomesRequest, ReleaseOutcomesResponse, Session};
 
 use crate::{
-    CoordinatorId, StoreKey,
+    StoreKey,
+    epochs::get_epoch_range,
     id::TransactionId,
     shared::Shared,
     store::Store,
@@ -43,14 +44,17 @@ fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> V
 impl Store {
     fn send_release(
         &self,
-        owner: CoordinatorId,
+        shared: &Shared,
         range: &Range<TransactionId>,
     ) -> ResponseFuture<ReleaseOutcomesResponse> {
+        let (owner, previous_epoch) = (shared.id, shared.epochs.find_epoch_before_gap(range));
+        let encode_gap_start = |epoch| owner.encode_global_id(get_epoch_range(epoch).end);
         self.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
             format_id: range.start.get_format_id(),
             start_id: owner.encode_global_id(range.start),
             end_id: owner.encode_global_id(range.end),
-            gap_start_id: Vec::new(),
+            gap_start_id: previous_epoch.map(encode_gap_start).unwrap_or_default(),
+            gap_session: previous_epoch.map(|epoch| Session { owner_id: owner.0.into(), epoch }),
         })
     }
 }
@@ -105,7 +109,7 @@ pub(crate) async fn release_earlier_epochs(shared: &Shared) {
     let end = TransactionId { epoch: shared.table.epoch, sequence: 0 };
     let releases =
         list_releasable_ranges(shared, end, |_| {}).into_iter().map(|(store, ranges)| async move {
-            if let Err(error) = ReleasedRanges::default().release_outcomes(shared.id, &store, ranges).await {
+            if let Err(error) = ReleasedRanges::default().release_outcomes(shared, &store, ranges).await {
                 tracing::warn!(store = %store.key, %error, "cannot release the outcomes of earlier epochs");
             }
         });
@@ -162,13 +166,13 @@ impl ReleasedRanges {
     /// Sends those of `ranges` that the store has not acknowledged yet.
     pub async fn release_outcomes(
         &mut self,
-        owner: CoordinatorId,
+        shared: &Shared,
         store: &Store,
         ranges: Vec<Range<TransactionId>>,
     ) -> Result<(), ClientError> {
         let responses: Vec<_> = ranges
             .iter()
-            .map(|range| (!self.contains_range(range)).then(|| store.send_release(owner, range)))
+            .map(|range| (!self.contains_range(range)).then(|| store.send_release(shared, range)))
             .collect();
         let mut released_ranges = Vec::with_capacity(ranges.len());
         for (range, response) in ranges.into_iter().zip(responses) {

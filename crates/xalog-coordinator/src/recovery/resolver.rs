@@ -74,8 +74,9 @@ pub async fn run_resolver(
     let (mut scans, mut scanned_stores, mut failed_stores) =
         (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
     let (mut resolutions, mut pending_xids) = (FuturesUnordered::new(), HashSet::<Xid>::default());
-    let scan_store =
-        |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout, 0).await) };
+    let scan_store = |store, resolver_group| async move {
+        (store, list_marked_transactions(transport, store, takeover_timeout, resolver_group).await)
+    };
     let resolve_transaction = |transaction: MarkedTransaction| async move {
         let result = transaction.find_decision(transport).await;
         if let Ok(decision) = result
@@ -96,8 +97,12 @@ pub async fn run_resolver(
                 }
             }
             _ = ticks.tick() => {
-                let idle_stores = transport.list_stores().into_iter().filter(|&store| scanned_stores.insert(store));
-                scans.extend(idle_stores.map(scan_store));
+                let mut idle_stores = transport.list_stores();
+                idle_stores.retain(|&store| scanned_stores.insert(store));
+                // A resolver that lacks a store must not take the listings of one that has it.
+                let answering_stores = idle_stores.iter().copied().filter(|store| !failed_stores.contains(store));
+                let resolver_group = compute_resolver_group(answering_stores);
+                scans.extend(idle_stores.into_iter().map(|store| scan_store(store, resolver_group)));
             }
             Some((store, result)) = scans.next() => {
                 scanned_stores.remove(&store);

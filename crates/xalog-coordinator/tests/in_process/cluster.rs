@@ -239,7 +239,12 @@ impl Node {
         let (client, xid, heuristic_reason) =
             (self.create_client(), Some(xid.clone()), heuristic_reason.map(String::from));
         match decision {
-            Decision::Commit => _ = client.commit(CommitRequest { xid, heuristic_reason }).await.unwrap(),
+            Decision::Commit => {
+                _ = client
+                    .commit(CommitRequest { xid, heuristic_reason, unless_fenced: false })
+                    .await
+                    .unwrap()
+            }
             Decision::Rollback => {
                 _ = client
                     .rollback(RollbackRequest { xid, heuristic_reason, ..Default::default() })

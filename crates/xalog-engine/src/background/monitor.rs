@@ -51,13 +51,12 @@ async fn run_monitor(node: &Arc<Node>) {
                 .log
                 .get_replicator()
                 .map_or(!node.options.has_mirrors, |replicator| replicator.is_connected());
-            node.retention_clock
-                .advance_clock(
-                    &node.log,
-                    is_connected && node.stale_mark.get_reason().is_none(),
-                    |name, value| node.save_property(name, value),
-                )
-                .await;
+            let is_serving = is_connected && node.stale_mark.get_reason().is_none();
+            let save_property = |name, value| node.save_property(name, value);
+            let uptime_ms = node.retention_clock.advance_clock(&node.log, is_serving, save_property).await;
+            if is_serving {
+                node.advance_watermark(uptime_ms);
+            }
         }
         if let Err(error) = update_space(node, needs) {
             node.report_background_error(error.into());

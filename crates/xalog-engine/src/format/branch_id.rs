@@ -8,7 +8,8 @@ use xalog_proto::{MAX_XID_PART_LENGTH, Xid};
 use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
 
 /// The key space and the format ID.
-const PREFIX_LENGTH: usize = 5;
+pub(crate) const PREFIX_LENGTH: usize = 5;
+pub(crate) const MAX_BRANCH_ID_LENGTH: usize = PREFIX_LENGTH + 2 * MAX_XID_PART_LENGTH + 1;
 
 /// An XID, held as the index key of its outcome: the key space, the format ID (big-endian), the
 /// global transaction ID, the branch qualifier, and the length of the global transaction ID.
@@ -26,7 +27,7 @@ impl BranchId {
             &length,
         ];
         // A release bound may be one byte longer than an ID.
-        let (mut bytes, mut length) = ([0; PREFIX_LENGTH + 2 * MAX_XID_PART_LENGTH + 2], 0);
+        let (mut bytes, mut length) = ([0; MAX_BRANCH_ID_LENGTH + 1], 0);
         for part in parts {
             bytes[length..][..part.len()].copy_from_slice(part);
             length += part.len();
@@ -86,17 +87,25 @@ impl BranchId {
     }
 
     pub(crate) fn get_format_id(&self) -> i32 {
-        i32::from_be_bytes(self.0[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"))
+        get_format_id(&self.0)
+    }
+
+    pub(crate) fn get_global_id(&self) -> &[u8] {
+        &self.get_transaction_key()[PREFIX_LENGTH..]
     }
 
     pub fn to_xid(&self) -> Xid {
-        let transaction_key = self.get_transaction_key();
         Xid {
             format_id: self.get_format_id(),
-            global_transaction_id: transaction_key[PREFIX_LENGTH..].to_vec(),
+            global_transaction_id: self.get_global_id().to_vec(),
             branch_qualifier: self.get_qualifier().to_vec(),
         }
     }
+}
+
+/// `key` is that of an outcome.
+pub(crate) fn get_format_id(key: &[u8]) -> i32 {
+    i32::from_be_bytes(key[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"))
 }
 
 /// [`BranchId::get_transaction_key`] for any index key. Returns `None` outside the outcome space.

@@ -48,6 +48,11 @@ impl RangeSet {
         })
     }
 
+    /// Returns the start of each range that starts in `range`, in ascending order. `range` is not empty.
+    pub fn list_starts(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &Key> {
+        self.0.range::<Key, _>(&range.start..&range.end).map(|(start, _)| start)
+    }
+
     /// Returns the lowest part of `range` that is not in the set.
     pub fn find_missing_range(&self, range: &KeyRange) -> Option<KeyRange> {
         let start = self.find_range(&range.start).map_or(&range.start, |(_, end)| end);

@@ -160,17 +160,20 @@ pub enum Outcome {
     /// An operator's decisions. They say nothing about the other branches, even after `Forget`.
     HeuristicCommit,
     HeuristicRollback,
+    /// The branch has voted under another XID.
+    Renamed,
 }
 
 impl Outcome {
     /// Indexed by `outcome as u8`.
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::Committed,
         Self::RolledBack,
         Self::RolledBackUnknown,
         Self::ReadOnly,
         Self::HeuristicCommit,
         Self::HeuristicRollback,
+        Self::Renamed,
     ];
 
     pub(crate) fn from_kind(kind: u8) -> Option<Self> {
@@ -190,6 +193,7 @@ impl Outcome {
             Self::Committed | Self::HeuristicCommit => BranchState::Committed,
             Self::RolledBack | Self::RolledBackUnknown | Self::HeuristicRollback => BranchState::RolledBack,
             Self::ReadOnly => BranchState::ReadOnly,
+            Self::Renamed => BranchState::Renamed,
         }
     }
 
@@ -198,6 +202,7 @@ impl Outcome {
             Self::Committed | Self::HeuristicCommit => "was committed",
             Self::RolledBack | Self::RolledBackUnknown | Self::HeuristicRollback => "was rolled back",
             Self::ReadOnly => "voted read-only",
+            Self::Renamed => "voted under a new XID",
         }
     }
 }

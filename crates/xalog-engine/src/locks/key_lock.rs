@@ -126,6 +126,18 @@ impl KeyLock {
         }
     }
 
+    /// Keeps the hold's position among the holders. `new_owner` is no holder.
+    pub fn rename_holder(&mut self, owner: &BranchId, new_owner: &BranchId) {
+        if let Some(holder) = self.oldest_holder.as_mut().filter(|holder| holder.owner == *owner) {
+            holder.owner = new_owner.clone();
+        } else if let Some(sharing) = &mut self.sharing
+            && let Some(grant_number) = sharing.grant_numbers.remove(owner)
+        {
+            sharing.grant_numbers.insert(new_owner.clone(), grant_number);
+            sharing.later_holders.entry(grant_number).and_modify(|holder| holder.owner = new_owner.clone());
+        }
+    }
+
     /// Returns whether `owner` was a holder.
     pub fn remove_holder(&mut self, owner: &BranchId) -> bool {
         if !self.is_oldest_holder(owner) {

@@ -314,6 +314,31 @@ impl LockTable {
         }
     }
 
+    /// Passes the locks of `owner`, which waits for none, to `new_owner`, which has none. No lock is ever free.
+    pub fn rename_owner<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Key>,
+        ranges: &[KeyRange],
+        owner: &BranchId,
+        new_owner: &BranchId,
+    ) {
+        for key in keys {
+            let hash = KeyHash::from_key(key);
+            if let Some(lock) = self.lock_bucket(hash).locks.find_lock(hash, key) {
+                lock.rename_holder(owner, new_owner);
+            }
+        }
+        for range in ranges {
+            self.ranges.visit_range(
+                range,
+                || self.lock_each_bucket(),
+                |partitions, _, needs_split| {
+                    partitions.rename_range_owner(range, owner, new_owner, needs_split)
+                },
+            );
+        }
+    }
+
     /// Returns a branch other than `owner` whose lock on `key` blocks a request for `mode`, directly
     /// or through a queued writer. The one that did so may have finished since the request failed.
     pub fn find_blocker(&self, key: &Key, owner: &BranchId, mode: LockMode) -> Option<BranchId> {

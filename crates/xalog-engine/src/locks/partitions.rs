@@ -156,6 +156,21 @@ impl Partitions {
         partitions.iter().flat_map(|partition| partition.list_writer_keys(range)).cloned().collect()
     }
 
+    pub fn rename_range_owner(
+        &self,
+        range: &KeyRange,
+        owner: &BranchId,
+        new_owner: &BranchId,
+        needs_split: &mut bool,
+    ) {
+        let mut partitions = self.lock_range(range, needs_split);
+        let rename_owner =
+            |ranges: &mut RangeLocks| ranges.remove(range, owner).then(|| ranges.insert(range, new_owner));
+        if rename_owner(&mut partitions[0].ranges).is_none() {
+            self.update_wide_ranges(|ranges| _ = rename_owner(ranges));
+        }
+    }
+
     /// Returns whether any range is locked.
     pub fn clear_writer_keys(&mut self) -> bool {
         let mut has_ranges = *self.has_wide_ranges.get_mut();

@@ -297,6 +297,8 @@ fn assemble_node(
         },
         stale_mark,
         last_forget_sequence: AtomicU64::new(0),
+        watermark_progress: Default::default(),
+        resolver_groups: Default::default(),
         read_count: AtomicU64::new(0),
         lifetime: Default::default(),
     })

@@ -159,15 +159,23 @@ impl ListedBranch {
 pub enum BranchLookup {
     Unknown,
     Active(Arc<ActiveBranch>),
-    Prepared { sequence: u64 },
-    Decided { outcome: Outcome, sequence: u64, is_heuristic: bool },
+    Prepared {
+        sequence: u64,
+    },
+    Decided {
+        outcome: Outcome,
+        sequence: u64,
+        is_heuristic: bool,
+    },
     Released,
+    /// An ordered ID below the watermark, without a record.
+    Expired,
 }
 
 impl BranchLookup {
     pub fn get_state(&self) -> BranchState {
         match self {
-            Self::Unknown | Self::Released => BranchState::Unspecified,
+            Self::Unknown | Self::Released | Self::Expired => BranchState::Unspecified,
             Self::Active(_) => BranchState::Active,
             Self::Prepared { .. } => BranchState::Prepared,
             Self::Decided { outcome, .. } => outcome.to_state(),
@@ -187,6 +195,12 @@ impl RequestError {
             BranchLookup::Released => (
                 ErrorCode::OutcomeReleased,
                 "its transaction is finished and its outcome was released".into(),
+            ),
+            BranchLookup::Expired => (
+                ErrorCode::OutcomeExpired,
+                "its start time is below the store's watermark, so any outcome of it has expired; if the XID is \
+                 recent, check the clock of its client"
+                    .into(),
             ),
             BranchLookup::Active(_) => (ErrorCode::InvalidState, "it is active".into()),
             BranchLookup::Prepared { .. } => (ErrorCode::InvalidState, "it is prepared".into()),
@@ -255,10 +269,25 @@ impl BranchTable {
 
     /// The last byte of the global transaction ID does not count. So a manager's consecutive XIDs
     /// share a shard, which then stays in the cache of the core that serves its connection.
-    pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
+    fn get_shard_index(id: &BranchId) -> usize {
         let (transaction_key, qualifier) = id.as_key().split_at(id.get_transaction_key().len());
         let hash = FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier));
-        self.0[hash as usize % BRANCH_SHARD_COUNT].lock()
+        hash as usize % BRANCH_SHARD_COUNT
+    }
+
+    pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
+        self.0[Self::get_shard_index(id)].lock()
+    }
+
+    /// Locks them in the order of [`Self::lock_all_shards`]. The second is `None` if both XIDs have one shard.
+    pub fn lock_shard_pair(
+        &self,
+        ids: [&BranchId; 2],
+    ) -> (MutexGuard<'_, BranchShard>, Option<MutexGuard<'_, BranchShard>>) {
+        let [first_index, second_index] = ids.map(Self::get_shard_index);
+        let lower_second = (second_index < first_index).then(|| self.0[second_index].lock());
+        let first = self.0[first_index].lock();
+        (first, lower_second.or_else(|| (second_index > first_index).then(|| self.0[second_index].lock())))
     }
 
     /// Locks each shard as the iterator reaches it.

@@ -1,18 +1,70 @@
-//! Which outcomes the node may discard: released XID ranges, and the optional retention period.
+//! Which outcomes the node may discard: released XID ranges, the watermark, and the optional retention period.
+//!
+//! The watermark of ordered IDs is stored as a range that starts at the empty global transaction ID, which no request
+//! can name. So it is logged, replicated, cleaned and rebuilt as a release is, and absorbs the ranges below it. Its
+//! end is a bare time, and thus touches no range of longer IDs.
 
 use std::sync::Arc;
 
-use xalog_index::{Entry, Value};
-use xalog_proto::COORDINATOR_FORMAT_ID;
+use xalog_index::{Entry, Key, Value};
+use xalog_proto::{ORDERED_FORMAT_ID, OutcomeExpiry};
 
-use crate::format::{branch_id::get_transaction_key, range_set::RangeSet, records::Decision};
+use crate::format::{
+    branch_id::{PREFIX_LENGTH, get_format_id, get_transaction_key},
+    keys::{KeyRange, OUTCOME_SPACE},
+    range_set::RangeSet,
+    records::Decision,
+};
 
 /// Ranges of transaction keys.
 pub type ReleasedRanges = RangeSet;
 
-/// `key` and `time_unix_s` are those of an outcome.
+/// Why the outcomes of a transaction may be missing.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Coverage {
+    Released,
+    Expired { watermark_ms: u64 },
+}
+
+impl Coverage {
+    /// A branch may stay in doubt until the watermark has passed its XID. Its siblings still need its outcome.
+    pub fn includes_outcome(self, decision_time_unix_s: u32) -> bool {
+        match self {
+            Self::Released => true,
+            Self::Expired { watermark_ms } => u64::from(decision_time_unix_s) < watermark_ms / 1000,
+        }
+    }
+}
+
+/// The ordered IDs whose start time is below `time_unix_ms`.
+pub fn to_ordered_range(time_unix_ms: u64) -> KeyRange {
+    let start = Key::from_parts(&[&[OUTCOME_SPACE], &ORDERED_FORMAT_ID.to_be_bytes()]);
+    KeyRange { end: Key::from_parts(&[&start, &time_unix_ms.to_be_bytes()]), start }
+}
+
+/// `bound` is that of a range of ordered IDs.
+pub fn decode_bound_time_ms(bound: &[u8]) -> u64 {
+    bound[PREFIX_LENGTH..].first_chunk().copied().map_or(0, u64::from_be_bytes)
+}
+
+impl ReleasedRanges {
+    pub fn find_coverage(&self, transaction_key: &[u8]) -> Option<Coverage> {
+        let (start, end) = self.find_range(transaction_key)?;
+        Some(match start.len() {
+            PREFIX_LENGTH => Coverage::Expired { watermark_ms: decode_bound_time_ms(end) },
+            _ => Coverage::Released,
+        })
+    }
+
+    pub fn get_watermark_ms(&self) -> Option<u64> {
+        self.find_range(&to_ordered_range(0).start).map(|(_, end)| decode_bound_time_ms(end))
+    }
+}
+
+/// Whether `outcome_retention` has ended for an outcome with this `key` and `time_unix_s`.
 pub fn is_expired(key: &[u8], time_unix_s: u32, expiry_unix_s: u32) -> bool {
-    time_unix_s < expiry_unix_s && !key[1..].starts_with(&COORDINATOR_FORMAT_ID.to_be_bytes())
+    time_unix_s < expiry_unix_s
+        && OutcomeExpiry::from_format_id(get_format_id(key)) == OutcomeExpiry::AfterRetention
 }
 
 /// A snapshot of the rule for discarding outcomes.
@@ -27,8 +79,12 @@ impl OutcomeFilter {
     /// False for every entry that is not an outcome.
     pub fn is_obsolete(&self, key: &[u8], entry: &Entry) -> bool {
         let Value::Outcome { time, .. } = entry.value else { return false };
+        let Some(transaction_key) = get_transaction_key(key) else { return false };
         is_expired(key, time, self.expiry_unix_s)
-            || get_transaction_key(key).is_some_and(|key| self.released.find_range(key).is_some())
+            || self
+                .released
+                .find_coverage(transaction_key)
+                .is_some_and(|coverage| coverage.includes_outcome(time))
     }
 
     pub fn is_decision_obsolete(&self, decision: &Decision) -> bool {

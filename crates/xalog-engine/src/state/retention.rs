@@ -175,6 +175,13 @@ impl RetentionClock {
         (horizon > 0).then(|| u64::from(self.get_timestamp().saturating_sub(horizon)) * 1000)
     }
 
+    /// [`Self::get_retained_age_ms`], which no step of the wall clock can overstate. An earlier start may have had a
+    /// shorter retention period.
+    pub fn get_monotonic_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
+        let running_time_ms = self.start_time.elapsed().as_millis() as u64;
+        (self.get_highest_horizon(manifest) > 0).then(|| running_time_ms.min(self.retention_ms / 2))
+    }
+
     fn get_save_interval_ms(&self) -> u64 {
         (self.retention_ms / SAVES_PER_RETENTION).clamp(MIN_SAVE_INTERVAL_MS, MAX_SAVE_INTERVAL_MS)
     }
@@ -185,13 +192,13 @@ impl RetentionClock {
         self.expiry_timestamp.store(to_timestamp(expiry_ms), Ordering::Relaxed);
     }
 
-    /// `save_property` stores a name and a value in the manifest of `log`.
+    /// `save_property` stores a name and a value in the manifest of `log`. Returns the uptime.
     pub async fn advance_clock<F: Future<Output = ()>>(
         &self,
         log: &Log,
         is_serving: bool,
         save_property: impl Fn(&'static str, String) -> F,
-    ) {
+    ) -> u64 {
         let uptime_ms = self.take_sample(log, is_serving);
         let horizon = self.get_outcome_horizon();
         let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(&log.get_manifest()))) * 1000;
@@ -201,6 +208,7 @@ impl RetentionClock {
         if let Some(state) = self.advance_state(uptime_ms) {
             save_property(CLOCK_PROPERTY, state.format_property()).await;
         }
+        uptime_ms
     }
 
     /// Returns the state if a save is due.

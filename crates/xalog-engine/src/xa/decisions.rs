@@ -23,6 +23,7 @@ use crate::{
     xa::{
         update::Update,
         vote_fence::{ConditionalRollback, take_fence},
+        watermark::parse_start_time_ms,
     },
 };
 
@@ -39,6 +40,34 @@ fn take_in_range<'a, T: 'a>(
     range: &KeyRange,
 ) -> impl Iterator<Item = (&'a BranchId, &'a T)> {
     branches.take_while(|(id, _)| range.contains(id.get_transaction_key()))
+}
+
+/// Returns the lowest XID of a range, and its transaction keys.
+pub(super) fn parse_release_bounds(
+    format_id: i32,
+    start_id: &[u8],
+    end_id: &[u8],
+) -> Result<(BranchId, KeyRange), RequestError> {
+    RequestError::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
+    RequestError::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
+    if format_id == -1 {
+        return Err(RequestError::from_invalid_argument("format_id is -1, which is the null XID"));
+    }
+    if start_id.is_empty() || start_id >= end_id {
+        let (start_id, end_id) = (hex::encode(start_id), hex::encode(end_id));
+        let message = format!(
+            "start_id 0x{start_id} and end_id 0x{end_id} must both be set, with start_id below end_id"
+        );
+        return Err(RequestError::from_invalid_argument(message));
+    }
+    let [first, end] = [start_id, end_id].map(|bound| BranchId::from_parts(format_id, bound, &[]));
+    if parse_start_time_ms(&first)? != parse_start_time_ms(&end)? {
+        let message = format!("start_id {first} and end_id {end} are ordered IDs with different start times");
+        return Err(RequestError::from_invalid_argument(message));
+    }
+    let range =
+        KeyRange { start: Key::from(first.get_transaction_key()), end: Key::from(end.get_transaction_key()) };
+    Ok((first, range))
 }
 
 impl Node {
@@ -103,6 +132,9 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let decided = self.with_branch(&id, ReadPriority::Decision, |shard, lookup| match lookup {
+            BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
+                Err(RequestError::from_state("commit fenced", &id, &lookup))
+            }
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
@@ -158,7 +190,7 @@ impl Node {
             state: BranchState::RolledBack.into(),
             was_unknown,
             heuristic,
-            retained_age_ms: was_unknown.then(|| self.get_retained_age_ms()).flatten(),
+            retained_age_ms: was_unknown.then(|| self.get_retained_age_ms(&id)).flatten(),
         });
         Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }
@@ -184,30 +216,14 @@ impl Node {
 
     pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, RequestError> {
         let ReleaseOutcomesRequest { format_id, start_id, end_id, .. } = request;
-        RequestError::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
-        RequestError::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
-        if format_id == -1 {
-            return Err(RequestError::from_invalid_argument("format_id is -1, which is the null XID"));
-        }
-        if start_id.is_empty() || start_id >= end_id {
-            let (start_id, end_id) = (hex::encode(start_id), hex::encode(end_id));
-            let message = format!(
-                "start_id 0x{start_id} and end_id 0x{end_id} must both be set, with start_id below end_id"
-            );
-            return Err(RequestError::from_invalid_argument(message));
-        }
-        let [first, end] = [start_id, end_id].map(|bound| BranchId::from_parts(format_id, &bound, &[]));
-        let range = KeyRange {
-            start: Key::from(first.get_transaction_key()),
-            end: Key::from(end.get_transaction_key()),
-        };
+        let (first, range) = parse_release_bounds(format_id, &start_id, &end_id)?;
         if !self.state.read_released().covers(&range) {
-            self.release_range(&first, range)?;
+            self.release_range(&first, range, self.get_range_count_limit(parse_start_time_ms(&first)?))?;
         }
         Ok(self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {})))
     }
 
-    fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
+    fn release_range(&self, first: &BranchId, range: KeyRange, limit: usize) -> Result<(), RequestError> {
         self.space.check_last_segment(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
@@ -230,7 +246,6 @@ impl Node {
             let released = self.state.read_released();
             (released.get_range_count() + 1, released.touches(&range))
         };
-        let limit = self.options.limits.max_released_range_count;
         if !is_merged && range_count > limit {
             let message =
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");

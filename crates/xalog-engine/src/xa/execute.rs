@@ -33,7 +33,10 @@ use crate::{
         workspace::Workspace,
     },
     tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH, MAX_UNSYNCED_BYTES, MIN_WAITING_RECORD_BYTES},
-    xa::update::Update,
+    xa::{
+        rename::{VoteResult, parse_new_id},
+        update::Update,
+    },
 };
 
 const MAX_DRY_RUN_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,7 +53,7 @@ impl<F: FnOnce()> Drop for DropGuard<F> {
 }
 
 /// The token is consumed, so a duplicate of the request cannot run.
-fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), RequestError> {
+pub(super) fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), RequestError> {
     let taken_token = branch.workspace.lock().token.take_if(|expected| expected == token);
     taken_token.map(drop).ok_or_else(|| {
         let message = format!("branch_token is not the latest token of branch {}", branch.id);
@@ -90,6 +93,10 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             RequestError::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
+        let new_id = parse_new_id(&id, request.new_xid.as_deref())?;
+        if new_id.is_some() && completion != Completion::Prepare {
+            return Err(RequestError::from_invalid_argument("new_xid requires COMPLETION_PREPARE"));
+        }
         let wait_parameters = WaitParameters::for_execute(&request);
         if request.bind_to_stream && presence.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
@@ -136,36 +143,51 @@ impl Node {
             results = admission.map(|payload| large_payload = payload).and(results);
         }
         self.environment.yield_at("execute.before_completion").await;
+        let (mut shard, rename_target) = match &new_id {
+            Some(new_id) => Box::pin(self.lock_for_rename(&id, new_id))
+                .await
+                .map(|(shard, target)| (shard, Some(target)))?,
+            None => (self.state.branches.lock_shard(&id), None),
+        };
         guard.0 = None;
 
-        let shard = &mut *self.state.branches.lock_shard(&id);
+        let shard = &mut *shard;
         if branch.workspace.lock().is_finished {
             let lookup =
                 BranchLookup::Decided { outcome: Outcome::RolledBack, sequence: 0, is_heuristic: false };
             return Err(RequestError::from_state("continue", &id, &lookup));
         }
-        let reply = results.and_then(|results| {
-            let mut branch_token = Vec::new();
-            let (state, durable_at) = match completion {
-                Completion::Unspecified => {
-                    branch_token = self.issue_token(shard, &branch).to_vec();
-                    (BranchState::Active, executor.durable_at)
+        let fail_branch = |shard: &mut BranchShard, refusal| {
+            if completion == Completion::Commit {
+                self.space.record_failed_commit();
+            }
+            self.fail_branch(shard, &branch, refusal)
+        };
+        let results = results.map_err(|refusal| fail_branch(shard, refusal))?;
+        let mut branch_token = Vec::new();
+        let (state, durable_at) = match completion {
+            Completion::Unspecified => {
+                branch_token = self.issue_token(shard, &branch).to_vec();
+                (BranchState::Active, executor.durable_at)
+            }
+            Completion::Prepare => {
+                let log_vote = |shard: &mut BranchShard, branch: &ActiveBranch| {
+                    self.prepare_or_roll_back(shard, branch, request.coordinator_context, Ok(large_payload))
+                };
+                match rename_target {
+                    Some(target) => self.vote_under_new_id(shard, &branch, target, log_vote)?,
+                    None => log_vote(shard, &branch)?,
                 }
-                Completion::Prepare => (
-                    BranchState::Prepared,
-                    self.log_prepare(shard, &branch, request.coordinator_context, large_payload)?,
-                ),
-                Completion::Commit => {
-                    (BranchState::Committed, self.log_one_phase_commit(shard, &branch, large_payload)?)
-                }
-            };
-            let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
-            Ok(Reply::new(response, durable_at))
-        });
-        if reply.is_err() && completion == Completion::Commit {
-            self.space.record_failed_commit();
-        }
-        reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
+            }
+            Completion::Commit => {
+                let sequence = self.log_one_phase_commit(shard, &branch, large_payload);
+                (BranchState::Committed, sequence.map_err(|refusal| fail_branch(shard, refusal))?)
+            }
+        };
+        Ok(Reply::new(
+            Response::Execute(ExecuteResponse { results, state: state.into(), branch_token }),
+            durable_at,
+        ))
     }
 
     fn get_branch_timeout(&self, request: &ExecuteRequest) -> Duration {
@@ -187,11 +209,12 @@ impl Node {
     ) -> Result<Arc<ActiveBranch>, RequestError> {
         if !matches!(lookup, BranchLookup::Unknown) {
             let mut refusal = RequestError::from_state("start", id, &lookup);
-            if !matches!(lookup, BranchLookup::Released) {
+            if !matches!(lookup, BranchLookup::Released | BranchLookup::Expired) {
                 refusal.error.set_code(ErrorCode::DuplicateXid);
             }
             return Err(refusal);
         }
+        self.admit_start_time(id)?;
         // Refused before it starts, so that the refusal itself takes no space in the log.
         let is_one_phase = request.completion() == Completion::Commit;
         self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
@@ -219,6 +242,7 @@ impl Node {
 
     pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
+        let new_id = parse_new_id(&id, request.new_xid.as_deref())?;
         let large_branch = self
             .state
             .branches
@@ -241,32 +265,52 @@ impl Node {
             }
             None => Ok(None),
         };
-        let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
-            match self.apply_timeout(shard, lookup) {
-                BranchLookup::Active(branch) => {
-                    take_token(&branch, &request.branch_token)?;
-                    if !branch.workspace.lock().has_writes() {
-                        return Ok((
-                            BranchState::ReadOnly,
-                            self.finish_active(shard, &branch, Outcome::ReadOnly),
-                        ));
-                    }
-                    match admission.and_then(|payload| {
-                        self.log_prepare(shard, &branch, request.coordinator_context, payload)
-                    }) {
-                        Ok(sequence) => Ok((BranchState::Prepared, sequence)),
-                        Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
-                    }
-                }
-                BranchLookup::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
-                BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
-                    Ok((BranchState::ReadOnly, sequence))
-                }
-                lookup => Err(self.create_state_error("prepare", &id, &lookup)),
+        let log_vote = |shard: &mut BranchShard, branch: &ActiveBranch| {
+            if !branch.workspace.lock().has_writes() {
+                return Ok((BranchState::ReadOnly, self.finish_active(shard, branch, Outcome::ReadOnly)));
             }
-        });
-        let (state, durable_at) = vote.await?;
+            self.prepare_or_roll_back(shard, branch, request.coordinator_context, admission)
+        };
+        let token = &request.branch_token;
+        let (state, durable_at) = match &new_id {
+            Some(new_id) => Box::pin(self.prepare_under_new_id(&id, new_id, token, log_vote)).await?,
+            None => {
+                let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
+                    match self.apply_timeout(shard, lookup) {
+                        BranchLookup::Active(branch) => {
+                            take_token(&branch, token).and_then(|()| log_vote(shard, &branch))
+                        }
+                        lookup => self.repeat_vote(&id, lookup),
+                    }
+                });
+                vote.await?
+            }
+        };
         Ok(Reply::new(Response::Prepare(PrepareResponse { state: state.into() }), durable_at))
+    }
+
+    pub(super) fn repeat_vote(&self, id: &BranchId, lookup: BranchLookup) -> VoteResult {
+        match lookup {
+            BranchLookup::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
+            BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
+                Ok((BranchState::ReadOnly, sequence))
+            }
+            lookup => Err(self.create_state_error("prepare", id, &lookup)),
+        }
+    }
+
+    /// `admission` is the result of [`Self::stage_and_admit_record`].
+    fn prepare_or_roll_back(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+        coordinator_context: Vec<u8>,
+        admission: Result<Option<Box<LargePayload>>, RequestError>,
+    ) -> VoteResult {
+        match admission.and_then(|payload| self.log_prepare(shard, branch, coordinator_context, payload)) {
+            Ok(sequence) => Ok((BranchState::Prepared, sequence)),
+            Err(refusal) => Err(self.fail_branch(shard, branch, refusal)),
+        }
     }
 
     /// Turns an active branch into a prepared one, which takes over its locks. Returns the sequence number.
@@ -381,7 +425,7 @@ impl Node {
         }
     }
 
-    fn fail_branch(
+    pub(super) fn fail_branch(
         &self,
         shard: &mut BranchShard,
         branch: &ActiveBranch,
@@ -392,7 +436,7 @@ impl Node {
     }
 
     /// Rolls back an active branch whose timeout has passed, and returns its state after that.
-    fn apply_timeout(&self, shard: &mut BranchShard, lookup: BranchLookup) -> BranchLookup {
+    pub(super) fn apply_timeout(&self, shard: &mut BranchShard, lookup: BranchLookup) -> BranchLookup {
         match lookup {
             BranchLookup::Active(branch) if branch.is_expired(Instant::now()) => {
                 let sequence = self.finish_active(shard, &branch, Outcome::RolledBack);

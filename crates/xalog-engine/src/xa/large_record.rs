@@ -7,7 +7,10 @@ use tokio::sync::OwnedMutexGuard;
 use xalog_log::{LargePayload, LogError};
 
 use crate::{
-    format::records::{VALUE_CHECKSUM_SIZE, compute_value_checksum},
+    format::{
+        branch_id::MAX_BRANCH_ID_LENGTH,
+        records::{VALUE_CHECKSUM_SIZE, compute_value_checksum},
+    },
     node::Node,
     request_error::RequestError,
     state::{branches::ActiveBranch, workspace::Workspace},
@@ -65,7 +68,7 @@ impl Node {
             if workspace.token != token || workspace.is_finished {
                 return Ok(None);
             }
-            let mut payload = Box::new(build_payload(&workspace, branch.id.as_key().len() + context_length));
+            let mut payload = Box::new(build_payload(&workspace, MAX_BRANCH_ID_LENGTH + context_length));
             let required_bytes = MIN_FREE_SPACE_FACTOR * workspace.byte_count as u64;
             drop(workspace);
             if node.space.get_free_bytes_for_values() >= required_bytes {

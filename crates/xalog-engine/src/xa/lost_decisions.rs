@@ -1,9 +1,9 @@
 //! Keeps a manager's presumed abort from a vote whose commit the store may have lost.
 //!
 //! A manager forgets a transaction once every store has acknowledged its commit. If a restored store then lists
-//! the branch again, the manager takes it for an orphan. xalog's coordinator asks the other participants instead.
+//! the branch again, the manager takes it for an orphan. One that has asked the other participants says so.
 
-use xalog_proto::{BranchState, COORDINATOR_FORMAT_ID, ErrorCode, RollbackCondition, RollbackRequest};
+use xalog_proto::{BranchState, ErrorCode, RollbackCondition, RollbackRequest};
 
 use crate::{
     format::branch_id::BranchId, node::Node, request_error::RequestError, state::branches::BranchLookup,
@@ -13,8 +13,9 @@ use crate::{
 impl Node {
     /// Needs no lock until the rollback: a branch cannot become prepared before a loss that is already accepted.
     pub(super) fn check_rollback_after_loss(&self, request: &RollbackRequest) -> Result<(), RequestError> {
-        if request.xid.as_ref().is_none_or(|xid| xid.format_id == COORDINATOR_FORMAT_ID)
-            || request.is_verified
+        if request.is_verified
+            // Its own check refuses it, with an error that cannot be mistaken for a fenced vote.
+            || (request.condition() == RollbackCondition::UnlessFenced && request.known_point.is_some())
             || request.heuristic_reason.is_some()
             || request.condition() == RollbackCondition::UnlessVoted
             || self.options.trusts_rollbacks

@@ -10,12 +10,14 @@
 //! | Unknown | `Rollback` | Rolled back, so that a late `Execute` is refused | [`decisions`] |
 //! | Active | `Execute` with its token | Active; with a completion, prepared or committed | [`execute`] |
 //! | Active | `Prepare` | Prepared, or read-only if it has no write | [`execute`] |
+//! | Active | A vote with `new_xid` | Renamed; the new XID has the vote | [`rename`] |
 //! | Active | A failed operation or the branch timeout | Rolled back | [`execute`] |
 //! | Active | `Rollback` | Rolled back | [`decisions`] |
 //! | Prepared | `Commit`, `Rollback` | Committed, rolled back; heuristic with a reason | [`decisions`] |
 //! | Prepared | `Rollback` with `UNLESS_VOTED` | Prepared and fenced | [`vote_fence`] |
 //! | Heuristic | `Forget` | The same outcome, no longer listed | [`decisions`] |
 //! | Unknown, active or decided | `ReleaseOutcomes` | Released | [`decisions`] |
+//! | Unknown, decided or released | The watermark passes an ordered ID | Expired | [`watermark`] |
 //!
 //! A repeated `Prepare` or decision gets its first answer while the state is unchanged. Any other request
 //! is refused by [`RequestError::from_state`]. [`update`] appends every decision.
@@ -30,16 +32,19 @@ mod lost_decisions;
 mod prefetch;
 pub mod queries;
 pub mod read_barrier;
+mod rename;
+pub mod resolver_groups;
 pub mod stale_mark;
 pub mod transaction_lookup;
 pub mod update;
 pub mod vote_fence;
+pub mod watermark;
 
 use std::sync::Arc;
 
 use xalog_index::{Entry, Generation, Value};
 use xalog_platform::file_system::ReadMode;
-use xalog_proto::Request;
+use xalog_proto::{OutcomeExpiry, Request};
 
 use crate::{
     format::{branch_id::BranchId, records::Outcome},
@@ -49,7 +54,7 @@ use crate::{
     request_error::RequestError,
     state::{
         branches::{BranchLookup, BranchShard},
-        released::is_expired,
+        released::{Coverage, is_expired},
         stream_presence::StreamPresence,
     },
 };
@@ -111,25 +116,34 @@ impl Node {
                     return action(&mut shard, lookup);
                 }
             }
-            let key = id.clone();
-            let lookup = self.run_read(&mut priority, move |node, mode| {
-                let generation = node.state.index.get_generation();
-                Ok((generation, node.state.index.get(key.as_key(), mode)?))
-            });
-            earlier_lookup = Some(Box::pin(lookup).await?);
+            earlier_lookup = Some(Box::pin(self.read_outcome(id, &mut priority)).await?);
         }
+    }
+
+    /// Returns the `earlier_lookup` of [`Self::find_state`].
+    async fn read_outcome(
+        self: &Arc<Self>,
+        id: &BranchId,
+        priority: &mut ReadPriority,
+    ) -> Result<(Generation, Option<Entry>), RequestError> {
+        let key = id.clone();
+        let lookup = self.run_read(priority, move |node, mode| {
+            let generation = node.state.index.get_generation();
+            Ok((generation, node.state.index.get(key.as_key(), mode)?))
+        });
+        lookup.await
     }
 
     /// The rollback of an unknown XID keeps that XID from starting. It is no outcome if a commit may have
     /// expired before it.
-    fn is_unproven_rollback(&self, lookup: &BranchLookup) -> bool {
+    fn is_unproven_rollback(&self, id: &BranchId, lookup: &BranchLookup) -> bool {
         matches!(lookup, BranchLookup::Decided { outcome: Outcome::RolledBackUnknown, .. })
-            && self.get_retained_age_ms().is_some()
+            && self.get_retained_age_ms(id).is_some()
     }
 
     /// [`RequestError::from_state`], for a request that may concern a branch whose outcome has expired.
     fn create_state_error(&self, action: &str, id: &BranchId, lookup: &BranchLookup) -> RequestError {
-        if !self.is_unproven_rollback(lookup) {
+        if !self.is_unproven_rollback(id, lookup) {
             return RequestError::from_state(action, id, lookup);
         }
         let mut refusal = RequestError::from_state(action, id, &BranchLookup::Unknown);
@@ -137,7 +151,10 @@ impl Node {
         refusal
     }
 
-    fn get_retained_age_ms(&self) -> Option<u64> {
+    fn get_retained_age_ms(&self, id: &BranchId) -> Option<u64> {
+        if OutcomeExpiry::from_format_id(id.get_format_id()) != OutcomeExpiry::AfterRetention {
+            return None;
+        }
         self.retention_clock.get_retained_age_ms(&self.log.get_manifest())
     }
 
@@ -151,7 +168,8 @@ impl Node {
         if let Some(lookup) = shard.find_branch(id) {
             return Some(lookup);
         }
-        if self.state.read_released().find_range(id.get_transaction_key()).is_some() {
+        let coverage = self.state.read_released().find_coverage(id.get_transaction_key());
+        if coverage == Some(Coverage::Released) {
             return Some(BranchLookup::Released);
         }
         let index = &self.state.index;
@@ -163,7 +181,8 @@ impl Node {
         };
         let decided = entry.and_then(|entry| match entry.value {
             Value::Outcome { kind, time }
-                if !is_expired(id.as_key(), time, self.retention_clock.get_expiry_timestamp()) =>
+                if !is_expired(id.as_key(), time, self.retention_clock.get_expiry_timestamp())
+                    && !coverage.is_some_and(|coverage| coverage.includes_outcome(time)) =>
             {
                 Some(BranchLookup::Decided {
                     outcome: Outcome::from_kind(kind)?,
@@ -173,6 +192,10 @@ impl Node {
             }
             _ => None,
         });
-        Some(decided.unwrap_or(BranchLookup::Unknown))
+        Some(decided.unwrap_or(if coverage.is_some() {
+            BranchLookup::Expired
+        } else {
+            BranchLookup::Unknown
+        }))
     }
 }

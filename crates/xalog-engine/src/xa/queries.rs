@@ -44,6 +44,12 @@ impl Node {
             })?),
         };
         let filter = request.filter.as_ref();
+        if start.is_none() && filter.is_some_and(|filter| !self.resolver_groups.try_start_listing(filter)) {
+            return Ok(Reply::new(
+                Response::Recover(RecoverResponse { is_skipped: true, ..Default::default() }),
+                0,
+            ));
+        }
         let start = start.max(filter.map(|filter| BranchId::from_parts(filter.format_id, &[], &[])));
         let start = start.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
         let unix_time_ms = self.environment.scheduler.get_unix_time_ms();
@@ -77,6 +83,9 @@ impl Node {
                 break;
             }
         }
+        if let Some(filter) = filter {
+            self.resolver_groups.record_page(filter, response.branches.len());
+        }
         Ok(self.reply_at_log_end(Response::Recover(response)))
     }
 
@@ -85,8 +94,8 @@ impl Node {
         let manifest = self.log.get_manifest();
         let has_accepted_loss = manifest.get_accepted_loss_bound() > 0;
         let response = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
-            BranchLookup::Released => Err(RequestError::from_state("report", &id, &lookup)),
-            lookup if self.is_unproven_rollback(&lookup) => {
+            BranchLookup::Released | BranchLookup::Expired => Err(RequestError::from_state("report", &id, &lookup)),
+            lookup if self.is_unproven_rollback(&id, &lookup) => {
                 Ok(GetBranchResponse { has_unproven_rollback: true, may_have_lost_records: has_accepted_loss, ..Default::default() })
             }
             lookup => Ok(GetBranchResponse {

@@ -28,6 +28,9 @@ impl ReadBarrier {
     }
 
     pub fn apply_to_reply(self, log: &Log, reply: &mut Reply) {
+        if matches!(&reply.response, Response::Recover(page) if page.is_skipped) {
+            return;
+        }
         // A lock conflict names a holder, which a successor may have decided.
         let is_refusal = matches!(&reply.response, Response::Error(error)
             if (error.retryable && error.code() != ErrorCode::LockConflict) || error.code() == ErrorCode::InvalidArgument);

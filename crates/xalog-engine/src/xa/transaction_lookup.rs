@@ -20,7 +20,7 @@ use crate::{
     },
     node::Node,
     request_error::RequestError,
-    state::{State, branches::Heuristic, retention::read_lookup_horizon},
+    state::{State, branches::Heuristic, released::Coverage, retention::read_lookup_horizon},
     xa::{known_timelines::TimelineRows, read_barrier::ReadBarrier},
 };
 
@@ -133,6 +133,7 @@ pub(crate) fn find_transaction(
         for (id, prepared) in shard.prepared.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             let branch = TransactionBranch {
                 in_doubt: Some(prepared.vote.to_message()),
+                age_ms: prepared.start_time.map(|time| time.elapsed().as_millis() as u64),
                 precedes_accepted_loss: precedes_accepted_loss(manifest, prepared.sequence),
                 earlier_timeline_ids: timeline_rows.list_earlier_ids(prepared.sequence),
                 ..create_branch(id, BranchState::Prepared)
@@ -142,10 +143,13 @@ pub(crate) fn find_transaction(
     }
     let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
     collect_heuristic_decisions(state, transaction_key, &mut branches)?;
+    let coverage = state.read_released().find_coverage(transaction_key);
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),
         branches: branches.into_values().collect(),
-        is_released: state.read_released().find_range(transaction_key).is_some(),
+        is_released: coverage == Some(Coverage::Released),
+        is_expired: !is_complete || matches!(coverage, Some(Coverage::Expired { .. })),
+        retained_age_ms: (read_lookup_horizon(manifest) > 0).then_some(0),
         outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
         timeline_id: manifest.timelines.get_current_id(),
         intact_history: list_intact_history(manifest, last_sequence),
@@ -177,6 +181,8 @@ impl Node {
             result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
         let current_horizon = self.retention_clock.get_highest_horizon(&self.log.get_manifest()).into();
         response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
+        response.retained_age_ms =
+            self.retention_clock.get_monotonic_retained_age_ms(&self.log.get_manifest());
         response.time_unix_ms = Some(self.environment.scheduler.get_unix_time_ms());
         Ok(response)
     }

@@ -18,13 +18,21 @@ fn create_node() -> TestNode {
     TestNode::create(options)
 }
 
+fn create_session(coordinator: u8, time_s: u64) -> Session {
+    let epoch = u64::from_be_bytes(encode_first_id(coordinator, time_s, 0)[8..16].try_into().unwrap());
+    Session { owner_id: vec![coordinator; 8], epoch }
+}
+
+/// Coordinator 1 has had a run every 2 s, and the others no earlier one.
 async fn release_epoch(node: &TestNode, coordinator: u8, time_s: u64) {
     let [start_id, end_id] = [0, 1].map(|offset| encode_first_id(coordinator, time_s, offset));
+    let previous_time_s = time_s.checked_sub(2).filter(|_| coordinator == 1);
     let request = ReleaseOutcomesRequest {
         format_id: COORDINATOR_FORMAT_ID,
         start_id,
         end_id,
-        gap_start_id: Vec::new(),
+        gap_start_id: previous_time_s.map_or(Vec::new(), |time_s| encode_first_id(coordinator, time_s, 1)),
+        gap_session: previous_time_s.map(|time_s| create_session(coordinator, time_s)),
     };
     let response = node.engine.handle_durably(Request::ReleaseOutcomes(request), &"test".into()).await;
     assert!(matches!(response, Ok(Response::ReleaseOutcomes(_))), "{response:?}");
@@ -66,8 +74,7 @@ async fn gap_that_starts_before_an_accepted_loss_is_not_released() {
     let node = create_node();
     node.engine.get_log().start_timeline(0, None).unwrap();
     let node = node.lose_power().await;
-    let epoch = u64::from_be_bytes(encode_first_id(1, 22, 0)[8..16].try_into().unwrap());
-    let session = Some(Session { owner_id: vec![1; 8], epoch });
+    let session = Some(create_session(1, 22));
     let request = Request::GetStoreInfo(GetStoreInfoRequest { session, ..Default::default() });
     node.engine.handle_durably(request, &"test".into()).await.unwrap();
     for run_index in 0..20 {

@@ -73,7 +73,8 @@ async fn execute(
 
 /// Sends a decision and its duplicate, and then the opposite decision.
 async fn decide_branch(engine: &Engine, name: &str, commits: bool) {
-    let commit = Request::Commit(CommitRequest { xid: to_xid(name), heuristic_reason: None });
+    let commit =
+        Request::Commit(CommitRequest { xid: to_xid(name), heuristic_reason: None, unless_fenced: false });
     let rollback = Request::Rollback(RollbackRequest {
         xid: to_xid(name),
         heuristic_reason: None,
@@ -146,7 +147,7 @@ impl Client {
             format_id: 1,
             start_id: self.prefix.clone().into(),
             end_id,
-            gap_start_id: Vec::new(),
+            ..Default::default()
         };
         send_request(engine, Request::ReleaseOutcomes(request)).await.unwrap();
     }

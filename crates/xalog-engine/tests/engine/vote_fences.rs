@@ -85,7 +85,11 @@ async fn branch_that_a_resolver_finds_without_a_vote_can_never_vote() {
 #[tokio::test(start_paused = true)]
 async fn forgotten_heuristic_decision_stays_heuristic_for_a_resolver() {
     let mut node = create_node_with_votes(&["a", "b"]).await;
-    let commit = xalog_proto::CommitRequest { xid: to_xid("a"), heuristic_reason: Some("reason".into()) };
+    let commit = xalog_proto::CommitRequest {
+        xid: to_xid("a"),
+        heuristic_reason: Some("reason".into()),
+        unless_fenced: false,
+    };
     node.engine.handle_durably(xalog_proto::Request::Commit(commit), &"test".into()).await.unwrap();
     node.roll_back("b", Some("reason")).await.unwrap();
     node.forget("a").await.unwrap();

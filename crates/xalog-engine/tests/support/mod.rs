@@ -4,13 +4,29 @@
 use std::{path::Path, sync::Arc};
 
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_platform::{
+    scheduler::Scheduler, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler,
+};
 use xalog_proto::{operation::Kind, *};
 
 pub const DATA_DIRECTORY: &str = "/data";
 
 pub fn to_xid(name: &str) -> Option<Xid> {
     Some(Xid { format_id: 1, global_transaction_id: name.into(), branch_qualifier: Vec::new() })
+}
+
+/// A client that issues ordered IDs.
+pub struct Owner {
+    pub start_time_ms: u64,
+    pub random_bits: u128,
+}
+
+impl Owner {
+    pub fn create_xid(&self, sequence: u64) -> Option<Xid> {
+        let parts =
+            [&self.start_time_ms.to_be_bytes()[..], &self.random_bits.to_be_bytes(), &sequence.to_be_bytes()];
+        Some(Xid { format_id: ORDERED_FORMAT_ID, global_transaction_id: parts.concat(), ..Xid::default() })
+    }
 }
 
 pub fn get(key: &str) -> Operation {
@@ -98,7 +114,6 @@ impl TestNode {
 
     /// The wall clock continues from its current value plus `step_ms`.
     pub async fn restart_with_clock_step(self, step_ms: i64) -> Self {
-        use xalog_platform::scheduler::Scheduler;
         self.disk.lose_power();
         self.engine.close().await;
         let scheduler = SimulatedScheduler::new(self.disk.get_crash_count());
@@ -174,11 +189,41 @@ impl TestNode {
     pub async fn prepare(&self, name: &str, branch_token: &[u8]) -> Result<BranchState, Error> {
         let request =
             PrepareRequest { xid: to_xid(name), branch_token: branch_token.into(), ..Default::default() };
+        self.send_prepare(request).await
+    }
+
+    pub async fn send_prepare(&self, request: PrepareRequest) -> Result<BranchState, Error> {
         call!(self, Prepare, request).map(|response| response.state())
     }
 
+    pub async fn get_state(&self, xid: Option<Xid>) -> Result<BranchState, ErrorCode> {
+        call!(self, GetBranch, GetBranchRequest { xid })
+            .map(|branch| branch.state())
+            .map_err(|error| error.code())
+    }
+
+    /// Its clock is `clock_offset_ms` ahead of the node's.
+    pub fn create_owner(&self, clock_offset_ms: i64) -> Owner {
+        Owner { start_time_ms: (self.scheduler.get_unix_time_ms() + clock_offset_ms) as u64, random_bits: 0 }
+    }
+
+    /// Starts a branch that writes a key that no other XID does.
+    pub async fn write_own_key(
+        &self,
+        xid: Option<Xid>,
+        completion: Completion,
+    ) -> Result<ExecuteResponse, Error> {
+        let operations = vec![put(&xid.as_ref().unwrap().to_string(), "value")];
+        self.execute(ExecuteRequest { xid, operations, completion: completion.into(), ..Default::default() })
+            .await
+    }
+
+    pub async fn send_commit(&self, xid: Option<Xid>) -> Result<CommitResponse, Error> {
+        call!(self, Commit, CommitRequest { xid, heuristic_reason: None, unless_fenced: false })
+    }
+
     pub async fn commit(&self, name: &str) -> Result<CommitResponse, Error> {
-        call!(self, Commit, CommitRequest { xid: to_xid(name), heuristic_reason: None })
+        self.send_commit(to_xid(name)).await
     }
 
     pub async fn roll_back(
@@ -210,15 +255,20 @@ impl TestNode {
     }
 
     pub async fn release(&self, start_id: &str, end_id: &str) -> Result<ReleaseOutcomesResponse, Error> {
+        self.release_xids(to_xid(start_id), to_xid(end_id)).await
+    }
+
+    pub async fn release_xids(
+        &self,
+        start: Option<Xid>,
+        end: Option<Xid>,
+    ) -> Result<ReleaseOutcomesResponse, Error> {
+        let Xid { format_id, global_transaction_id: start_id, .. } = start.unwrap();
+        let end_id = end.unwrap().global_transaction_id;
         call!(
             self,
             ReleaseOutcomes,
-            ReleaseOutcomesRequest {
-                format_id: 1,
-                start_id: start_id.into(),
-                end_id: end_id.into(),
-                gap_start_id: Vec::new(),
-            }
+            ReleaseOutcomesRequest { format_id, start_id, end_id, ..Default::default() }
         )
     }
 

@@ -53,7 +53,7 @@ impl XidSequence {
             format_id: BENCH_FORMAT_ID,
             start_id: self.build_xid(0).global_transaction_id,
             end_id: self.build_xid(self.get_allocated_count()).global_transaction_id,
-            gap_start_id: Vec::new(),
+            ..Default::default()
         };
         if request.start_id != request.end_id {
             retry_request(client, || client.release_outcomes(request.clone())).await?;

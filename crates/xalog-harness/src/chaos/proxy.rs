@@ -278,9 +278,11 @@ fn create_contradiction(request: &Request) -> Option<Request> {
             heuristic_reason: None,
             ..Default::default()
         })),
-        Request::Rollback(rollback) => {
-            Some(Request::Commit(CommitRequest { xid: rollback.xid.clone(), heuristic_reason: None }))
-        }
+        Request::Rollback(rollback) => Some(Request::Commit(CommitRequest {
+            xid: rollback.xid.clone(),
+            heuristic_reason: None,
+            unless_fenced: false,
+        })),
         _ => None,
     }
 }

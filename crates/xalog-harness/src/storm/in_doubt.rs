@@ -244,7 +244,11 @@ impl InDoubtSet {
 /// `OUTCOME_RELEASED`.
 async fn send_decision(client: &Client, xid: &Xid, should_commit: bool, is_committed: bool) -> Result<()> {
     let request = match should_commit {
-        true => Request::Commit(CommitRequest { xid: Some(xid.clone()), heuristic_reason: None }),
+        true => Request::Commit(CommitRequest {
+            xid: Some(xid.clone()),
+            heuristic_reason: None,
+            unless_fenced: false,
+        }),
         false => Request::Rollback(RollbackRequest {
             xid: Some(xid.clone()),
             heuristic_reason: None,

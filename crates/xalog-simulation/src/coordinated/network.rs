@@ -14,6 +14,7 @@ use xalog_coordinator::{
 };
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
 use xalog_platform::{
+    scheduler::Scheduler,
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler},
 };
@@ -24,6 +25,8 @@ use crate::{DATA_DIRECTORY, coverage::Coverage};
 pub const NODE_COUNT: usize = 3;
 const MAX_USUAL_DELAY: Duration = Duration::from_millis(3);
 const MAX_DELAY: Duration = Duration::from_millis(200);
+const START_TIME_UNIX_MS: i64 = 1_800_000_000_000;
+const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Node {
@@ -71,7 +74,7 @@ impl Cluster {
     fn start_node(&self, node: &Node) -> Result<()> {
         let scheduler = SimulatedScheduler::new(self.random.lock().random());
         scheduler.set_delays(self.delays);
-        scheduler.adjust_unix_time(self.start_time.elapsed().as_millis() as i64);
+        scheduler.adjust_unix_time(self.read_skewed_clock() - scheduler.get_unix_time_ms());
         let (environment, progress) = (scheduler.create_environment(&node.disk), RecoveryProgress::default());
         *node.engine.lock() =
             Some(Engine::open(environment, Path::new(DATA_DIRECTORY), self.options.clone(), &progress)?);
@@ -101,6 +104,13 @@ impl Cluster {
 
     pub fn list_stores(&self) -> Vec<StoreKey> {
         self.nodes.iter().map(|node| node.store).collect()
+    }
+
+    /// In Unix milliseconds. Each call reads another machine's clock.
+    pub fn read_skewed_clock(&self) -> i64 {
+        let skew = if self.choose_fault() { self.choose_duration(MAX_CLOCK_SKEW) } else { Duration::ZERO };
+        let sign = [-1, 1][self.choose_index(2)];
+        START_TIME_UNIX_MS + self.start_time.elapsed().as_millis() as i64 + sign * skew.as_millis() as i64
     }
 
     pub fn choose_duration(&self, maximum: Duration) -> Duration {

@@ -3,38 +3,46 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 use xalog_client::ClientError;
 use xalog_coordinator::{
     Decision, FORMAT_ID, StoreKey,
-    one_sync::{MarkedTransaction, encode_marked_context, excludes_vote},
+    one_sync::{MarkedTransaction, OrderedId, encode_marked_context, excludes_vote},
     resolver::list_marked_transactions,
 };
 use xalog_proto::{
     Completion, ExecuteRequest, PrepareRequest, ReleaseOutcomesRequest, Request, Response, Xid,
 };
 
-use super::network::{Link, NODE_COUNT};
+use super::{
+    manager::Manager,
+    network::{Link, NODE_COUNT},
+};
 use crate::requests::{build_decision, build_get, build_put};
 
+const MANAGER_FORMAT_ID: i32 = 1;
 const CLIENT_COUNT: usize = 6;
 const CONTENDED_KEY_COUNT: usize = 12;
 const BRANCH_TIMEOUT_MS: u32 = 500;
 const LOCK_TIMEOUT_MS: u32 = 5;
 const ROLLBACK_TIMEOUT: Duration = Duration::from_millis(400);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+pub const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub struct Booking {
     /// Its global transaction ID is also the key that it writes on each of `written_stores`.
     pub xid: Xid,
     pub written_stores: Vec<StoreKey>,
+    /// The XID under which a transaction manager prepares it, unless it is marked.
+    pub manager_xid: Option<Xid>,
     /// What the application was told.
     pub reported_decision: Option<Decision>,
 }
 
 pub struct Owner {
     pub link: Link,
+    /// It stands for JVMs, which issue ordered IDs and leave some bookings to their transaction manager.
+    pub manager: Option<Manager>,
     pub bookings: RefCell<Vec<Booking>>,
     /// The commit records that are not known to be delivered.
     pub decision_log: RefCell<Vec<MarkedTransaction>>,
@@ -55,6 +63,7 @@ impl Owner {
                     .map(|transaction| self.finish_transaction(transaction, Decision::Commit))
             ),
             join_all(self.link.cluster.list_stores().into_iter().map(|store| self.recover_store(store))),
+            OptionFuture::from(self.manager.as_ref().map(|manager| manager.recover_bookings(&self.link))),
             join_all((0..CLIENT_COUNT).map(run_client)),
         );
     }
@@ -88,14 +97,23 @@ impl Owner {
     fn release_outcomes(&self, transaction: &MarkedTransaction) {
         let start_id = transaction.xid.global_transaction_id.clone();
         let request = ReleaseOutcomesRequest {
-            format_id: FORMAT_ID,
+            format_id: transaction.xid.format_id,
             end_id: [&start_id[..], &[0]].concat(),
             start_id,
-            gap_start_id: Vec::new(),
+            ..Default::default()
         };
         for voter in &transaction.voters {
             drop(self.link.call_store(voter.store, Request::ReleaseOutcomes(request.clone())));
         }
+    }
+
+    fn create_xid(&self, booking_index: usize) -> Xid {
+        if self.manager.is_none() {
+            let global_transaction_id = format!("{booking_index:06}").into();
+            return Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
+        }
+        let start_time_unix_ms = self.link.cluster.read_skewed_clock() as u64;
+        OrderedId { start_time_unix_ms, random_bits: 0, sequence: booking_index as u64 }.encode_xid()
     }
 
     /// Returns `None` if the booking ends before it has requested a vote, or its outcome is unknown.
@@ -107,23 +125,32 @@ impl Owner {
         let written_stores: Vec<_> =
             voters.iter().map(|voter| voter.store).filter(|_| cluster.choose_index(4) > 0).collect();
         let booking_index = self.bookings.borrow().len();
-        let xid = Xid {
-            format_id: FORMAT_ID,
-            global_transaction_id: format!("{booking_index:06}").into(),
-            branch_qualifier: Vec::new(),
-        };
+        let xid = self.create_xid(booking_index);
+        let is_managed = self.manager.is_some() && cluster.choose_index(3) == 0;
+        let manager_xid = is_managed.then(|| Xid { format_id: MANAGER_FORMAT_ID, ..xid.clone() });
         let transaction = MarkedTransaction { xid: xid.clone(), voters };
         self.bookings.borrow_mut().push(Booking {
             xid,
+            manager_xid: manager_xid.clone(),
             written_stores: written_stores.clone(),
             reported_decision: None,
         });
 
-        let requests = self.build_vote_requests(&transaction, &written_stores).await.ok()?;
-        let report_decision = |decision, event| {
+        let requests = self.build_vote_requests(&transaction, &written_stores, &manager_xid).await.ok()?;
+        let report_decision = |decision, event: &str| {
             cluster.count_event(event);
             self.bookings.borrow_mut()[booking_index].reported_decision = Some(decision);
         };
+        if let Some((manager, manager_xid)) = self.manager.as_ref().zip(manager_xid) {
+            let decision = manager.collect_votes(&self.link, &manager_xid, &transaction, requests).await;
+            report_decision(decision, &format!("a manager decides {decision}"));
+            // Its owner needs no outcome of the old XID, and a late release must not be what ends the branch.
+            if cluster.choose_index(2) == 0 {
+                self.release_outcomes(&transaction);
+            }
+            manager.deliver_decision(&self.link, &manager_xid).await;
+            return Some(());
+        }
         match self.call_voters(&transaction, requests).await {
             Ok(_) => {
                 report_decision(Decision::Commit, "the owner has every vote");
@@ -164,9 +191,12 @@ impl Owner {
         &self,
         transaction: &MarkedTransaction,
         written_stores: &[StoreKey],
+        manager_xid: &Option<Xid>,
     ) -> Result<Vec<Request>, ClientError> {
         let (cluster, MarkedTransaction { xid, voters }) = (&self.link.cluster, transaction);
-        let context = encode_marked_context(voters.iter().copied());
+        let context =
+            if manager_xid.is_some() { Vec::new() } else { encode_marked_context(voters.iter().copied()) };
+        let new_xid = manager_xid.clone().map(Box::new);
         let completion = [Completion::Prepare, Completion::Unspecified][cluster.choose_index(2)];
         let build_execute = |store| {
             let key = [cluster.choose_index(CONTENDED_KEY_COUNT) as u8];
@@ -181,6 +211,7 @@ impl Owner {
                 branch_timeout_ms: Some(BRANCH_TIMEOUT_MS),
                 remaining_time_ms: Some(BRANCH_TIMEOUT_MS),
                 coordinator_context: context.clone(),
+                new_xid: new_xid.clone().filter(|_| completion == Completion::Prepare),
                 ..Default::default()
             })
         };
@@ -196,7 +227,7 @@ impl Owner {
                 xid: Some(xid.clone()),
                 branch_token: response.branch_token,
                 coordinator_context: context.clone(),
-                new_xid: None,
+                new_xid: new_xid.clone(),
             })
         };
         Ok(self.call_voters(transaction, requests).await?.into_iter().map(build_prepare).collect())

@@ -15,7 +15,7 @@ fn run_seed(seed: u64) -> Coverage {
 #[test]
 fn bookings_are_atomic_and_resolved_without_their_owner() {
     let mut coverage = Coverage::default();
-    (0..get_seed_count(40)).for_each(|seed| coverage.merge_counts(&run_seed(seed)));
+    (0..get_seed_count(80)).for_each(|seed| coverage.merge_counts(&run_seed(seed)));
     for name in [
         "the owner has every vote",
         "a refusal excludes a vote",
@@ -27,6 +27,10 @@ fn bookings_are_atomic_and_resolved_without_their_owner() {
         "a resolver finds commit",
         "a resolver finds rollback",
         "an operator decides a branch",
+        "a manager decides commit",
+        "a manager decides rollback",
+        "a manager repeats a prepare",
+        "an expiry leaves a vote in doubt",
     ] {
         assert!(coverage.get_count("coordination", name) > 0, "in no run {name}\n{coverage}");
     }

@@ -87,7 +87,7 @@ impl Script {
             format_id: first.format_id,
             start_id: first.global_transaction_id,
             end_id: end.global_transaction_id,
-            gap_start_id: Vec::new(),
+            ..Default::default()
         };
         self.send_successfully(process, Request::ReleaseOutcomes(request)).await
     }

@@ -129,7 +129,7 @@ impl Client {
                     format_id: self.index.into(),
                     start_id,
                     end_id,
-                    gap_start_id: Vec::new(),
+                    ..Default::default()
                 };
                 send_request(engine, Request::ReleaseOutcomes(request)).await?;
             }

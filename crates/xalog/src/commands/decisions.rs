@@ -3,7 +3,7 @@
 use clap::Args;
 use serde_json::json;
 use xalog_client::Client;
-use xalog_coordinator::{FORMAT_ID, one_sync::MarkedTransaction};
+use xalog_coordinator::{MARKED_FORMAT_IDS, one_sync::MarkedTransaction};
 use xalog_proto::{
     BranchState, CommitRequest, ForgetRequest, GetBranchRequest, ListBranchesRequest, RollbackCondition,
     RollbackRequest, Xid,
@@ -58,8 +58,11 @@ impl DecisionArguments {
 }
 
 pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
-    let request =
-        CommitRequest { xid: Some(arguments.xid.clone()), heuristic_reason: Some(arguments.reason.clone()) };
+    let request = CommitRequest {
+        xid: Some(arguments.xid.clone()),
+        heuristic_reason: Some(arguments.reason.clone()),
+        unless_fenced: false,
+    };
     let client = arguments.connection.create_client()?;
     let response = client.resend_after_failover(|| client.commit(request.clone())).await?;
     arguments.print_outcome(response.state(), response.heuristic, false)
@@ -98,7 +101,7 @@ pub async fn run_rollback(
     RollbackArguments { accept_split_risk, decision: arguments }: RollbackArguments,
 ) -> anyhow::Result<()> {
     let client = arguments.connection.create_client()?;
-    let condition = match arguments.xid.format_id == FORMAT_ID && !accept_split_risk {
+    let condition = match MARKED_FORMAT_IDS.contains(&arguments.xid.format_id) && !accept_split_risk {
         true => protect_marked_vote(&client, &arguments.xid).await?,
         false => RollbackCondition::Unspecified,
     };
@@ -109,8 +112,7 @@ pub async fn run_rollback(
         ..Default::default()
     };
     let response = client.resend_after_failover(|| client.rollback(request.clone())).await?;
-    // The outcomes of xalog's coordinator never expire.
-    if let Some(retained_age_ms) = response.retained_age_ms.filter(|_| arguments.xid.format_id != FORMAT_ID) {
+    if let Some(retained_age_ms) = response.retained_age_ms {
         return Err(ExitStatus::OutcomeUnknown.with_message(format!(
             "the node has no record of {}, and now refuses it. It is rolled back if it began in the last {} s; \
              an earlier commit may have expired",

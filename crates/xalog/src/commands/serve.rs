@@ -75,6 +75,10 @@ pub struct Arguments {
     /// Discard outcomes after this time; a decision repeated later gets UNKNOWN_XID [default: keep]
     #[arg(long, env = "XALOG_OUTCOME_RETENTION", value_name = "DURATION", value_parser = parse_duration)]
     outcome_retention: Option<Duration>,
+    /// Keep the outcomes of a dead JVM's one-sync transactions for this long; later only an operator can finish them
+    #[arg(long, env = "XALOG_ORDERED_ID_RETENTION", value_name = "DURATION", value_parser = parse_timeout)]
+    #[arg(default_value = humantime::format_duration(EngineOptions::default().ordered_id_retention).to_string())]
+    ordered_id_retention: Duration,
     /// Threads that run requests [default: one for each core, at most 8]
     #[arg(long, env = "XALOG_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
@@ -143,6 +147,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         #[cfg(feature = "harness")]
         index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
+        ordered_id_retention: arguments.ordered_id_retention,
         ..EngineOptions::default()
     };
     engine.limits.max_branch_timeout = arguments.max_branch_timeout;

@@ -50,6 +50,7 @@ fn format_json(xid: &Xid, results: &Results<'_>, assessment: &Assessment) -> Val
             "endpoint": endpoint,
             "store_id": hex::encode(&response.store_id),
             "is_released": response.is_released,
+            "is_expired": response.is_expired,
             "branches": Value::from_iter(response.branches.iter().map(format_branch)),
         })
     });
@@ -71,6 +72,9 @@ fn print_report(results: &Results<'_>, assessment: &Assessment) -> std::io::Resu
         match result {
             Err(error) if error.get_node_error().is_some() => rows.push(create_row("refused")),
             Err(_) => rows.push(create_row("unreachable")),
+            Ok(response) if response.branches.is_empty() && response.is_expired => {
+                rows.push(create_row("expired"))
+            }
             Ok(response) if response.branches.is_empty() => {
                 rows.push(create_row(if response.is_released { "released" } else { "no_record" }))
             }
@@ -109,7 +113,9 @@ pub async fn run(Arguments { xid, json, fleet }: Arguments) -> Result<()> {
             break results;
         }
     };
-    let is_absent = |response: &GetTransactionResponse| response.branches.is_empty() && !response.is_released;
+    let is_absent = |response: &GetTransactionResponse| {
+        response.branches.is_empty() && !response.is_released && !response.is_expired
+    };
     if results.0.iter().all(|(_, result)| result.as_ref().is_ok_and(is_absent)) {
         let message = format!(
             "no store has a record of {xid}: it never voted there, or its outcomes have expired or been lost"

@@ -31,7 +31,8 @@ async fn every_unary_call_works() {
     let vote = stub.prepare(PrepareRequest { xid: xid.clone(), branch_token, ..Default::default() }).await;
     assert_eq!(vote.unwrap().get_ref().state(), BranchState::Prepared);
     assert_eq!(stub.recover(RecoverRequest::default()).await.unwrap().get_ref().branches[0].xid, xid);
-    let request = CommitRequest { xid: xid.clone(), heuristic_reason: Some("test".into()) };
+    let request =
+        CommitRequest { xid: xid.clone(), heuristic_reason: Some("test".into()), unless_fenced: false };
     assert!(stub.commit(request).await.unwrap().get_ref().heuristic);
     stub.forget(ForgetRequest { xid: xid.clone() }).await.unwrap();
     let branch = stub.get_branch(GetBranchRequest { xid: xid.clone() }).await.unwrap().into_inner();
@@ -47,7 +48,7 @@ async fn every_unary_call_works() {
         format_id: 1,
         start_id: b"a".into(),
         end_id: b"b".into(),
-        gap_start_id: Vec::new(),
+        ..Default::default()
     };
     stub.release_outcomes(request).await.unwrap();
     assert_status(
@@ -205,7 +206,7 @@ async fn each_branch_state_answers_as_the_protocol_page_says() {
         format_id: 1,
         start_id: b"released".into(),
         end_id: b"releasee".into(),
-        gap_start_id: Vec::new(),
+        ..Default::default()
     };
     client.release_outcomes(request).await.unwrap();
     for (state, errors) in expected_errors {

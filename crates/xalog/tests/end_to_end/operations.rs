@@ -158,7 +158,7 @@ async fn metrics_report_the_oldest_active_branch_and_retained_outcomes() {
         format_id: 1,
         start_id: "a".into(),
         end_id: "z".into(),
-        gap_start_id: Vec::new(),
+        ..Default::default()
     };
     client.release_outcomes(request).await.unwrap();
     assert_eq!(get_metric("xalog_retained_outcome_bytes"), 0.0);

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,9 +15,10 @@ use xalog_engine::Environment;
 use xalog_replication::{SnapshotSummary, TransferProgress, grpc::GrpcTransport};
 
 use super::{
+    ages::{FleetAges, query_vote_ages},
     check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
-    in_doubt::{StoreClock, assess_in_doubt_transactions},
+    in_doubt::assess_in_doubt_transactions,
 };
 use crate::{
     commands::backup::{open_indexed_snapshot, print_backup_warnings, run_with_progress_bar},
@@ -86,18 +87,20 @@ async fn run_on_stores<T, E: Into<anyhow::Error>>(
 }
 
 /// Fails for a fleet that is restored in part, whose cut would replace the one that can complete the restore.
-async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<Vec<StoreClock>> {
+async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> Result<FleetAges> {
     let query_store = async |store: &SourceStore<'_>| {
         describe_store(&AdminClient::new(&store.leader_address, options.clone())?).await
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
     let nodes = stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status));
     check_restored_cuts(nodes, &[], options).await?;
-    let clocks = responses.iter().map(|(_, response)| StoreClock {
-        time_unix_ms: response.time_unix_ms,
-        outcome_horizon_unix_s: response.outcome_horizon_unix_s,
-    });
-    Ok(clocks.collect())
+    let retained_ages_ms: Vec<_> = responses.iter().map(|(_, response)| response.retained_age_ms).collect();
+    let mut vote_ages_ms = Vec::new();
+    if retained_ages_ms.iter().any(Option::is_some) {
+        let queries = stores.iter().map(|store| query_vote_ages(&store.leader_address, options));
+        vote_ages_ms = run_on_stores(stores, queries).await?;
+    }
+    Ok(FleetAges { retained_ages_ms, vote_ages_ms })
 }
 
 /// Returns the longest time for which a node held commits.
@@ -154,8 +157,10 @@ pub async fn back_up_fleet(
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
         // A node that is replaced after this check loses its snapshot, which fails the cut.
-        let clocks = inspect_fleet(&stores, &transport.0).await?;
+        let inspection_time = Instant::now();
+        let ages = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
+        let time_until_cut = inspection_time.elapsed();
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
             let report = backup.copy_snapshot(progress).await?;
@@ -164,13 +169,13 @@ pub async fn back_up_fleet(
         anyhow::Ok((
             pause,
             cut_time,
-            clocks,
+            (ages, time_until_cut),
             run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?,
         ))
     }
     .await;
     join_all(backups.into_iter().map(StoreBackup::close)).await;
-    let (pause, cut_time, clocks, reports) = result?;
+    let (pause, cut_time, (ages, time_until_cut), reports) = result?;
     paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
     let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
@@ -181,7 +186,7 @@ pub async fn back_up_fleet(
         last_record: summary.last_sequence,
     });
     let stores: Vec<_> = entries.collect();
-    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &clocks).await?;
+    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &ages, time_until_cut).await?;
     let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();

@@ -2,7 +2,7 @@
 //!
 //! The backup does this once, so that each store can later be restored by itself, on its own machine.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,17 +10,13 @@ use xalog_coordinator::assessment::assess_transaction;
 use xalog_engine::{Environment, StoreError, offline::OfflineStore};
 use xalog_proto::{GetTransactionResponse, Xid};
 
-use super::directory::{BranchEntry, InDoubtTransaction, StoreEntry};
+use super::{
+    ages::FleetAges,
+    directory::{BranchEntry, InDoubtTransaction, StoreEntry},
+};
 
 /// Each open store holds its log's tail in memory, and may take a quarter of the file descriptors.
 const OPEN_STORE_COUNT: usize = 3;
-
-/// What a running node has reported, and its files cannot show.
-pub struct StoreClock {
-    pub time_unix_ms: Option<i64>,
-    /// Unlike the saved horizon, it also holds if the wall clock was slow at an upgrade.
-    pub outcome_horizon_unix_s: i64,
-}
 
 async fn read_stores<T: Send + 'static>(
     paths: &[PathBuf],
@@ -50,11 +46,12 @@ fn collect_responses(
     Ok(responses)
 }
 
-/// `paths` has the backup directory of each of `stores`, and `clocks` its clock at one instant.
+/// `paths` has the backup directory of each of `stores`. `ages` were read within `time_until_cut` before the cut.
 pub async fn assess_in_doubt_transactions(
     stores: &[StoreEntry],
     paths: &[PathBuf],
-    clocks: &[StoreClock],
+    ages: &FleetAges,
+    time_until_cut: Duration,
 ) -> Result<Vec<InDoubtTransaction>> {
     let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
     for (store, xids) in stores.iter().zip(read_stores(paths, OfflineStore::list_in_doubt_xids).await?) {
@@ -68,15 +65,14 @@ pub async fn assess_in_doubt_transactions(
     let xids: Arc<[Xid]> = transactions.values().map(|(xid, _)| xid.clone()).collect();
     let responses = read_stores(paths, move |store| collect_responses(store, &xids)).await?;
     let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
-        let add_clock = |(responses, clock): (&Vec<Arc<GetTransactionResponse>>, &StoreClock)| {
-            let response = GetTransactionResponse::clone(&responses[index]);
-            GetTransactionResponse {
-                time_unix_ms: clock.time_unix_ms,
-                outcome_horizon_unix_s: response.outcome_horizon_unix_s.max(clock.outcome_horizon_unix_s),
-                ..response
-            }
+        let add_ages = |(store_index, responses): (usize, &Vec<Arc<GetTransactionResponse>>)| {
+            ages.add_to_response(
+                store_index,
+                GetTransactionResponse::clone(&responses[index]),
+                time_until_cut,
+            )
         };
-        let responses: Vec<_> = responses.iter().zip(clocks).map(add_clock).collect();
+        let responses: Vec<_> = responses.iter().enumerate().map(add_ages).collect();
         let answers: Vec<_> = stores
             .iter()
             .zip(&responses)

@@ -1,5 +1,6 @@
 //! The fleet forms of `backup` and `restore`. `docs/backup.md` describes them.
 
+mod ages;
 mod backup;
 mod cut_check;
 mod directory;

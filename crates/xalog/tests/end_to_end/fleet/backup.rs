@@ -158,7 +158,7 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         format_id: 1,
         start_id: "r".into(),
         end_id: "s".into(),
-        gap_start_id: Vec::new(),
+        ..Default::default()
     };
     client.release_outcomes(release).await.unwrap();
     wait_until("the outcome has been discarded", async || {

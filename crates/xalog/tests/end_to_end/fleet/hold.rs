@@ -52,7 +52,7 @@ async fn a_hold_delays_votes_commits_and_releases_and_nothing_else() {
                 format_id: 2,
                 start_id: "a".into(),
                 end_id: "b".into(),
-                gap_start_id: Vec::new(),
+                ..Default::default()
             }),
         ];
         let mut responses = requests.map(|request| client.send_request(request));

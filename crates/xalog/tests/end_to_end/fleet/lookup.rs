@@ -203,3 +203,22 @@ async fn check_lookup_during_release(store_count: usize) {
     let report: Value = serde_json::from_str(&lookup.await.unwrap()).unwrap();
     assert_ne!(report["decision"], "rollback", "{report}");
 }
+
+/// Only the wall clock has the age of a vote from before its node's start, and that may have been set back.
+#[tokio::test]
+async fn missing_outcome_is_doubted_once_either_node_has_restarted_since_the_vote() {
+    for restarted_node_index in 0..2 {
+        let mut fleet = Fleet::start(2, &["--outcome-retention=1h"]).await;
+        // A backup adds its own duration to the age of the vote, which must stay below the nodes' running time.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        fleet.prepare_branch("booking", 0).await;
+        let get_results = |fleet: &Fleet| {
+            let report = fleet.run_command(&["transaction", "--json", "1:booking:"]).parse_json();
+            json!([report["decision"], fleet.back_up().parse_json()["undecided_transaction_count"]])
+        };
+        wait_until("no outcome is doubted", async || get_results(&fleet) == json!(["rollback", 0])).await;
+        fleet.cluster.nodes[restarted_node_index].restart().unwrap();
+        fleet.wait_until_ready().await;
+        assert_eq!(get_results(&fleet), json!([null, 1]));
+    }
+}

@@ -4,6 +4,8 @@ mod backup;
 mod cut;
 mod hold;
 mod lookup;
+mod many_jvms;
+mod ordered_ids;
 mod timelines;
 
 use std::{

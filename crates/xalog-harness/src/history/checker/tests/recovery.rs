@@ -50,7 +50,11 @@ fn listing_must_return_the_coordinator_context() {
 fn heuristic_decision_must_be_listed_until_it_is_forgotten() {
     let check_listing = |is_forgotten, is_listed: bool, expected| {
         let mut script = start_with_prepared_branch();
-        let request = CommitRequest { xid: create_xid("x"), heuristic_reason: Some("reason".into()) };
+        let request = CommitRequest {
+            xid: create_xid("x"),
+            heuristic_reason: Some("reason".into()),
+            unless_fenced: false,
+        };
         let response = CommitResponse { state: Committed.into(), heuristic: true };
         script.call(Request::Commit(request), Response::Commit(response));
         if is_forgotten {

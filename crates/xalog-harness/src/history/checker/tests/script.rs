@@ -51,7 +51,7 @@ pub fn create_execute_response(results: Vec<OperationResult>, state: BranchState
 }
 
 pub fn create_commit(name: &str) -> Request {
-    Request::Commit(CommitRequest { xid: create_xid(name), heuristic_reason: None })
+    Request::Commit(CommitRequest { xid: create_xid(name), heuristic_reason: None, unless_fenced: false })
 }
 
 pub fn create_rollback(name: &str) -> Request {
@@ -189,7 +189,7 @@ impl Script {
             format_id: 1,
             start_id: start_id.into(),
             end_id: end_id.into(),
-            gap_start_id: Vec::new(),
+            ..Default::default()
         };
         self.call(Request::ReleaseOutcomes(request), Response::ReleaseOutcomes(ReleaseOutcomesResponse {}))
     }

@@ -145,8 +145,7 @@ impl BatchWriter {
 
     /// The node refuses every later request for a global transaction ID in `[start_id, end_id)`.
     async fn release_range(&self, start_id: Vec<u8>, end_id: Vec<u8>) -> Result<(), ClientError> {
-        let request =
-            ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id, end_id, gap_start_id: Vec::new() };
+        let request = ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id, end_id, ..Default::default() };
         retry_request(self.retry_timeout, || self.client.release_outcomes(request.clone())).await.map(drop)
     }
 }

@@ -1,0 +1,119 @@
+//! A vote under a new XID. `crates/xalog-coordinator/model/rename.pml` checks these rules.
+//!
+//! The vote's record precedes the old XID's outcome, and only an unknown XID can be taken. So if the old XID is
+//! renamed, the new one has that branch's vote and no other's.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use xalog_proto::{BranchState, ErrorCode, ORDERED_FORMAT_ID, Xid};
+
+use crate::{
+    format::{branch_id::BranchId, records::Outcome},
+    node::Node,
+    reads::ReadPriority,
+    request_error::RequestError,
+    state::{
+        branches::{ActiveBranch, BranchLookup, BranchShard},
+        workspace::Workspace,
+    },
+    xa::execute::take_token,
+};
+
+/// The state that a vote reports, and the sequence number that must be durable first.
+pub(super) type VoteResult = Result<(BranchState, u64), RequestError>;
+
+/// A new XID whose state cannot change.
+pub(super) struct RenameTarget<'a> {
+    id: &'a BranchId,
+    lookup: BranchLookup,
+    /// `None` if it is the shard of the old XID.
+    shard: Option<MutexGuard<'a, BranchShard>>,
+}
+
+pub(super) fn parse_new_id(id: &BranchId, new_xid: Option<&Xid>) -> Result<Option<BranchId>, RequestError> {
+    let Some(new_xid) = new_xid else { return Ok(None) };
+    let refuse = |reason: &str| RequestError::from_invalid_argument(format!("new_xid: {reason}"));
+    match BranchId::from_request(Some(new_xid)) {
+        Err(refusal) => Err(refuse(&refusal.error.message)),
+        Ok(new_id) if new_id == *id => Err(refuse("it equals xid")),
+        Ok(_) if new_xid.format_id == ORDERED_FORMAT_ID => Err(refuse("format_id is that of ordered IDs")),
+        Ok(new_id) => Ok(Some(new_id)),
+    }
+}
+
+impl Node {
+    /// Returns the shard of `id`. No shard is held while the outcome of `new_id` is read from the disk.
+    pub(super) async fn lock_for_rename<'a>(
+        self: &'a Arc<Self>,
+        id: &BranchId,
+        new_id: &'a BranchId,
+    ) -> Result<(MutexGuard<'a, BranchShard>, RenameTarget<'a>), RequestError> {
+        let mut earlier_lookup = None;
+        loop {
+            {
+                let (shard, new_shard) = self.state.branches.lock_shard_pair([id, new_id]);
+                if let Some(lookup) =
+                    self.find_state(new_shard.as_ref().unwrap_or(&shard), new_id, earlier_lookup)
+                {
+                    return Ok((shard, RenameTarget { id: new_id, lookup, shard: new_shard }));
+                }
+            }
+            earlier_lookup = Some(Box::pin(self.read_outcome(new_id, &mut ReadPriority::Admitted)).await?);
+        }
+    }
+
+    /// A `Prepare` with `new_xid`, or its repetition.
+    pub(super) async fn prepare_under_new_id(
+        self: &Arc<Self>,
+        id: &BranchId,
+        new_id: &BranchId,
+        token: &[u8],
+        log_vote: impl FnOnce(&mut BranchShard, &ActiveBranch) -> VoteResult,
+    ) -> VoteResult {
+        {
+            let (mut shard, target) = self.lock_for_rename(id, new_id).await?;
+            let lookup = shard.find_branch(id).map(|lookup| self.apply_timeout(&mut shard, lookup));
+            if let Some(BranchLookup::Active(branch)) = lookup {
+                take_token(&branch, token)?;
+                return self.vote_under_new_id(&mut shard, &branch, target, log_vote);
+            }
+        }
+        let check_renamed = |_: &mut BranchShard, lookup| match lookup {
+            BranchLookup::Decided { outcome: Outcome::Renamed, .. } => Ok(()),
+            lookup => Err(self.create_state_error("rename", id, &lookup)),
+        };
+        self.with_branch(id, ReadPriority::Admitted, check_renamed).await?;
+        self.with_branch(new_id, ReadPriority::Admitted, |_, lookup| self.repeat_vote(new_id, lookup)).await
+    }
+
+    /// Moves the locks and writes of `branch` to `target`, and calls `log_vote`, which rolls back the branch that it
+    /// gets if it fails. After any failure, `branch` is rolled back.
+    pub(super) fn vote_under_new_id(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+        mut target: RenameTarget<'_>,
+        log_vote: impl FnOnce(&mut BranchShard, &ActiveBranch) -> VoteResult,
+    ) -> VoteResult {
+        if !matches!(target.lookup, BranchLookup::Unknown) {
+            let message =
+                format!("cannot rename branch {}: new_xid {} is already known", branch.id, target.id);
+            return Err(self.fail_branch(shard, branch, RequestError::new(ErrorCode::DuplicateXid, message)));
+        }
+        let finished_workspace = Workspace { is_finished: true, ..Workspace::default() };
+        let workspace = std::mem::replace(&mut *branch.workspace.lock(), finished_workspace);
+        self.locks.rename_owner(workspace.keys.keys(), &workspace.ranges, &branch.id, target.id);
+        let renamed_branch = ActiveBranch {
+            id: target.id.clone(),
+            client: branch.client.clone(),
+            presence: None,
+            workspace: Mutex::new(workspace),
+            ..*branch
+        };
+        let vote = log_vote(target.shard.as_deref_mut().unwrap_or(shard), &renamed_branch);
+        let outcome = if vote.is_ok() { Outcome::Renamed } else { Outcome::RolledBack };
+        let sequence = self.finish_active(shard, branch, outcome);
+        vote.map(|(state, _)| (state, sequence))
+    }
+}

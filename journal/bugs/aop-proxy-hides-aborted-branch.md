@@ -9,3 +9,4 @@ Scripts: none
 - **Fix:** If that finds no connection, `PostgresBranches` searches up to 1,000 objects of any type, `Optional` and `AtomicReference` included. It checks only a resource that holds an XID of this transaction, because the search can reach other connections. [Other wrappers](opaque-wrapper-hides-aborted-branch.md) still split.
 - **Cost:** Each commit runs that search for each resource that is neither xalog's nor PostgreSQL's. Its time was not measured.
 - **Test:** `DatabaseBranchTest.caughtErrorRollsBackTheBooking` with `enlist-held-database`, and `abortedBranchOfAnotherTransactionDoesNotRollBackTheBooking`.
+- **Later:** This fix and its tests were [replaced](../java-supported-resources.md).

@@ -1,6 +1,6 @@
 # Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly
 
-Status: open
+Status: closed; another vendor's bug
 Scripts: java20/atomikos-concurrent-rollback-only-keeps-thread
 
 - **Found by:** a model tester, on real processes. The tester saw the same with 0.2.0.
@@ -8,4 +8,5 @@ Scripts: java20/atomikos-concurrent-rollback-only-keeps-thread
 - **Cause:** Atomikos's `CompositeTransactionImp` throws if its state handler has changed since the commit read it.
 - **Attempt:** None was built. By reading, it throws before any synchronization or participant is called. The client would have to wrap each of Atomikos's transaction objects, which risks more than this race costs.
 - **Workaround:** Call `rollback()` after that exception.
-- **Test:** `DatabaseBranchTest.knownBugCommitDuringSetRollbackOnlyKeepsTheThreadInItsTransaction`.
+- **Resolution:** The manual lists it.
+- **Test:** `DatabaseBranchTest.rollbackCompletesAnAtomikosCommitThatRacedWithSetRollbackOnly`.

@@ -9,3 +9,4 @@ Scripts: none
 - **Fix:** `GuardedTransaction` accepts a listener of DBCP that Narayana has refused, and the client notifies it after the completion. DBCP therefore enlists the connection, and the statement belongs to the booking.
 - **Not covered:** [An imported transaction](dbcp-registry-commits-after-refusal.md).
 - **Test:** `DatabaseBranchTest.dbcpStatementInAnInterposedSynchronizationRollsBack` and `dbcpStatementInAnInterposedSynchronizationCommits`.
+- **Later:** This fix and its tests were [replaced](../java-supported-resources.md).

@@ -1,6 +1,6 @@
 # With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction
 
-Status: open, in part
+Status: closed; another vendor's bug
 Scripts: none
 
 - **Found by:** a model tester, on real processes, in [an earlier fix](dbcp-rollback-only-commits-database-half.md).
@@ -10,6 +10,7 @@ Scripts: none
 - **Cost:** After `setRollbackOnly`, a second borrow also fails, as it does under Atomikos. The client relies on three method names of DBCP, tested with 10.1.44.
 - **Second fix:** With a registry, another thread's `setRollbackOnly` between the lookup and the registration still had the old effect. Narayana's registry calls a package-private method, so the client does not see that failure. It takes two threads, so once a second thread has marked the transaction or read its status, the lookup fails for a joined connection too. Its cost: an enlisted connection then creates no statement in the rollback-only transaction. Without a registry, the same race let a held connection keep the physical one; the client now [keeps the refused listener](dbcp-in-interposed-synchronization-commits-alone.md).
 - **Other versions:** In one run, the 22 DBCP cases of `DatabaseBranchTest` passed with the unchanged JARs of Commons DBCP 2.9.0 and 2.14.0, behind an adapter from `javax.transaction`. With 2.1.1, which has no registry, the 16 cases without one passed.
-- **Open:** The client cannot subclass a transaction of Atomikos or an imported one of Narayana. There, another thread's `setRollbackOnly` right after the lookup lets a held connection's statement commit alone. In Narayana's imported transaction, so does a statement that is repeated in an interposed synchronization, without a registry. With a registry, a borrow that loses the race still leaks its connection.
+- **Left open by that fix:** The client cannot subclass a transaction of Atomikos or an imported one of Narayana. There, another thread's `setRollbackOnly` right after the lookup lets a held connection's statement commit alone. In Narayana's imported transaction, so does a statement that is repeated in an interposed synchronization, without a registry. With a registry, a borrow that loses the race still leaks its connection.
 - **Options that lost:** Making DBCP ignore the registry's failure would leave the held connection without a listener. Refusing such a pool in the starter misses plain Narayana.
-- **Test:** In `DatabaseBranchTest`, `dbcpCommitsNothingInARollbackOnlyTransaction`, `heldDbcpConnectionDoesNotKeepTheConnectionOfARollbackOnlyTransaction` and `dbcpWithARegistryCommitsNothingAfterAConcurrentSetRollbackOnly`. For the open part, `knownBugDbcpCommitsAloneUnderAtomikosOrInAnImportedTransaction` and `knownBugDbcpWithARegistryLeaksAConnectionAfterAConcurrentSetRollbackOnly`.
+- **Resolution:** DBCP is refused, and its guards are removed. See [the decision](../java-supported-resources.md).
+- **Test:** `DatabaseBranchTest.unsupportedResourceIsRefused`.

@@ -11,3 +11,4 @@ Scripts: none
 - **Not covered:** If DBCP has a `TransactionSynchronizationRegistry`, Narayana refuses its listener before the enlistment. [A later fix](dbcp-registry-commits-after-refusal.md) therefore refuses in the lookup.
 - **Options that lost:** Keeping the transaction active, as [after a timeout](narayana-timeout-commits-database-half.md), would hide the application's own mark from `getStatus()`, which Spring reads. Refusing DBCP in the starter misses plain Narayana. Failing the lookup in every transaction would also fail the cleanup calls of a framework on an enlisted connection.
 - **Test:** `DatabaseBranchTest.dbcpCommitsNothingInARollbackOnlyTransaction` and `XalogAutoConfigurationTest.dbcpConnectionInARollbackOnlyTransactionIsRefused`.
+- **Later:** This fix and its tests were [replaced](../java-supported-resources.md).

@@ -1,6 +1,6 @@
 # With Derby, a statement after the transaction's timeout commits alone
 
-Status: open, in part
+Status: closed; another vendor's bug
 Scripts: java21/derby-timeout-commits-statement-alone
 
 - **Found by:** a model tester, on real processes. 0.2.0 has the bug only under Atomikos.
@@ -9,6 +9,7 @@ Scripts: java21/derby-timeout-commits-statement-alone
 - **Fix:** `GuardedTransaction` passes no timeout to its resources. xalog's resource reads it from the transaction when its branch starts.
 - **Cost:** Under Narayana, a resource that implements XA timeouts keeps its locks until the application completes the transaction, or until its own default timeout.
 - **Option that lost, by reading:** Setting `xaTransactionTimeoutEnabled=false`. The nodes would lose the timeout too, and Narayana may have read that setting before the client starts.
-- **Open:** Atomikos and Narayana's imported transactions still pass the timeout. No fix was attempted, for lack of time. A timeout that is configured in Derby itself probably has the same effect; that was not run.
+- **Left open by that fix:** Atomikos and Narayana's imported transactions still pass the timeout. No fix was attempted, for lack of time. A timeout that is configured in Derby itself probably has the same effect; that was not run.
 - **Workaround:** Under Atomikos, use its own pool.
-- **Test:** In `NarayanaTest`, `otherResourceGetsNoTimeout`, `xalogResourceGetsTheTimeout` and `knownBugOtherResourceGetsTheTimeoutOfAnImportedTransaction`; `AtomikosTest.knownBugOtherResourceGetsTheTimeout`. They check the timeout that a stub receives. Only the script runs Derby.
+- **Resolution:** Derby is refused, and Narayana passes its timeout to every resource again. See [the decision](../java-supported-resources.md).
+- **Test:** `DatabaseBranchTest.unsupportedResourceIsRefused`.

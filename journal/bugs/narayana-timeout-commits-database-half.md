@@ -10,3 +10,4 @@ Scripts: clients11/narayana-timeout-commits-database-half
 - **Cost:** A stuck thread, an inner transaction that waits for the outer one's database lock, and an abandoned suspended or imported transaction keep their database locks until the database's own timeout. An abandoned one also keeps its pooled connection. The nodes still end their branches by themselves. `getStatus()` does not show the timeout, and an `AtomicAction` outside JTA can commit after it. The client uses four more of Narayana's fields, and writes two that are final.
 - **Options that lost:** Marking the transaction as rollback-only through Narayana's `CheckedAction`, the first fix, missed a suspended transaction and [caused a worse split](dbcp-timeout-commits-database-half.md) with DBCP. Replacing the reaper's entry at the transaction's first lookup needs no reflection, but misses a timeout before that lookup. Probing each pool at startup would refuse most pools, miss Agroal 2.8's race, and not cover plain Narayana. Narayana's lookup hook, `ThreadSetup`, does not run in the reaper's rollback of a JTA transaction.
 - **Test:** `DatabaseBranchTest.statementAfterTheTimeoutRollsBack`, `statementAfterTheTimeoutOfASuspendedTransactionRollsBack` and `timeoutRollsBackTheTransactionOfAThreadThatHasEnded`; `XalogAutoConfigurationTest.dbcpStatementFromBeforeTheTimeoutRollsBack`.
+- **Later:** This fix and its tests were [replaced](../java-supported-resources.md).

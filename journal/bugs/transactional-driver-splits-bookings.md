@@ -1,6 +1,6 @@
 # Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction
 
-Status: open, in part
+Status: closed; another vendor's bug
 Scripts: clients19/transactional-driver-splits-bookings
 
 - **Found by:** a model tester, on real processes.
@@ -9,5 +9,6 @@ Scripts: clients19/transactional-driver-splits-bookings
 - **Fix:** The enlistment of such a connection fails, with a message that names the call which registers the modifier. The starter's check therefore refuses that `DataSource` at startup.
 - **Cost:** An application that has never shared a connection needs that call too.
 - **Option that lost, by reading:** If the client registered the modifier at startup, Narayana would read `defaultIsSameRMOverride` before the application may have set it.
-- **Open:** The client cannot subclass an imported transaction. Elsewhere, [other databases](transactional-driver-splits-mysql-bookings.md) are refused too.
-- **Test:** In `DatabaseBranchTest`, `transactionalDriverWithoutAModifierIsRefused`, `transactionalDriverWithAModifierKeepsItsConnection` and `knownBugTransactionalDriverSharesTheConnectionOfAnImportedTransaction`.
+- **Left open by that fix:** The client cannot subclass an imported transaction. Elsewhere, [other databases](transactional-driver-splits-mysql-bookings.md) are refused too.
+- **Resolution:** The driver is refused with a modifier too. JDBC in an imported transaction is not supported. See [the decision](../java-supported-resources.md).
+- **Test:** `DatabaseBranchTest.unsupportedResourceIsRefused`.

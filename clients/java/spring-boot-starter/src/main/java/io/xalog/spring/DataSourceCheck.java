@@ -13,6 +13,7 @@ import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.HierarchicalBeanFactory;
 import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.core.NestedExceptionUtils;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -21,7 +22,7 @@ import org.springframework.util.ClassUtils;
 
 /** Refuses a DataSource that would commit its part of a booking by itself. Its type does not tell, so it is tried. */
 final class DataSourceCheck {
-    private static final String ADVICE = "use an XA pool that enlists in Narayana's transactions, or list it in"
+    private static final String ADVICE = "use Agroal with AgroalIntegration and an XADataSource, or list it in"
             + " xalog.non-transactional-data-sources if no transaction relies on it";
     private static final boolean HAS_SPRING_JDBC = ClassUtils.isPresent(
             "org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource",
@@ -88,8 +89,8 @@ final class DataSourceCheck {
                 Assert.state(resources.stream().noneMatch(DataSourceCheck::isLocalResource), () -> "the DataSource "
                         + beanName + " cannot prepare, because its pool has no XADataSource; " + ADVICE);
             } catch (SQLException exception) {
-                throw new IllegalStateException(
-                        "cannot check that the DataSource " + beanName + " enlists: " + exception, exception);
+                throw new IllegalStateException("cannot enlist the DataSource " + beanName + ": "
+                        + NestedExceptionUtils.getMostSpecificCause(exception), exception);
             }
         });
     }

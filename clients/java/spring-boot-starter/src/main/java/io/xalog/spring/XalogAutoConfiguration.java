@@ -4,22 +4,21 @@ import com.arjuna.ats.arjuna.common.CoreEnvironmentBeanException;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
 import com.arjuna.ats.jta.TransactionManager;
 import com.arjuna.ats.jta.UserTransaction;
-import javax.sql.DataSource;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
-import org.springframework.beans.factory.BeanFactoryUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.jdbc.DataSourceTransactionManagerAutoConfiguration;
+import org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration;
 import org.springframework.boot.autoconfigure.transaction.TransactionAutoConfiguration;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
-import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
@@ -27,31 +26,18 @@ import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.util.Assert;
 
 /** Provides {@link XalogNodes}, {@link RetryTransaction} and, unless the application has one, a JTA manager. */
-@AutoConfiguration(before = TransactionAutoConfiguration.class)
+@AutoConfiguration(before = {TransactionAutoConfiguration.class, HibernateJpaAutoConfiguration.class,
+    DataSourceTransactionManagerAutoConfiguration.class})
 @EnableConfigurationProperties(XalogProperties.class)
 public class XalogAutoConfiguration {
     /** Outside the transaction interceptor, whatever order the application gives that. */
     private static final int RETRY_ORDER = Ordered.HIGHEST_PRECEDENCE + 100;
 
-    @Configuration(proxyBeanMethods = false)
-    @ConditionalOnMissingBean(JtaTransactionManager.class)
-    static class NarayanaConfiguration {
-        @Bean
-        NarayanaLifecycle startNarayana(XalogProperties properties, ListableBeanFactory beans)
-                throws CoreEnvironmentBeanException {
-            String[] sourceNames =
-                    BeanFactoryUtils.beanNamesForTypeIncludingAncestors(beans, DataSource.class, true, false);
-            Assert.state(sourceNames.length == 0,
-                    "a DataSource would commit outside the transactions of xalog's JtaTransactionManager; define a"
-                            + " JtaTransactionManager bean for Narayana that enlists and recovers the DataSource");
-            return NarayanaLifecycle.startNarayana(properties.narayana());
-        }
-
-        @Bean("transactionManager")
-        JtaTransactionManager createTransactionManager(NarayanaLifecycle startedNarayana) {
-            return new JtaTransactionManager(
-                    UserTransaction.userTransaction(), TransactionManager.transactionManager());
-        }
+    @Bean("transactionManager")
+    @ConditionalOnMissingBean
+    JtaTransactionManager createTransactionManager(XalogProperties properties) throws CoreEnvironmentBeanException {
+        NarayanaSetup.applySettings(properties.narayana());
+        return new JtaTransactionManager(UserTransaction.userTransaction(), TransactionManager.transactionManager());
     }
 
     /** Never lazy: recovery has to start even if no request arrives. */

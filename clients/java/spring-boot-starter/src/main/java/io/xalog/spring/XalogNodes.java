@@ -10,14 +10,19 @@ import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.TransactionSystemException;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.util.ReflectionUtils;
 
 /** The nodes under xalog.nodes, by name. They are registered for recovery before any bean can use them. */
 public final class XalogNodes implements AutoCloseable {
     private final Map<String, XalogClient> clients = new TreeMap<>();
+    private final CompletableFuture<Void> closeEvent = new CompletableFuture<>();
     private final JtaTransactionManager manager;
     private final EntityManagerFactoryCheck factoryCheck;
     private final TransactionSynchronizationRegistry registry =
@@ -29,11 +34,28 @@ public final class XalogNodes implements AutoCloseable {
         this.factoryCheck = factoryCheck;
         try {
             nodes.forEach(this::addClient);
-            NarayanaRecoveryHelper.registerClients(clients.values().toArray(new XalogClient[0]));
+            startRecovery();
         } catch (RuntimeException exception) {
             close();
             throw exception;
         }
+    }
+
+    /**
+     * Narayana's recovery thread cannot be stopped safely while another bean or a later context may use it. So it
+     * inherits the daemon status from the registering thread, and another thread keeps the JVM alive until the close.
+     */
+    private void startRecovery() {
+        SimpleAsyncTaskExecutor executor = new SimpleAsyncTaskExecutor("xalog-recovery-");
+        executor.setDaemon(true);
+        XalogClient[] clientArray = clients.values().toArray(new XalogClient[0]);
+        try {
+            executor.submitCompletable(() -> NarayanaRecoveryHelper.registerClients(clientArray)).join();
+        } catch (CompletionException exception) {
+            ReflectionUtils.rethrowRuntimeException(exception.getCause());
+        }
+        executor.setDaemon(false);
+        executor.execute(closeEvent::join);
     }
 
     private void addClient(String name, XalogProperties.Node node) {
@@ -80,7 +102,12 @@ public final class XalogNodes implements AutoCloseable {
 
     @Override
     public void close() {
-        NarayanaRecoveryHelper.finishFirstScan();
-        clients.values().forEach(XalogClient::close);
+        try {
+            NarayanaRecoveryHelper.finishFirstScan();
+            clients.values().forEach(NarayanaRecoveryHelper::unregisterClient);
+            clients.values().forEach(XalogClient::close);
+        } finally {
+            closeEvent.complete(null);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.xalog.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.xalog.testing.HookResource;
+import jakarta.transaction.Transaction;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import javax.transaction.xa.XAResource;
@@ -10,6 +11,7 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration;
 import org.springframework.context.ApplicationContext;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.jta.JtaTransactionManager;
@@ -37,8 +39,17 @@ class BookingApplication {
             boolean isDecided = step.startsWith("commit");
             XAResource crash = isDecided ? new HookResource(null, HookResource.CRASH)
                     : new HookResource(HookResource.CRASH, null);
-            Callable<?> hook = () -> context.getBean(JtaTransactionManager.class)
-                    .getTransactionManager().getTransaction().enlistResource(crash);
+            Callable<?> hook = () -> {
+                Transaction transaction =
+                        context.getBean(JtaTransactionManager.class).getTransactionManager().getTransaction();
+                // A database's branch is in doubt at either step. A second enlistment has no effect.
+                if (isDecided) {
+                    transaction.enlistResource(crash);
+                }
+                context.getBeanProvider(JdbcTemplate.class)
+                        .ifAvailable(database -> database.update("INSERT INTO bookings VALUES ('1')"));
+                return transaction.enlistResource(crash);
+            };
             context.getBean(BookingApplication.class)
                     .bookSlot(step, isDecided ? hook : NO_HOOK, isDecided ? NO_HOOK : hook);
         }
@@ -53,8 +64,7 @@ class BookingApplication {
         }
         if (context.getEnvironment().containsProperty("exit")) {
             SpringApplication.exit(context);
-            System.out.println("non-daemon threads "
-                    + Thread.getAllStackTraces().keySet().stream().filter(thread -> !thread.isDaemon()).toList());
+            System.out.println("result closed");
         }
     }
 

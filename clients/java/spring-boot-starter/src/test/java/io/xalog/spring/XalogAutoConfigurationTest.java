@@ -5,22 +5,22 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.arjuna.ats.arjuna.coordinator.BasicAction;
-import com.arjuna.ats.arjuna.coordinator.TransactionReaper;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.agroal.api.AgroalDataSource;
+import io.agroal.api.configuration.supplier.AgroalDataSourceConfigurationSupplier;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
+import io.xalog.client.narayana.AgroalIntegration;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
 import jakarta.persistence.EntityManagerFactory;
-import jakarta.transaction.RollbackException;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
 import org.springframework.beans.factory.support.DefaultListableBeanFactory;
@@ -61,13 +62,13 @@ import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
-import org.springframework.transaction.support.TransactionTemplate;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class XalogAutoConfigurationTest {
@@ -101,19 +102,29 @@ class XalogAutoConfigurationTest {
         }
     }
 
-    /** Enlists its connections, also without the property "xa". */
-    static class ManagedPool extends OwnManager {
+    /** The manual's pool. Without the property "xa", it enlists local transactions. */
+    static class ManagedPool {
+        @Bean("database")
+        DataSource createDataSource(Environment environment, XalogNodes registeredNodes) throws SQLException {
+            var configuration = new AgroalDataSourceConfigurationSupplier();
+            configuration.connectionPoolConfiguration()
+                    .maxSize(4)
+                    .transactionIntegration(AgroalIntegration.createIntegration())
+                    .connectionFactoryConfiguration()
+                    .connectionProviderClass(environment.containsProperty("xa") ? PGXADataSource.class : Driver.class)
+                    .jdbcUrl(environment.getProperty("url"));
+            return AgroalDataSource.from(configuration);
+        }
+    }
+
+    static class DbcpPool {
         @Bean("database")
         DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
+            PGXADataSource xaSource = new PGXADataSource();
+            xaSource.setUrl(environment.getProperty("url"));
             BasicManagedDataSource pool = new BasicManagedDataSource();
             pool.setTransactionManager(manager.getTransactionManager());
-            pool.setUrl(environment.getProperty("url"));
-            if (environment.containsProperty("xa")) {
-                PGXADataSource xaSource = new PGXADataSource();
-                xaSource.setUrl(pool.getUrl());
-                pool.setXaDataSourceInstance(xaSource);
-                pool.setXADataSource(PGXADataSource.class.getName());
-            }
+            pool.setXaDataSourceInstance(xaSource);
             return pool;
         }
     }
@@ -124,7 +135,7 @@ class XalogAutoConfigurationTest {
      */
     static class Router extends OwnManager {
         @Bean("database")
-        DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
+        DataSource createDataSource(Environment environment, XalogNodes nodes) throws SQLException {
             PGSimpleDataSource plainSource = new PGSimpleDataSource();
             plainSource.setUrl(environment.getProperty("url"));
             AbstractRoutingDataSource router = new AbstractRoutingDataSource() {
@@ -133,7 +144,7 @@ class XalogAutoConfigurationTest {
                     return "xa";
                 }
             };
-            DataSource pool = new ManagedPool().createDataSource(environment, manager);
+            DataSource pool = new ManagedPool().createDataSource(environment, nodes);
             if (environment.containsProperty("plain-default")) {
                 router.setDefaultTargetDataSource(plainSource);
                 router.setTargetDataSources(Map.of("xa", pool));
@@ -319,7 +330,7 @@ class XalogAutoConfigurationTest {
     @CsvSource({"prepare,5,0", "commit,4,100"})
     void restartRecoversWithoutARequest(String step, long freeSlots, long amountDue, @TempDir Path directory)
             throws Exception {
-        List<String> arguments = crashDuringBooking(step, directory);
+        List<String> arguments = crashDuringBooking(step, List.of(), directory);
         try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
             assertCounters(step, freeSlots, amountDue);
             jvm.checkIsAlive();
@@ -328,7 +339,7 @@ class XalogAutoConfigurationTest {
 
     @Test
     void restartThatExitsAtOnceStillDeliversALoggedCommit(@TempDir Path directory) throws Exception {
-        List<String> arguments = crashDuringBooking("commit-and-exit", directory);
+        List<String> arguments = crashDuringBooking("commit-and-exit", List.of(), directory);
         ChildProcess.runCommand(ChildProcess.buildJavaCommand(List.of("-Dexit"), BookingApplication.class, arguments),
                 directory.resolve("stderr"));
         assertCounters("commit-and-exit", 4, 100);
@@ -370,10 +381,12 @@ class XalogAutoConfigurationTest {
     }
 
     /** Returns the arguments that restart the JVM on the same log. */
-    private List<String> crashDuringBooking(String step, Path directory) throws Exception {
+    private List<String> crashDuringBooking(String step, List<String> options, Path directory) throws Exception {
         createSailing(step, 5);
         List<String> arguments = buildJvmArguments(step);
-        try (ChildProcess jvm = startJvm(List.of("-Dcrash=" + step), arguments, directory)) {
+        List<String> crashOptions = new ArrayList<>(options);
+        crashOptions.add("-Dcrash=" + step);
+        try (ChildProcess jvm = startJvm(crashOptions, arguments, directory)) {
             jvm.readUntil("result crashed");
         }
         return arguments;
@@ -401,10 +414,33 @@ class XalogAutoConfigurationTest {
     }
 
     @Test
-    void dataSourceThatWouldNotBeEnlistedStopsTheStartup() {
-        Exception exception = assertThrows(RuntimeException.class,
-                () -> startContextWith(PGSimpleDataSource.class, Map.of()));
-        assertTrue(exception.getMessage().contains("a DataSource would commit outside"), exception.getMessage());
+    void unsupportedPoolStopsTheStartup(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            String message = assertThrows(IllegalStateException.class,
+                    () -> startContextWith(DbcpPool.class, Map.of("url", postgres.getJdbcUrl())).close()).getMessage();
+            assertTrue(message.contains("xalog does not support DBCP") && message.contains("use Agroal"), message);
+        }
+    }
+
+    /** The JVM halts after the prepares, or after the first node's commit. */
+    @ParameterizedTest
+    @CsvSource({"prepare-with-database,0", "commit-with-database,1"})
+    void restartRecoversTheDatabase(String step, long expectedCount, @TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            JdbcTemplate observer = new JdbcTemplate(new DriverManagerDataSource(postgres.getJdbcUrl()));
+            createTable(observer.getDataSource());
+            List<String> options = List.of("-Dspring.main.sources=" + ManagedPool.class.getName(), "-Dxa",
+                    "-Durl=" + postgres.getJdbcUrl(), "-DRecoveryEnvironmentBean.periodicRecoveryPeriod=1",
+                    "-DRecoveryEnvironmentBean.recoveryBackoffPeriod=1", "-DJTAEnvironmentBean.orphanSafetyInterval=1");
+            List<String> arguments = crashDuringBooking(step, options, directory);
+            assertEquals(1, observer.queryForList("TABLE pg_prepared_xacts").size());
+            try (ChildProcess jvm = startJvm(options, arguments, directory)) {
+                waitUntil("no branch is in doubt", () -> observer.queryForList("TABLE pg_prepared_xacts").isEmpty());
+                assertEquals(expectedCount, observer.queryForList("TABLE bookings").size());
+                assertCounters(step, 5 - expectedCount, 100 * expectedCount);
+                jvm.checkIsAlive();
+            }
+        }
     }
 
     @Test
@@ -431,82 +467,10 @@ class XalogAutoConfigurationTest {
         }
     }
 
-    @Test
-    void dbcpConnectionFromAfterTheTimeoutRollsBack(@TempDir Path directory) throws Exception {
-        runWithDbcp(directory, (manager, pool) -> {
-            waitForTimeout();
-            createTable(pool);
-            assertThrows(RollbackException.class, manager::commit);
-            assertEquals(0, pool.getNumActive());
-            assertFalse(hasTable(pool));
-        });
-    }
-
-    @Test
-    void dbcpStatementFromBeforeTheTimeoutRollsBack(@TempDir Path directory) throws Exception {
-        runWithDbcp(directory, (manager, pool) -> {
-            try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
-                waitForTimeout();
-                statement.execute("CREATE TABLE bookings (id text)");
-            }
-            manager.rollback();
-            assertEquals(0, pool.getNumActive());
-            assertFalse(hasTable(pool));
-        });
-    }
-
-    @Test
-    void dbcpConnectionInARollbackOnlyTransactionIsRefused(@TempDir Path directory) throws Exception {
-        runWithDbcp(directory, (manager, pool) -> {
-            // Spring marks the outer transaction when an inner one fails.
-            assertThrows(ArithmeticException.class, () -> new TransactionTemplate(new JtaTransactionManager(manager))
-                    .executeWithoutResult(status -> {
-                        throw new ArithmeticException();
-                    }));
-            assertThrows(SQLException.class, () -> createTable(pool));
-            manager.rollback();
-            assertEquals(0, pool.getNumActive());
-            assertFalse(hasTable(pool));
-        });
-    }
-
     private static void createTable(DataSource pool) throws SQLException {
         try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
             statement.execute("CREATE TABLE bookings (id text)");
         }
-    }
-
-    private static boolean hasTable(DataSource pool) throws SQLException {
-        try (Connection connection = pool.getConnection()) {
-            return connection.getMetaData().getTables(null, null, "bookings", null).next();
-        }
-    }
-
-    private interface PoolAction {
-        void runAction(TransactionManager manager, BasicManagedDataSource pool) throws Exception;
-    }
-
-    /** Calls action in a transaction with a timeout of 10 s. */
-    private void runWithDbcp(Path directory, PoolAction action) throws Exception {
-        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
-                ConfigurableApplicationContext other =
-                        startContextWith(ManagedPool.class, Map.of("url", postgres.getJdbcUrl(), "xa", "true"))) {
-            TransactionManager manager = other.getBean(JtaTransactionManager.class).getTransactionManager();
-            manager.setTransactionTimeout(10);
-            try {
-                manager.begin();
-                action.runAction(manager, other.getBean(BasicManagedDataSource.class));
-            } finally {
-                manager.setTransactionTimeout(0);
-                manager.suspend();
-            }
-        }
-    }
-
-    private static void waitForTimeout() throws Exception {
-        BasicAction action = BasicAction.Current();
-        waitUntil("the reaper has handled the timeout",
-                () -> TransactionReaper.transactionReaper().getTimeout(action) == 0);
     }
 
     @Test
@@ -589,11 +553,14 @@ class XalogAutoConfigurationTest {
         return startJvm(options, buildJvmArguments(identifier), directory);
     }
 
-    @Test
-    void knownBugRecoveryThreadOutlivesAContextWithItsOwnManager(@TempDir Path directory) throws Exception {
-        try (ChildProcess jvm = startClosingJvm(OwnManager.class, directory)) {
-            assertTrue(jvm.readUntil("non-daemon threads ").contains("Periodic Recovery"),
-                    "journal/bugs/starter-leaves-recovery-thread-running.md appears to be fixed");
+    /** The check of ScopedDataSource fails the startup. */
+    @ParameterizedTest
+    @ValueSource(classes = {Object.class, OwnManager.class, ScopedDataSource.class})
+    void jvmExitsAfterItsContextHasClosed(Class<?> beanClass, @TempDir Path directory) throws Exception {
+        try (ChildProcess jvm = startClosingJvm(beanClass, directory)) {
+            List<String> expectedResults = beanClass == ScopedDataSource.class ? List.of() : List.of("closed");
+            assertEquals(expectedResults,
+                    assertTimeoutPreemptively(Duration.ofMinutes(2), () -> jvm.readRemainingLines("result ")));
         }
     }
 
@@ -616,10 +583,10 @@ class XalogAutoConfigurationTest {
         assertEquals(List.of(1L, 1L), runJpaBooking(JpaConfigurations.SpringFactory.class, false, directory));
     }
 
+    /** A documented defect of Hibernate. The starter sees only the factories that are beans. */
     @Test
-    void knownBugBookingLosesItsRowOnceAPrivateFactoryIsClosed(@TempDir Path directory) throws Exception {
-        assertEquals(List.of(1L, 0L), runJpaBooking(JpaConfigurations.PrivateFactory.class, true, directory),
-                "journal/bugs/closed-hibernate-factory-splits-booking.md appears to be fixed");
+    void hibernateSkipsItsFlushOnceAPrivateFactoryIsClosed(@TempDir Path directory) throws Exception {
+        assertEquals(List.of(1L, 0L), runJpaBooking(JpaConfigurations.PrivateFactory.class, true, directory));
     }
 
     /** Destroys a bean before the commit, as the context's close does. Returns the counts of bookings and rows. */

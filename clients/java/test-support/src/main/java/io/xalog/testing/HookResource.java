@@ -23,7 +23,6 @@ public class HookResource implements XAResource, Serializable {
     private final transient Callable<?> prepareHook;
     private final transient Callable<?> commitHook;
     private transient boolean isHeuristicallyCommitted;
-    private transient volatile int timeoutSeconds;
 
     public HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
         this.prepareHook = prepareHook;
@@ -89,12 +88,11 @@ public class HookResource implements XAResource, Serializable {
 
     @Override
     public int getTransactionTimeout() {
-        return timeoutSeconds;
+        return 0;
     }
 
     @Override
     public boolean setTransactionTimeout(int seconds) {
-        timeoutSeconds = seconds;
         return false;
     }
 }

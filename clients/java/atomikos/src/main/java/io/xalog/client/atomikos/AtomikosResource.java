@@ -6,6 +6,7 @@ import com.atomikos.icatch.RecoveryService;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.PendingTransactionRecord;
 import io.xalog.client.XalogClient;
+import io.xalog.client.jdbc.UnsupportedResources;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import javax.transaction.xa.XAResource;
@@ -16,6 +17,7 @@ import javax.transaction.xa.XAResource;
  * IllegalStateException, as does the manager's {@code init()} if it has an unsafe setting.
  */
 public final class AtomikosResource extends XATransactionalResource {
+    static final String SUPPORTED_POOL = "AtomikosDataSourceBean";
     private static final System.Logger LOGGER = System.getLogger(AtomikosResource.class.getName());
 
     private final XalogClient client;
@@ -46,6 +48,13 @@ public final class AtomikosResource extends XATransactionalResource {
                     + " recovery may have deleted the node's decisions; call Configuration.addResource before init()");
         }
         super.setRecoveryService(service);
+    }
+
+    /** Atomikos calls this on every registered resource, for each resource that anything enlists through JTA. */
+    @Override
+    public boolean usesXAResource(XAResource resource) {
+        UnsupportedResources.checkEnlistment(resource, SUPPORTED_POOL);
+        return super.usesXAResource(resource);
     }
 
     /** False keeps the decisions in the log, but also ends Atomikos's scan, which this method then completes. */

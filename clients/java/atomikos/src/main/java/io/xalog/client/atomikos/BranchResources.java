@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
-import javax.transaction.xa.Xid;
 
 /**
  * The XAResource that started each branch of coordinator. Atomikos joins any ended branch on any connection of its
@@ -26,10 +25,6 @@ record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XA
         return (XAResource) PrivateFields.getField(XAResourceTransaction.class, "xaresource", branch);
     }
 
-    static Xid getXid(XAResourceTransaction branch) {
-        return (Xid) PrivateFields.getField(XAResourceTransaction.class, "xid", branch);
-    }
-
     /** Must run in each lookup of the transaction, one of which precedes each of the pool's enlistments. */
     void recordResources() {
         for (Participant participant : List.copyOf(coordinator.getParticipants())) {
@@ -44,7 +39,7 @@ record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XA
         firstResources.forEach((branch, resource) -> {
             // Another database may accept the join, after which the application may close the first connection.
             if (branch.getState() == TxState.LOCALLY_DONE && getResource(branch) != resource
-                    && PostgresBranches.isPostgresBranch(resource, getXid(branch))) {
+                    && PostgresBranches.isPostgresBranch(resource)) {
                 branch.setXAResource(resource);
             }
         });

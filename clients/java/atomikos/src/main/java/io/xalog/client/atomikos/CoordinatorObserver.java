@@ -10,12 +10,14 @@ import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.UnsupportedResources;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.transaction.xa.XAResource;
 
 /** Records each transaction in the log before its first prepare, and rolls it back if its decision is not written. */
 final class CoordinatorObserver implements FSMEnterListener {
@@ -68,7 +70,10 @@ final class CoordinatorObserver implements FSMEnterListener {
     /** Throws IllegalStateException if participant must not commit. */
     static void checkParticipant(Participant participant) {
         if (participant instanceof XAResourceTransaction branch) {
-            PostgresBranches.checkNotAborted(BranchResources.getResource(branch), BranchResources.getXid(branch));
+            XAResource resource = BranchResources.getResource(branch);
+            // Atomikos's own pool does not enlist through JTA, so AtomikosResource has not checked its resource.
+            UnsupportedResources.checkResource(resource, AtomikosResource.SUPPORTED_POOL);
+            PostgresBranches.checkNotAborted(resource);
         }
     }
 

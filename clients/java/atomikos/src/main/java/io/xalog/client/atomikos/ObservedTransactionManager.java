@@ -7,10 +7,6 @@ import com.atomikos.icatch.Propagation;
 import com.atomikos.icatch.SysException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
-import com.atomikos.recovery.TxState;
-import io.xalog.client.jdbc.DbcpCalls;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.transaction.xa.XAException;
@@ -18,8 +14,6 @@ import javax.transaction.xa.XAException;
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
 record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
         CoordinatorObserver observer) implements CompositeTransactionManager {
-    private static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
     static void installListener(CoordinatorObserver observer, Runnable listener) {
         CompositeTransactionManager observed = new ObservedTransactionManager(
@@ -54,18 +48,18 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     @Override
     public CompositeTransaction suspend() {
         CompositeTransaction transaction = manager.getCompositeTransaction();
-        if (transaction != null && WALKER.getCallerClass() == TransactionManagerImp.class) {
-            suspendBranches(transaction);
+        if (transaction != null) {
+            checkSuspension(transaction);
         }
         return manager.suspend();
     }
 
     /**
      * The JTA manager detaches the thread, and then suspends the resources from enlistResource, which they may refuse.
-     * The thread's next statement would commit alone, so that call must fail first. Uses fields, because the getters'
-     * types differ between Atomikos's javax and jakarta builds.
+     * The thread's next statement would commit alone, so this first suspends and resumes them. Uses fields, because
+     * the getters' types differ between Atomikos's javax and jakarta builds.
      */
-    private static void suspendBranches(CompositeTransaction transaction) {
+    private static void checkSuspension(CompositeTransaction transaction) {
         Object jtaManager = PrivateFields.getField(TransactionManagerImp.class, "singleton", null);
         Map<?, ?> jtaTransactions = (Map<?, ?>) PrivateFields.getField(
                 TransactionManagerImp.class, "jtaTransactionToCoreTransactionMap", jtaManager);
@@ -75,43 +69,27 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
         }
         Map<?, ?> branches = jtaTransaction == null ? Map.of() : (Map<?, ?>) PrivateFields.getField(
                 jtaTransaction.getClass(), "xaResourceToResourceTransactionMap_", jtaTransaction);
-        List<XAResourceTransaction> suspendedBranches = new ArrayList<>();
         for (Object value : branches.values()) {
             XAResourceTransaction branch = (XAResourceTransaction) value;
             try {
                 if (!branch.isXaSuspended()) {
                     branch.xaSuspend();
-                    suspendedBranches.add(branch);
+                    branch.xaResume();
                 }
             } catch (XAException | RuntimeException exception) {
-                SysException failure = new SysException("the resource " + branch.getResourceName()
+                if (branch.isXaSuspended()) {
+                    // A statement on its connection would run outside the transaction.
+                    transaction.setRollbackOnly();
+                }
+                throw new SysException("the resource " + branch.getResourceName()
                         + " cannot suspend its branch; for a database, use AtomikosDataSourceBean", exception);
-                resumeBranches(transaction, suspendedBranches, failure);
-                throw failure;
             }
         }
     }
 
-    /** A statement on the connection of a suspended branch would run outside transaction. */
-    private static void resumeBranches(
-            CompositeTransaction transaction, List<XAResourceTransaction> branches, SysException failure) {
-        for (XAResourceTransaction branch : branches) {
-            try {
-                branch.xaResume();
-            } catch (XAException | RuntimeException exception) {
-                failure.addSuppressed(exception);
-                transaction.setRollbackOnly();
-            }
-        }
-    }
-
-    /** DBCP looks up the transaction before it borrows a connection, and before it creates a statement. */
     @Override
     public CompositeTransaction getCompositeTransaction() {
         CompositeTransaction transaction = manager.getCompositeTransaction();
-        if (transaction != null && transaction.getState() == TxState.MARKED_ABORT && DbcpCalls.isCalledByDbcp()) {
-            throw new SysException(DbcpCalls.REFUSAL_MESSAGE);
-        }
         if (transaction != null) {
             observer.findResources(transaction.getCompositeCoordinator().getCoordinatorId())
                     .ifPresent(BranchResources::recordResources);

@@ -85,6 +85,11 @@ public final class DecisionLog implements AutoCloseable {
 
     /** Each manager's name has a file of its own, so JVMs may share a directory, or start from a copy of one. */
     public static Path resolveFile(Path directory, String managerName) {
+        // Path has already replaced the two slashes of a URL by one.
+        if (directory.toString().matches("[A-Za-z][A-Za-z0-9+.-]+:(/.*)?")) {
+            throw new IllegalArgumentException(
+                    "the log directory " + directory + " is a URL; expected a path on a local volume");
+        }
         return directory.resolve("xalog-" + URLEncoder.encode(managerName, UTF_8) + ".decisions").toAbsolutePath();
     }
 

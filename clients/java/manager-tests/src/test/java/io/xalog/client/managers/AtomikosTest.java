@@ -1,7 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.atomikos.icatch.config.Configuration;
@@ -17,12 +15,6 @@ class AtomikosTest extends TransactionManagerTest {
     @Override
     void stopManager() {
         Configuration.shutdown(true);
-    }
-
-    @Test
-    void knownBugOtherResourceGetsTheTimeout() throws Exception {
-        int timeoutSeconds = readOtherResourceTimeout();
-        expectFailure("derby-timeout-commits-statement-alone", () -> assertEquals(0, timeoutSeconds));
     }
 
     /** Atomikos tells its resources only of a transaction's first suspension. */

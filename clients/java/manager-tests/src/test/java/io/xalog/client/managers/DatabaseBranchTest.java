@@ -1,11 +1,14 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
+import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.client.managers.Booking.Participant;
 import jakarta.transaction.Status;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,11 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** PostgreSQL's branch ends while the application still uses it. The default manager is Narayana. */
 class DatabaseBranchTest extends ParticipantsFixture {
     private static final String ROLLBACK = "jakarta.transaction.RollbackException";
-    private static final String AGROAL_RACE_STEPS =
-            "write-node create-racing-agroal-pool catch-agroal-error catch-agroal-error rollback";
-    /** The second insert is in auto-commit mode, and must not run in the suspended transaction's branch. */
-    private static final String DRIVER_STEPS = "write-node borrow-from-driver insert-pooled close-pooled suspend"
-            + " borrow-from-driver insert-pooled close-pooled resume rollback";
 
     private String runSteps(Manager manager, String steps, String urlParameters) throws Exception {
         List<String> arguments =
@@ -38,11 +36,27 @@ class DatabaseBranchTest extends ParticipantsFixture {
                 readCounter(Participant.POSTGRES, DatabaseProcess.KEY));
     }
 
-    @Test
-    void statementAfterTheTimeoutRollsBack() throws Exception {
-        assertContains(ROLLBACK,
-                runSteps("set-short-timeout begin enlist-database write-node wait-for-timeout insert commit"));
+    @ParameterizedTest
+    @ValueSource(strings = {"enlist-database insert wait-for-rollback",
+        "enlist-database insert suspend wait-for-rollback resume",
+        "borrow-from-agroal insert wait-for-rollback", "borrow-from-agroal insert suspend wait-for-rollback resume"})
+    void statementAfterTheTimeoutFails(String steps) throws Exception {
+        assertContains("[" + ROLLBACK, runSteps("create-agroal-pool set-short-timeout begin write-node " + steps
+                + " catch-insert-error catch-borrow-error commit"));
         assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void atomikosCommitsNoStatementAfterTheTimeout() throws Exception {
+        assertContains("[" + ROLLBACK, runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node"
+                + " borrow-from-atomikos insert wait-for-atomikos-timeout insert commit", ""));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"race-timeouts", "race-rollback-only"})
+    void abortAtAnyStepLeavesAllRowsOrNone(String raceStep) throws Exception {
+        assertEquals("ok", runSteps("create-agroal-pool " + raceStep));
     }
 
     @Test
@@ -50,122 +64,64 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals("ok", runSteps("abandon-on-other-thread wait-for-rollback"));
     }
 
-    @Test
-    void statementAfterTheTimeoutOfASuspendedTransactionRollsBack() throws Exception {
-        assertContains(ROLLBACK, runSteps(
-                "set-short-timeout begin enlist-database write-node suspend wait-for-timeout resume insert commit"));
-        assertEquals(List.of(0L, 0L), readCounters());
-    }
-
     @ParameterizedTest
     @CsvSource({
-        "NARAYANA,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
-        "NARAYANA,borrow begin write-node set-rollback-only try-insert-pooled close-pooled",
-        "NARAYANA,begin write-node borrow set-rollback-only insert-pooled close-pooled",
-        "NARAYANA,begin write-node borrow set-rollback-only insert-pooled-in-retries insert-pooled close-pooled",
-        "NARAYANA,set-registry begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
-        "NARAYANA,set-registry borrow begin write-node set-rollback-only try-insert-pooled try-insert-pooled"
-                + " close-pooled",
-        "NARAYANA,set-registry begin write-node borrow set-rollback-only insert-pooled close-pooled",
-        "NARAYANA,import write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
-        "ATOMIKOS,begin write-node set-rollback-only try-borrow+insert-pooled+close-pooled",
-        "ATOMIKOS,borrow begin write-node set-rollback-only try-insert-pooled close-pooled"})
-    void dbcpCommitsNothingInARollbackOnlyTransaction(Manager manager, String steps) throws Exception {
-        String result = runSteps(manager, steps + " rollback assert-pool-idle", "");
-        assertEquals(List.of(0L, 0L), readCounters());
-        assertEquals("ok", result);
-    }
-
-    /** The last insert is in auto-commit mode, while the first transaction's physical connection is in another one. */
-    @ParameterizedTest
-    @ValueSource(strings = {"set-rollback-only", "set-rollback-only-after-lookup"})
-    void heldDbcpConnectionDoesNotKeepTheConnectionOfARollbackOnlyTransaction(String markStep) throws Exception {
-        assertEquals("ok", runSteps("borrow begin enlist-other-pooled " + markStep + " try-insert-pooled rollback"
-                + " begin enlist-other-pooled suspend insert-pooled resume rollback"));
-        assertEquals(List.of(0L, 1L), readCounters());
-    }
-
-    @Test
-    void dbcpWithARegistryCommitsNothingAfterAConcurrentSetRollbackOnly() throws Exception {
-        assertEquals("ok", runSteps("set-registry set-rollback-only-after-lookup borrow begin write-node"
-                + " catch-pooled-error try-insert-pooled set-rollback-only try-insert-pooled rollback"));
-        assertEquals(List.of(0L, 0L), readCounters());
-    }
-
-    @Test
-    void knownBugDbcpWithARegistryLeaksAConnectionAfterAConcurrentSetRollbackOnly() throws Exception {
-        String activeCount = runSteps(
-                "set-registry set-rollback-only-after-lookup begin catch-borrow-error rollback report-active-count");
-        expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(0, Integer.parseInt(activeCount)));
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "ATOMIKOS,borrow begin write-node set-rollback-only-after-lookup try-insert-pooled rollback",
-        "NARAYANA,borrow import write-node set-rollback-only-after-lookup try-insert-pooled rollback",
-        "NARAYANA,borrow import write-node interpose-retry-insert-pooled interpose-set-rollback-only commit-imported"})
-    void knownBugDbcpCommitsAloneUnderAtomikosOrInAnImportedTransaction(Manager manager, String steps)
+        "NARAYANA,begin write-node borrow-from-dbcp,DBCP,Agroal 3.2",
+        "NARAYANA,begin write-node set-rollback-only borrow-from-dbcp,DBCP,Agroal 3.2",
+        "NARAYANA,begin write-node borrow-from-driver,TransactionalDriver,Agroal 3.2",
+        "NARAYANA,create-plain-agroal-pool begin write-node borrow-from-agroal,Agroal,Agroal 3.2",
+        "NARAYANA,begin write-node enlist-h2,H2,PostgreSQL",
+        "NARAYANA,begin write-node enlist-derby,Derby,PostgreSQL",
+        "NARAYANA,begin write-node enlist-proxy,a dynamic proxy,the target",
+        "NARAYANA,begin write-node enlist-other-driver,the direct enlistment,Agroal 3.2",
+        "ATOMIKOS,begin write-node borrow-from-dbcp,DBCP,AtomikosDataSourceBean",
+        "ATOMIKOS,begin write-node enlist-derby,Derby,PostgreSQL",
+        "ATOMIKOS,begin write-node enlist-proxy,a dynamic proxy,the target",
+        "ATOMIKOS,begin write-node enlist-other-driver,the direct enlistment,AtomikosDataSourceBean",
+        "ATOMIKOS,begin write-node borrow-from-atomikos-h2 commit,H2,PostgreSQL"})
+    void unsupportedResourceIsRefused(Manager manager, String steps, String product, String replacement)
             throws Exception {
-        runSteps(manager, steps, "");
-        List<Long> counters = readCounters();
-        expectFailure("dbcp-registry-commits-after-refusal", () -> assertEquals(List.of(0L, 0L), counters));
-        assertEquals(List.of(0L, 1L), counters);
-    }
-
-    @Test
-    void agroalCommitsNothingAfterAFailedEnlistment() throws Exception {
-        assertEquals("ok", runSteps("begin " + AGROAL_RACE_STEPS));
+        String result = runSteps(manager, steps, "");
+        assertContains("xalog does not support " + product, result);
+        assertContains("; use " + replacement, result);
         assertEquals(List.of(0L, 0L), readCounters());
     }
 
     @Test
-    void knownBugAgroalCommitsAloneAfterAFailedEnlistmentInAnImportedTransaction() throws Exception {
-        assertEquals("ok", runSteps("import " + AGROAL_RACE_STEPS));
-        List<Long> counters = readCounters();
-        expectFailure("agroal-concurrent-rollback-only-commits-row", () -> assertEquals(List.of(0L, 0L), counters));
-        assertEquals(List.of(0L, 1L), counters);
-    }
-
-    @Test
-    void transactionalDriverWithoutAModifierIsRefused() throws Exception {
-        assertContains("ModifierFactory.putModifier", runSteps("begin " + DRIVER_STEPS));
+    void importedTransactionWithAnUnsupportedResourceRollsBack() throws Exception {
+        assertContains(ROLLBACK, runSteps("import write-node borrow-from-dbcp insert commit-imported"));
+        assertContains("xalog does not support DBCP", Files.readString(directory.resolve("manager.log")));
         assertEquals(List.of(0L, 0L), readCounters());
     }
 
-    @Test
-    void transactionalDriverWithoutAModifierIsRefusedForAnyVendor() throws Exception {
-        assertContains("ModifierFactory.putModifier",
-                runSteps("begin borrow-opaque-from-driver insert-pooled rollback"));
-    }
-
-    @Test
-    void transactionalDriverWithAModifierKeepsItsConnection() throws Exception {
-        assertEquals("ok", runSteps("register-modifier begin " + DRIVER_STEPS));
-        assertEquals(List.of(0L, 1L), readCounters());
-    }
-
-    @Test
-    void knownBugTransactionalDriverSharesTheConnectionOfAnImportedTransaction() throws Exception {
-        assertEquals("ok", runSteps("import " + DRIVER_STEPS));
-        List<Long> counters = readCounters();
-        expectFailure("transactional-driver-splits-bookings", () -> assertEquals(List.of(0L, 1L), counters));
-        assertEquals(List.of(0L, 0L), counters);
-    }
-
-    @Test
-    void dbcpStatementInAnInterposedSynchronizationRollsBack() throws Exception {
-        assertContains(ROLLBACK,
-                runSteps("borrow begin write-node interpose-retry-insert-pooled interpose-set-rollback-only commit"));
-        assertEquals(List.of(0L, 0L), readCounters());
+    /** The boot class path precedes the JAR that has the real version. */
+    @ParameterizedTest
+    @CsvSource({"2.8,xalog does not support Agroal 2.8", "3.1.1,xalog does not support Agroal 3.1.1", "3.10,ok"})
+    void agroalIsRefusedBeforeItsSupportedVersion(String version, String expectedText) throws Exception {
+        Path metadata = Files.createDirectories(directory.resolve("boot/META-INF/maven/io.agroal/agroal-narayana"));
+        Files.writeString(metadata.resolve("pom.properties"), "version=" + version);
+        jvmOptions.add("-Xbootclasspath/a:" + directory.resolve("boot"));
+        assertContains(expectedText, runSteps("create-agroal-pool begin write-node borrow-from-agroal insert commit"));
+        assertEquals(Collections.nCopies(2, expectedText.equals("ok") ? 1L : 0L), readCounters());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"begin interpose-borrow", "borrow begin", "begin enlist-other-pooled interpose-borrow",
-        "set-registry begin interpose-borrow"})
-    void dbcpStatementInAnInterposedSynchronizationCommits(String steps) throws Exception {
-        assertEquals("ok", runSteps(
-                steps + " write-node interpose-insert-pooled interpose-close-pooled commit assert-pool-idle"));
+    @CsvSource({"NARAYANA,create-agroal-pool begin borrow-from-agroal insert",
+        "NARAYANA,create-agroal-pool begin interpose-borrow-from-agroal interpose-insert",
+        "ATOMIKOS,begin borrow-from-atomikos insert"})
+    void bookingThroughASupportedPoolCommits(Manager manager, String steps) throws Exception {
+        assertEquals("ok", runSteps(manager, steps + " write-node commit", ""));
         assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,create-agroal-pool begin write-node set-rollback-only catch-borrow-error catch-borrow-error",
+        "NARAYANA,create-agroal-pool begin write-node borrow-from-agroal set-rollback-only insert",
+        "NARAYANA,create-agroal-pool borrow-from-agroal begin write-node set-rollback-only catch-creation-error",
+        "ATOMIKOS,begin write-node borrow-from-atomikos set-rollback-only insert"})
+    void supportedPoolCommitsNothingInARollbackOnlyTransaction(Manager manager, String steps) throws Exception {
+        assertEquals("ok", runSteps(manager, steps + " rollback", ""));
+        assertEquals(List.of(0L, 0L), readCounters());
     }
 
     @ParameterizedTest
@@ -175,16 +131,16 @@ class DatabaseBranchTest extends ParticipantsFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"try-force-shutdown", "suspend try-force-shutdown resume"})
+    @ValueSource(strings = {"catch-shutdown-error", "suspend catch-shutdown-error resume"})
     void statementAfterAtomikosShutdownDoesNotCommit(String shutdownSteps) throws Exception {
         String result = runSteps(Manager.ATOMIKOS,
-                "begin write-node " + shutdownSteps + " borrow-from-atomikos insert-pooled commit", "");
+                "begin write-node " + shutdownSteps + " borrow-from-atomikos insert commit", "");
         assertEquals(List.of(0L, 0L), readCounters());
         assertContains("Error in prepare", result);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"commit", "rollback", "try-force-shutdown rollback-after-shutdown"})
+    @ValueSource(strings = {"commit", "rollback", "catch-shutdown-error rollback-after-shutdown"})
     void atomikosShutsDownOnceItsTransactionIsComplete(String completionSteps) throws Exception {
         assertEquals("ok", runSteps(
                 Manager.ATOMIKOS, "begin write-node " + completionSteps + " force-shutdown assert-uninstalled", ""));
@@ -203,8 +159,8 @@ class DatabaseBranchTest extends ParticipantsFixture {
     @CsvSource({"rollback,0,0", "commit,1,2"})
     void statementAfterAFailedSuspendStaysInTheTransaction(String completionStep, long nodeCounter, long rowCount)
             throws Exception {
-        String result = runSteps(Manager.ATOMIKOS, "begin write-node borrow insert-pooled close-pooled"
-                + " catch-suspend-error borrow insert-pooled close-pooled " + completionStep, "");
+        String result = runSteps(Manager.ATOMIKOS, "begin write-node enlist-database insert"
+                + " catch-suspend-error insert " + completionStep, "");
         assertEquals(List.of(nodeCounter, rowCount), readCounters());
         assertEquals("ok", result);
     }
@@ -212,25 +168,16 @@ class DatabaseBranchTest extends ParticipantsFixture {
     @Test
     void failedSuspendOfAnyVendorKeepsEveryBranchActive() throws Exception {
         assertEquals("ok", runSteps(Manager.ATOMIKOS, "begin write-node enlist-suspendable enlist-suspendable"
-                + " catch-suspend-error assert-none-suspended borrow insert-pooled close-pooled commit", ""));
+                + " catch-suspend-error assert-none-suspended borrow-from-atomikos insert commit", ""));
         assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @Test
-    void knownBugCommitDuringSetRollbackOnlyKeepsTheThreadInItsTransaction() throws Exception {
+    void rollbackCompletesAnAtomikosCommitThatRacedWithSetRollbackOnly() throws Exception {
         int status =
                 Integer.parseInt(runSteps(Manager.ATOMIKOS, "begin write-node commit-during-set-rollback-only", ""));
-        expectFailure("atomikos-concurrent-rollback-only-keeps-thread",
-                () -> assertEquals(Status.STATUS_NO_TRANSACTION, status));
         assertEquals(Status.STATUS_MARKED_ROLLBACK, status);
         assertEquals(List.of(0L, 0L), readCounters());
-    }
-
-    @Test
-    void knownBugForcedShutdownDeadlocksWithAFailingCommit() throws Exception {
-        String result = runSteps(Manager.ATOMIKOS, "begin write-node force-shutdown-in-failing-commit", "");
-        expectFailure("atomikos-forced-shutdown-deadlocks", () -> assertEquals("ended", result));
-        assertEquals("deadlocked", result);
     }
 
     @Test
@@ -244,25 +191,16 @@ class DatabaseBranchTest extends ParticipantsFixture {
         "NARAYANA,begin write-node enlist-database insert catch-sql-error commit",
         "NARAYANA,begin write-node enlist-wrapped-database insert catch-sql-error commit",
         "NARAYANA,begin write-node enlist-database insert catch-sql-error-in-last-synchronization commit",
-        "NARAYANA,begin write-node enlist-held-database insert catch-sql-error commit",
+        "NARAYANA,create-agroal-pool begin write-node borrow-from-agroal insert catch-sql-error commit",
         "NARAYANA,begin enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error commit",
-        "NARAYANA,begin enlist-opaque-database insert catch-sql-error write-node commit",
-        "NARAYANA,disable-wrapper-recover begin enlist-opaque-database insert catch-sql-error write-node commit",
-        "NARAYANA,begin write-node enlist-opaque-database insert catch-sql-error commit",
-        "NARAYANA,begin enlist-opaque-database insert catch-sql-error commit",
+        "ATOMIKOS,begin write-node borrow-from-atomikos insert catch-sql-error commit",
         "ATOMIKOS,begin write-node enlist-database insert catch-sql-error commit",
         "ATOMIKOS,begin enlist-database insert catch-sql-error write-node commit"})
     void caughtErrorRollsBackTheBooking(Manager manager, String steps) throws Exception {
         String result = runSteps(manager, steps, "");
         assertEquals(List.of(0L, 0L), readCounters());
         assertContains(ROLLBACK, result);
-    }
-
-    @Test
-    void abortedBranchOfAnotherTransactionDoesNotRollBackTheBooking() throws Exception {
-        assertEquals("ok", runSteps("begin write-node enlist-database-beside-aborted-branch insert commit"));
-        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @ParameterizedTest
@@ -287,31 +225,13 @@ class DatabaseBranchTest extends ParticipantsFixture {
         assertEquals(List.of(0L, 1L), readCounters());
     }
 
+    /** The JVM keeps running, because its exit would release the locks. */
     @ParameterizedTest
-    @ValueSource(strings = {"begin", "disable-wrapper-recover begin"})
-    void bookingBehindAnOpaqueWrapperCommits(String steps) throws Exception {
-        assertEquals("ok", runSteps(steps + " write-node enlist-opaque-database insert commit"));
-        assertEquals(List.of(1L, 1L), readCounters());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"ATOMIKOS,begin", "NARAYANA,disable-wrapper-recover begin"})
-    void knownBugCaughtErrorBehindAnOpaqueWrapperSplitsTheBooking(Manager manager, String steps) throws Exception {
-        runSteps(manager, steps + " write-node enlist-opaque-database insert catch-sql-error commit", "");
-        List<Long> counters = readCounters();
-        expectFailure("opaque-wrapper-hides-aborted-branch", () -> assertEquals(List.of(0L, 0L), counters));
-        assertEquals(List.of(1L, 0L), counters);
-    }
-
-    /** The JVM keeps running, because its exit would release the lock. */
-    @Test
-    void knownBugAbandonedSuspendedTransactionOutlastsItsTimeout() throws Exception {
-        int status = Integer.parseInt(runSteps(
-                "set-short-timeout begin enlist-database insert suspend wait-for-timeout report-status-and-wait"));
-        long lockCount = queryCount("pg_locks JOIN pg_stat_activity USING (pid)"
-                + " WHERE relation = 'increments'::regclass AND state = 'idle in transaction'");
-        expectFailure("abandoned-suspended-transaction-keeps-connection", () -> assertEquals(0, lockCount));
-        assertEquals(Status.STATUS_ACTIVE, status);
+    @ValueSource(strings = {"insert", "insert suspend", "insert catch-blocked-error"})
+    void timeoutReleasesTheLocksOfAStuckTransaction(String steps) throws Exception {
+        assertEquals(Integer.toString(Status.STATUS_ROLLEDBACK), runSteps("create-agroal-pool set-short-timeout begin"
+                + " write-node borrow-from-agroal " + steps + " wait-for-rollback report-status-and-wait"));
+        waitUntil("the table is unlocked", () -> queryCount("pg_locks WHERE relation = 'increments'::regclass") == 0);
         assertEquals(List.of(0L, 0L), readCounters());
     }
 

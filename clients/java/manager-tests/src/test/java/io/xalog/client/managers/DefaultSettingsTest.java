@@ -1,10 +1,12 @@
 package io.xalog.client.managers;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,15 @@ class DefaultSettingsTest extends ApplicationFixture {
         Map<String, String> properties = new HashMap<>(manager.getRequiredProperties("booking"));
         properties.put(property, value);
         assertContains(property, runCommands(startJvm(manager, "jvm", properties), "register init"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,ObjectStoreEnvironmentBean.objectStoreDir", "ATOMIKOS,com.atomikos.icatch.log_base_dir"})
+    void urlIsRefusedAsTheLogDirectory(Manager manager, String property) throws Exception {
+        Map<String, String> properties = new HashMap<>(manager.getRequiredProperties("booking"));
+        properties.put(property, "s3://bucket/log");
+        assertContains("is a URL", runCommands(startJvm(manager, "jvm", properties), "register init"));
+        assertFalse(Files.exists(directory.resolve("jvm/s3:")));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -34,9 +33,6 @@ import jakarta.transaction.Synchronization;
 import jakarta.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLTransactionRollbackException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -50,9 +46,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
-import org.h2.jdbcx.JdbcDataSource;
 import org.jboss.tm.FirstResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -396,11 +390,6 @@ class NarayanaTest extends TransactionManagerTest {
     }
 
     @Test
-    void otherResourceGetsNoTimeout() throws Exception {
-        assertEquals(0, readOtherResourceTimeout());
-    }
-
-    @Test
     void xalogResourceGetsTheTimeout() throws Exception {
         manager.setTransactionTimeout(45);
         manager.begin();
@@ -408,49 +397,6 @@ class NarayanaTest extends TransactionManagerTest {
         XAResource resource = enlistSession(0).getXAResource();
         manager.rollback();
         assertEquals(45, resource.getTransactionTimeout());
-    }
-
-    @Test
-    void knownBugOtherResourceGetsTheTimeoutOfAnImportedTransaction() throws Exception {
-        HookResource resource = new HookResource(null, null);
-        var subordinate = SubordinationManager.getTransactionImporter().importTransaction(new XidImple(new Uid()), 45);
-        assertTrue(subordinate.enlistResource(resource));
-        subordinate.doRollback();
-        expectFailure("derby-timeout-commits-statement-alone", () -> assertEquals(0, resource.getTransactionTimeout()));
-    }
-
-    /** H2 selects the younger transaction as the victim, which is the booking. */
-    @Test
-    void knownBugCaughtH2DeadlockSplitsTheBooking() throws Exception {
-        JdbcDataSource source = new JdbcDataSource();
-        source.setURL("jdbc:h2:mem:deadlock;LOCK_TIMEOUT=60000");
-        XAConnection branch = source.getXAConnection();
-        try (Connection other = source.getConnection(); Statement otherStatement = other.createStatement()) {
-            otherStatement.execute("CREATE TABLE slots (id INT PRIMARY KEY); INSERT INTO slots VALUES (1), (2)");
-            other.setAutoCommit(false);
-            otherStatement.execute("DELETE FROM slots WHERE id = 2");
-            Statement statement = branch.getConnection().createStatement();
-            manager.begin();
-            enlistSession(0).add(key, 1);
-            manager.getTransaction().enlistResource(branch.getXAResource());
-            statement.execute("DELETE FROM slots WHERE id = 1");
-            FutureTask<Boolean> conflict =
-                    new FutureTask<>(() -> otherStatement.execute("DELETE FROM slots WHERE id = 1"));
-            new Thread(conflict).start();
-            waitUntil("the other transaction waits for row 1", () -> statement.executeQuery(
-                    "SELECT 1 FROM information_schema.sessions WHERE blocker_id IS NOT NULL").next());
-            assertThrows(SQLTransactionRollbackException.class,
-                    () -> statement.execute("DELETE FROM slots WHERE id = 2"));
-            manager.commit();
-            conflict.get();
-            other.rollback();
-            assertEquals(List.of(1L, 0L), readCounters(key));
-            boolean hasDeletedRow = otherStatement.executeQuery("SELECT 1 FROM slots WHERE id = 1").next();
-            expectFailure("h2-caught-deadlock-splits-booking", () -> assertFalse(hasDeletedRow));
-        } finally {
-            manager.suspend();
-            branch.close();
-        }
     }
 
     /** Otherwise a transaction that reads the writer's key and writes the reader's key could commit too. */

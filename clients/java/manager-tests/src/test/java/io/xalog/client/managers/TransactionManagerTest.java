@@ -101,17 +101,6 @@ abstract class TransactionManagerTest {
         return session;
     }
 
-    /** The timeout that a resource other than xalog's gets in a transaction with a timeout of 10 s. */
-    int readOtherResourceTimeout() throws Exception {
-        HookResource resource = new HookResource(null, null);
-        manager.setTransactionTimeout(10);
-        manager.begin();
-        manager.setTransactionTimeout(0);
-        assertTrue(manager.getTransaction().enlistResource(resource));
-        manager.rollback();
-        return resource.getTransactionTimeout();
-    }
-
     List<Long> readCounters(byte[] counterKey) {
         return clients.stream()
                 .map(client -> client.get(counterKey))

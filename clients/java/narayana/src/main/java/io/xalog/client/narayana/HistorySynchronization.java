@@ -40,7 +40,6 @@ final class HistorySynchronization implements Synchronization {
         try {
             if (BasicAction.Current() instanceof TwoPhaseCoordinator coordinator) {
                 addSynchronization(history, coordinator);
-                GuardedTransaction.checkLookup(coordinator);
             }
         } finally {
             IS_OBSERVING.set(false);
@@ -66,8 +65,12 @@ final class HistorySynchronization implements Synchronization {
         if (mayBeFollowed && tryRegisterLast()) {
             return;
         }
-        TimeoutCheck.checkNotTimedOut(coordinator);
-        transaction.getResources().forEach((resource, info) -> PostgresBranches.checkNotAborted(resource, info.xid()));
+        transaction.getResources().forEach((resource, info) -> {
+            if (!(transaction instanceof GuardedTransaction)) {
+                EnlistmentCheck.checkEnlistment(resource, null);
+            }
+            PostgresBranches.checkNotAborted(resource);
+        });
         try {
             // A single resource commits in one phase, and must not depend on the log.
             if (transaction.getResources().size() > 1 || mayBeFollowed) {
@@ -95,8 +98,5 @@ final class HistorySynchronization implements Synchronization {
 
     @Override
     public void afterCompletion(int status) {
-        if (transaction instanceof GuardedTransaction guarded) {
-            guarded.getDbcpListeners().notifyListeners(status);
-        }
     }
 }

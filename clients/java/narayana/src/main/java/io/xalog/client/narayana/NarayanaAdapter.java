@@ -34,10 +34,13 @@ final class NarayanaAdapter extends ManagerAdapter {
             // Narayana runs this whenever a thread looks up its transaction, as it must to use, suspend or end it.
             ThreadActionData.addSetup(instance::reportCurrentTransaction);
             NewTransaction.installListener(ManagerAdapter::reportNewTransaction);
-            TimeoutCheck.installCheck();
             GuardedTransaction.installListener();
         }
         return instance;
+    }
+
+    static synchronized boolean isInstalled() {
+        return instance != null;
     }
 
     /** The rule of XARecoveryModule, without its orphanSafetyInterval. The caller weighs the ProcessHistory. */
@@ -95,11 +98,6 @@ final class NarayanaAdapter extends ManagerAdapter {
         return transaction instanceof GuardedTransaction
                 && !hasOtherResources.getAsBoolean()
                 && DeferralCheck.tryAddSender(transaction, hasOtherResources, sender);
-    }
-
-    @Override
-    protected int findTimeoutSeconds(Xid xid) {
-        return findTransaction(xid) instanceof GuardedTransaction guarded ? guarded.getResourceTimeoutSeconds() : 0;
     }
 
     private static TransactionImple findTransaction(Xid xid) {

@@ -7,6 +7,8 @@ import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
 import io.xalog.client.XalogClient;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -16,12 +18,13 @@ import javax.transaction.xa.XAResource;
 public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
     private static final int FIRST_SCAN_BACKOFF_SECONDS = 2;
     private static final int FIRST_SCAN_TIMEOUT_SECONDS = 10;
+    private static final Map<XalogClient, NarayanaRecoveryHelper> HELPERS = new ConcurrentHashMap<>();
 
     /** Opens when the scan that the latest registerClients started has ended. */
     private static volatile CountDownLatch firstScanEnd = new CountDownLatch(0);
     private static volatile boolean isStopping;
 
-    private final XAResource resource;
+    private volatile XAResource[] resources;
 
     /**
      * Also starts to resolve the branches that an earlier run of this JVM left undecided.
@@ -29,7 +32,8 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
      * @throws IllegalStateException if Narayana has an unsafe setting, which the message names
      */
     public NarayanaRecoveryHelper(XalogClient client) {
-        resource = NarayanaAdapter.getInstance().startRecovery(client, null);
+        resources = new XAResource[] {NarayanaAdapter.getInstance().startRecovery(client, null)};
+        HELPERS.put(client, this);
     }
 
     /**
@@ -76,6 +80,15 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         }
     }
 
+    /** Excludes client from the later scans, for a JVM that closes it and keeps running. */
+    public static void unregisterClient(XalogClient client) {
+        NarayanaRecoveryHelper helper = HELPERS.remove(client);
+        if (helper != null) {
+            // Removing the helper would wait for a running scan.
+            helper.resources = new XAResource[0];
+        }
+    }
+
     /** For the resources that the application registered too late for the shortened scan. */
     private static void repeatScan(RecoveryManager manager) {
         try {
@@ -87,7 +100,7 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         }
     }
 
-    private static XARecoveryModule findRecoveryModule(RecoveryManager manager) {
+    static XARecoveryModule findRecoveryModule(RecoveryManager manager) {
         return manager.getModules().stream()
                 .filter(XARecoveryModule.class::isInstance)
                 .map(XARecoveryModule.class::cast)
@@ -103,6 +116,6 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
 
     @Override
     public XAResource[] getXAResources() {
-        return new XAResource[] {resource};
+        return resources.clone();
     }
 }

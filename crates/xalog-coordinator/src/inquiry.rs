@@ -113,6 +113,10 @@ impl Answer {
         }
     }
 
+    pub fn is_prepared(self) -> bool {
+        self.is_listed && self.evidence == Evidence::Inconclusive
+    }
+
     /// Whether the store may have shown the manager's decision, and no longer does.
     pub fn may_hide_decision(self) -> bool {
         self.may_have_lost_records || self.evidence == Evidence::Released

@@ -25,6 +25,11 @@ pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
     }
 }
 
+/// The commit of an unmarked transaction, until a participant has committed.
+pub(crate) fn build_conditional_commit(xid: Xid) -> Request {
+    Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None, unless_fenced: true })
+}
+
 /// A final response to a decision.
 #[derive(PartialEq)]
 pub(crate) enum Acknowledgement {

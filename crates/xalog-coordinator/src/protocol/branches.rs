@@ -14,7 +14,9 @@ use crate::{
     Coordinator, Decision, TransactionError,
     branch_handle::{BranchHandle, BranchStatus},
     id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
-    messages::{build_decision_request, create_unexpected_response_error, send_probe},
+    messages::{
+        build_conditional_commit, build_decision_request, create_unexpected_response_error, send_probe,
+    },
     one_sync::excludes_vote,
     protocol::key_order::KeyOrder,
     scheduling::admission::Admission,
@@ -152,7 +154,11 @@ impl BranchSet {
     /// Sends `decision` to every open branch. From now on, only those requests' responses are received.
     pub fn send_decision(&mut self, decision: Decision) {
         self.responses.discard_responses();
-        let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
+        let xid = self.coordinator.get_id().encode_xid(self.id);
+        let request = match decision {
+            Decision::Commit if !self.is_marked => build_conditional_commit(xid),
+            _ => build_decision_request(decision, xid),
+        };
         for handle_index in 0..self.handles.len() {
             if self.handles[handle_index].status == BranchStatus::Open {
                 self.send_request(handle_index, &request);

@@ -15,6 +15,7 @@ use crate::{
     decision_log::Record,
     messages::{Acknowledgement, build_decision_request},
     protocol::branches::BranchSet,
+    recovery::resolution::Resolution,
     table::{Participant, Phase, Progress},
     tuning::OUTCOME_QUERY_INTERVAL,
 };
@@ -106,7 +107,7 @@ impl PreparedTransaction {
     /// Syncs the decision, sends it, and returns as [`DecidedTransaction::deliver`] does.
     /// If the future is dropped after its first poll, the commit continues in the background.
     pub async fn commit(self) -> Result<Delivery, TransactionError> {
-        self.log_commit().await?.deliver().await
+        self.decide_commit().await?.deliver().await
     }
 
     pub async fn rollback(self) -> Result<Delivery, TransactionError> {
@@ -119,9 +120,16 @@ impl PreparedTransaction {
         self.0.keeps_entry = true;
     }
 
-    /// The first half of `commit`: the decision is durable, and nothing has been sent. Until
-    /// [`DecidedTransaction::deliver`] succeeds, the decision log has its only copy.
+    /// The first half of `commit`, for fault tests. A copy of the log can still roll the transaction back.
+    #[cfg(feature = "testing")]
+    #[doc(hidden)]
     pub async fn log_commit(self) -> Result<DecidedTransaction, TransactionError> {
+        self.decide_commit().await
+    }
+
+    /// An unmarked commit is then durable and not sent. It must not be reported before its delivery, because the
+    /// decision log has its only copy.
+    pub(crate) async fn decide_commit(self) -> Result<DecidedTransaction, TransactionError> {
         let mut branch_set = self.0;
         if !branch_set.is_marked && !branch_set.coordinator.get_shared().can_log_commits() {
             return Err(TransactionError::Closed);
@@ -259,6 +267,7 @@ impl CommitDelivery {
         let (shared, id) = (self.branch_set.coordinator.get_shared(), self.branch_set.id);
         let (sender, receiver) = oneshot::channel();
         let mut shard = shared.table.lock_shard(id);
+        let writer_count = shard.entries[&id].list_pending_stores().count();
         for (index, handle) in self.branch_set.handles.iter().enumerate() {
             if handle.status == BranchStatus::Finished {
                 shard.record_progress(id, self.branch_set.get_store(index).key, Progress::Done);
@@ -266,7 +275,12 @@ impl CommitDelivery {
         }
         if let Some(entry) = shard.entries.get_mut(&id) {
             entry.waiter = Some(sender);
-            entry.list_pending_stores().for_each(|store| shared.stores.enqueue_transaction(store, id));
+            // A store's queue sends commits without a condition, so one participant must have accepted the commit.
+            if self.branch_set.is_marked || entry.list_pending_stores().count() < writer_count {
+                entry.list_pending_stores().for_each(|store| shared.stores.enqueue_transaction(store, id));
+            } else {
+                shared.queue_resolution(id, Resolution::LoggedCommit(entry.list_pending_stores().collect()));
+            }
         }
         receiver
     }

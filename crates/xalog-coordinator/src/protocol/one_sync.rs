@@ -49,13 +49,14 @@ pub(crate) fn call_store(
     })
 }
 
-/// What the response to a conditional rollback shows. A vote in it is final: the owner can no longer withdraw it.
-fn extract_answer(result: &ResponseResult) -> Option<Answer> {
+/// What the response to a conditional decision shows. A prepared branch in it is fenced.
+pub(crate) fn extract_answer(result: &ResponseResult) -> Option<Answer> {
     if let Some(answer) = result.as_ref().err().and_then(Answer::from_discarded_outcome) {
         return Some(answer);
     }
     let (state, is_heuristic) = match result {
         Ok(Response::Rollback(response)) => (response.state(), response.heuristic),
+        Ok(Response::Commit(response)) => (response.state(), response.heuristic),
         Err(ClientError::Node(error)) => (error.state(), error.heuristic),
         _ => return None,
     };
@@ -163,8 +164,7 @@ impl MarkedTransaction {
                 answers.push(async move {
                     let probe = probe.await.ok_or(MissingAnswer::Unanswered)?;
                     // A fence would keep a live owner from rolling back for as long as a sibling is unreachable.
-                    let is_prepared = probe.is_listed && probe.evidence == Evidence::Inconclusive;
-                    if is_prepared && !has_seen_release && !may_commit.await {
+                    if probe.is_prepared() && !has_seen_release && !may_commit.await {
                         return Err(MissingAnswer::Withheld);
                     }
                     self.ask_voter(transport, voter, probe).await.ok_or(MissingAnswer::Unanswered)

@@ -34,13 +34,16 @@ impl Shared {
     /// Queues a `decision` that the participants' answers have proved. The caller holds the lock of `entry`.
     pub fn start_delivery(&self, id: TransactionId, entry: &mut Entry, decision: Decision) {
         entry.participants.retain(|participant| !self.stores.retired_keys.contains(&participant.store));
-        for participant in &mut entry.participants {
+        let is_logged = matches!(entry.phase, Phase::Committing { .. });
+        for participant in
+            entry.participants.iter_mut().filter(|each| !is_logged || each.progress != Progress::Done)
+        {
             // One that has not answered may have the transaction queued already; a second request is harmless.
             participant.progress = Progress::Pending;
             self.stores.enqueue_transaction(participant.store, id);
         }
         // The answers are durable evidence, so delivery need not wait for these records.
-        match (decision, matches!(entry.phase, Phase::Committing { .. })) {
+        match (decision, is_logged) {
             (Decision::Commit, false) => {
                 _ = self.append_record(&Record::from_participants(id, &entry.participants))
             }
@@ -50,6 +53,7 @@ impl Shared {
             _ => {}
         }
         entry.phase = match decision {
+            Decision::Commit if is_logged => entry.phase,
             Decision::Commit => Phase::Committing { log_sequence: 0 },
             Decision::Rollback => Phase::RollingBack,
         };

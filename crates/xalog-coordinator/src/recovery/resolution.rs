@@ -2,15 +2,15 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{StreamExt, future::BoxFuture, stream};
 use tokio::{sync::mpsc, time::sleep};
-use xalog_proto::{GetBranchRequest, Request};
+use xalog_proto::{GetBranchRequest, Request, RollbackCondition, RollbackRequest};
 
 use crate::{
     Decision, StoreKey,
     id::TransactionId,
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
-    one_sync::{MarkedTransaction, ResponseResult, call_store},
+    one_sync::{MarkedTransaction, ResponseResult, call_store, extract_answer},
     shared::Shared,
     table::{Entry, Participant, Phase, Progress},
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
@@ -18,9 +18,9 @@ use crate::{
 
 pub(crate) enum Resolution {
     Marked(MarkedTransaction),
-    /// Of an earlier epoch, with its participants. The session fence keeps their answers from changing.
+    /// Of an earlier epoch, with its participants.
     Unmarked(Vec<StoreKey>),
-    /// Of an earlier epoch too. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
+    /// Without an acknowledgement in this epoch. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
     LoggedCommit(Vec<StoreKey>),
 }
 
@@ -44,10 +44,15 @@ impl Shared {
             Resolution::LoggedCommit(_) => Phase::Committing { log_sequence: 0 },
             _ => Phase::Resolving { is_unprovable: false },
         };
+        self.queue_resolution(id, resolution);
+        Entry::new(phase, participants)
+    }
+
+    /// The caller holds the lock of the transaction's shard.
+    pub fn queue_resolution(&self, id: TransactionId, resolution: Resolution) {
         self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
         // After `close`, the next epoch finds the branches.
         let _ = self.resolution_sender.send((id, resolution));
-        Entry::new(phase, participants)
     }
 
     pub(super) fn get_branch(
@@ -58,25 +63,45 @@ impl Shared {
         call_store(self, store, Request::GetBranch(GetBranchRequest { xid: Some(self.id.encode_xid(id)) }))
     }
 
+    /// With `should_fence`, the answer is final: the branch can neither vote nor be the first to commit.
+    async fn ask_participant(
+        &self,
+        id: TransactionId,
+        store: StoreKey,
+        should_fence: bool,
+    ) -> Option<Answer> {
+        let mut answer = Answer::from_branch_result(self.get_branch(id, store).await)?;
+        answer.may_have_lost_records |= answer.evidence == Evidence::NotVoted && id.can_outcome_expire();
+        if !should_fence || !(answer.is_prepared() || answer.evidence == Evidence::NotVoted) {
+            return Some(answer);
+        }
+        let (xid, condition) = (Some(self.id.encode_xid(id)), RollbackCondition::UnlessVoted.into());
+        let request = Request::Rollback(RollbackRequest { xid, condition, ..Default::default() });
+        let final_answer = extract_answer(&call_store(self, store, request).await)?;
+        Some(Answer { may_have_lost_records: answer.may_have_lost_records, ..final_answer })
+    }
+
     async fn find_unmarked_decision(
         &self,
         id: TransactionId,
         stores: &[StoreKey],
     ) -> Result<Decision, Undecided> {
-        let ask_store = |&store: &StoreKey| {
-            self.get_branch(id, store).map(move |result| {
-                let mut answer = Answer::from_branch_result(result).ok_or(MissingAnswer::Unanswered)?;
-                answer.may_have_lost_records |=
-                    answer.evidence == Evidence::NotVoted && id.can_outcome_expire();
-                Ok(answer)
-            })
-        };
         let commit_rule = if self.epochs.contains_epoch(id.epoch) {
             CommitRule::LogWithoutCommit
         } else {
             CommitRule::LostLog
         };
-        collect_decision(commit_rule, stores, |_| stores.iter().map(ask_store).collect()).await
+        let ask_participants = |should_fence| {
+            let ask_store = move |&store: &StoreKey| async move {
+                self.ask_participant(id, store, should_fence).await.ok_or(MissingAnswer::Unanswered)
+            };
+            collect_decision(commit_rule, stores, move |_| stores.iter().map(ask_store).collect())
+        };
+        // Another copy of the log may have the commit. Fences would defeat it even if this copy decides nothing.
+        match ask_participants(false).await? {
+            Decision::Commit => Ok(Decision::Commit),
+            Decision::Rollback => ask_participants(true).await,
+        }
     }
 
     fn is_store_down(&self, key: StoreKey) -> bool {

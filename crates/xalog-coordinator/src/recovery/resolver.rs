@@ -6,7 +6,11 @@
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use foldhash::HashSet;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, try_join_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{MissedTickBehavior, interval};
 use xalog_client::{Client, ClientError};
 use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
@@ -34,15 +38,14 @@ pub async fn list_marked_transactions(
     min_age: Duration,
     resolver_group: u64,
 ) -> Result<Vec<MarkedTransaction>, ClientError> {
-    let mut transactions = Vec::new();
-    for format_id in MARKED_FORMAT_IDS {
+    let list_transactions = |format_id| async move {
         let filter = Some(BranchFilter {
             format_id,
             coordinator_context_prefix: vec![MARKED_CONTEXT_VERSION],
             min_age_ms: min_age.as_millis().try_into().unwrap_or(u32::MAX),
             resolver_group,
         });
-        let mut page_token = Vec::new();
+        let (mut transactions, mut page_token) = (Vec::new(), Vec::new());
         loop {
             let request =
                 Request::Recover(RecoverRequest { page_size: 0, page_token, filter: filter.clone() });
@@ -54,11 +57,12 @@ pub async fn list_marked_transactions(
             }));
             page_token = page.next_page_token;
             if page_token.is_empty() {
-                break;
+                return Ok::<_, ClientError>(transactions);
             }
         }
-    }
-    Ok(transactions)
+    };
+    // Requests that are sent together wake the node once.
+    Ok(try_join_all(MARKED_FORMAT_IDS.map(list_transactions)).await?.into_iter().flatten().collect())
 }
 
 /// Resolves the transactions of every coordinator but `excluded_owner`, once a branch has been prepared

@@ -1,6 +1,7 @@
 //! The coordinator against real nodes on real sockets, all in this process.
 //! `crates/xalog/tests/coordinator/` has the tests that kill processes.
 
+mod assumptions;
 mod cluster;
 mod contention;
 mod evidence;
@@ -9,7 +10,6 @@ mod log_faults;
 mod lost_epochs;
 mod old_disks;
 mod one_sync;
-mod open_bugs;
 mod overload;
 mod pins;
 mod proxy;

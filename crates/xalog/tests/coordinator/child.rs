@@ -119,7 +119,10 @@ async fn run_stepped_booking(coordinator: Coordinator, key: &str) {
     report_step(Step::Prepared, &xid);
     let decided = prepared.log_commit().await.unwrap();
     report_step(Step::Logged, &xid);
-    report_step(Step::Delivered, format!("{:?}", decided.deliver().await.unwrap()));
+    report_step(
+        Step::Delivered,
+        decided.deliver().await.map_or_else(|error| format!("{error:?}"), |delivery| format!("{delivery:?}")),
+    );
 }
 
 /// Reports the key of each committed booking.

@@ -1,6 +1,7 @@
 //! The coordinator and `xalog resolve` with real processes that are killed at each protocol step.
 
 mod child;
+mod log_copies;
 mod operator;
 mod takeover;
 

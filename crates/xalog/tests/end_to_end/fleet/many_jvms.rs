@@ -12,6 +12,16 @@ use xalog_proto::{ORDERED_FORMAT_ID, ReleaseOutcomesRequest};
 
 use super::{ordered_ids::create_ordered_id, *};
 
+/// With the default options. `XALOG_BINARY` may name an optimized build.
+async fn start_node() -> Fleet {
+    let (directory, executable) =
+        (create_directory(), std::env::var("XALOG_BINARY").unwrap_or(EXECUTABLE.into()));
+    let cluster = LocalCluster::start(&ClusterOptions::new(executable, directory.path(), 1)).unwrap();
+    let fleet = Fleet { cluster, directory };
+    fleet.wait_until_ready().await;
+    fleet
+}
+
 /// Leaves a released range and an outcome. Returns the time of its three requests.
 async fn run_short_lived_jvm(client: &Client, jvm_index: u32) -> Duration {
     let (start_time, id) = (Instant::now(), create_ordered_id(jvm_index.into()));
@@ -31,7 +41,7 @@ async fn run_short_lived_jvm(client: &Client, jvm_index: u32) -> Duration {
 #[ignore = "a measurement of 20 minutes"]
 async fn no_request_of_300_000_short_lived_jvms_is_refused() {
     const ROUND_JVM_COUNT: u32 = 30_000;
-    let fleet = Fleet::start(1, &[]).await;
+    let fleet = start_node().await;
     let (client, node) = (fleet.create_client(0), &fleet.cluster.nodes[0]);
     for round in 0..10 {
         let start_time = Instant::now();
@@ -44,6 +54,9 @@ async fn no_request_of_300_000_short_lived_jvms_is_refused() {
         let [median, p99] = [50, 99].map(|percentile| durations[durations.len() * percentile / 100]);
         let usage = ProcessUsage::measure(node.get_process_id().unwrap()).unwrap();
         let status = run_xalog(&["status", "--json", "--endpoint", &node.get_endpoint()]).parse_json();
+        let status = ["released_ranges", "log_bytes", "index_bytes"]
+            .map(|name| format!("{name} {}", status[name]))
+            .join(", ");
         println!(
             "{} JVMs: median {median:?}, p99 {p99:?}, {usage:?}, {status}",
             (round + 1) * ROUND_JVM_COUNT
@@ -55,7 +68,7 @@ async fn no_request_of_300_000_short_lived_jvms_is_refused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement of a minute"]
 async fn polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unconfigured() {
-    let fleet = Fleet::start(1, &[]).await;
+    let fleet = start_node().await;
     let (client, endpoints) = (fleet.create_client(0), fleet.cluster.get_endpoints());
     let point = client.get_store_info(Default::default()).await.unwrap().point.unwrap();
     let voters = [point.store_id.try_into().unwrap(), [1; 16]].map(|store_id| Voter {

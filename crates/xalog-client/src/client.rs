@@ -229,9 +229,19 @@ impl Client {
 
     /// Reads the committed value of one key.
     pub async fn read_value(&self, key: impl Into<Vec<u8>>) -> Result<Option<Vec<u8>>, ClientError> {
-        let request = ReadRequest { operations: vec![crate::operation::get(key)], lock_timeout_ms: None };
+        Ok(self.run_read(crate::operation::get(key), None).await?.value)
+    }
+
+    /// Runs one get or one page of a scan, outside any branch. The node's default `lock_timeout` is 1 s.
+    pub async fn run_read(
+        &self,
+        operation: Operation,
+        lock_timeout: Option<Duration>,
+    ) -> Result<OperationResult, ClientError> {
+        let lock_timeout_ms = lock_timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u32::MAX));
+        let request = ReadRequest { operations: vec![operation], lock_timeout_ms };
         let mut response = self.resend_after_failover(|| self.read(request.clone())).await?;
-        Ok(response.results.pop().and_then(|result| result.value))
+        response.results.pop().ok_or_else(|| create_malformed_response_error("the response has no result"))
     }
 
     /// Like [`Self::send_request`], but `responses` returns the response, with `tag`.

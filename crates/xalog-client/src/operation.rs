@@ -75,3 +75,13 @@ pub fn with_read_committed(mut operation: Operation) -> Operation {
     }
     operation
 }
+
+/// Makes a get or a scan of a `Read` set `has_undecided_write` where it would fail for a lock.
+pub fn with_last_committed(mut operation: Operation) -> Operation {
+    if let Some(Kind::Get(Get { last_committed, .. }) | Kind::Scan(Scan { last_committed, .. })) =
+        &mut operation.kind
+    {
+        *last_committed = true;
+    }
+    operation
+}

@@ -414,12 +414,16 @@ impl Model {
         for &(blocker_index, operation_index) in
             call.blockers.iter().filter(|blocker| blocker.1 < results.len())
         {
+            if results[operation_index].has_undecided_write {
+                continue;
+            }
             // A limited scan may have ended before the locks that its blocker held at the start.
             let blocker = &self.branches[blocker_index];
             let is_unchanged =
                 blocker.list_phases_since(call.start_step).all(|(_, phase)| phase == Phase::Prepared);
             if results[operation_index].resume_key.is_none()
-                || (is_unchanged && has_conflict(&locks, &blocker.work.locks))
+                || (is_unchanged
+                    && has_conflict(&locks[operation_index..=operation_index], &blocker.work.locks))
             {
                 self.check_locks_released(blocker_index)?;
             }

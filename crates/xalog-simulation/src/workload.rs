@@ -112,6 +112,8 @@ pub struct Workload {
     drop_probability: f64,
     stall_probability: f64,
     read_committed_probability: f64,
+    /// Alternates among the operations of a `Read` that take no lock.
+    is_last_committed: bool,
     /// Most increments go to this many of the last keys, so that each has many holders. 0 disables them.
     counter_count: usize,
     /// That an operation takes the key of the one before it.
@@ -161,6 +163,7 @@ impl Workload {
             drop_probability: choose_one(random, &[0.0, 0.05, 0.3]),
             stall_probability: choose_one(random, &[0.0, 0.05, 0.3]),
             read_committed_probability: choose_one(random, &[0.0, 0.2, 0.7]),
+            is_last_committed: false,
             counter_count,
             key_repeat_probability: choose_one(random, &[0.0, 0.0, 0.1, 0.3]),
             previous_key_index: 0,
@@ -440,12 +443,23 @@ impl Workload {
             ActionKind::Read => {
                 let operations = (0..self.random.random_range(1..=3))
                     .map(|_| {
-                        if self.random.random_bool(0.3) {
+                        let mut read = if self.random.random_bool(0.3) {
                             self.generate_scan()
                         } else {
                             let key = self.choose_key();
                             self.generate_get(&key, 0.0)
+                        };
+                        if let Some(
+                            Kind::Get(Get { read_committed, last_committed, .. })
+                            | Kind::Scan(Scan { read_committed, last_committed, .. }),
+                        ) = &mut read.kind
+                            && *read_committed
+                        {
+                            self.is_last_committed ^= true;
+                            (*read_committed, *last_committed) =
+                                (!self.is_last_committed, self.is_last_committed);
                         }
+                        read
                     })
                     .collect();
                 Request::Read(ReadRequest { operations, lock_timeout_ms: self.choose_lock_timeout() })

@@ -2,7 +2,7 @@
 
 from xalog._branch import Branch, Transaction
 from xalog._channel import TlsFiles
-from xalog._client import Client, HeuristicBranch, InDoubtBranch, RecoveryList
+from xalog._client import Client, HeuristicBranch, InDoubtBranch, LastCommitted, RecoveryList
 from xalog._errors import (
     AlreadyDecidedError,
     ConditionFailedError,
@@ -28,6 +28,7 @@ __all__ = [
     "HeuristicBranch",
     "HeuristicError",
     "InDoubtBranch",
+    "LastCommitted",
     "LockConflictError",
     "OutcomeUnknownError",
     "RecoveryList",

@@ -5,19 +5,29 @@ from __future__ import annotations
 import math
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
+from functools import partial
+from typing import Generic, TypeVar
 
 from xalog._branch import Branch, Transaction
 from xalog._channel import Channel, TlsFiles
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
-from xalog._reader import Reader
+from xalog._reader import Reader, check_bytes
 from xalog._retry import current_retry_state, record_commit
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
 
 _LOCAL_FORMAT_ID = int.from_bytes(b"XLOC", "big")
+_Value = TypeVar("_Value")
+
+
+@dataclass(frozen=True)
+class LastCommitted(Generic[_Value]):
+    value: _Value
+    has_undecided_write: bool
+    """value lacks the write of an undecided branch, whose commit may be acknowledged already."""
 
 
 @dataclass(frozen=True)
@@ -71,6 +81,20 @@ class Client(Reader):
 
     def close(self) -> None:
         self._channel.close()
+
+    def get_last_committed(self, key: bytes) -> LastCommitted[bytes | None]:
+        """Like `get` with read_committed, but sets has_undecided_write instead of failing for a lock."""
+        get = proto.Get(key=check_bytes("key", key), last_committed=True)
+        result = self._run_operation(lambda: proto.Operation(get=get))
+        return LastCommitted(result.value if result.HasField("value") else None, result.has_undecided_write)
+
+    def scan_last_committed(
+        self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None, reverse: bool = False
+    ) -> Iterator[LastCommitted[list[tuple[bytes, bytes]]]]:
+        """Yields the pages of a `scan` that reads each key as `get_last_committed` does."""
+        build_scan = partial(proto.Scan, last_committed=True)
+        for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
+            yield LastCommitted([(row.key, row.value) for row in page.rows], page.has_undecided_write)
 
     def begin_transaction(self, *, timeout: float = 60.0) -> Transaction:
         """Begins a transaction on this node alone."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import abc
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from xalog.v1 import xalog_pb2 as proto
 
@@ -35,11 +36,27 @@ class Reader(abc.ABC):
 
         An empty end_key means no upper bound.
         """
-        while limit != 0:
-            page = self._scan_page(
-                start_key, end_key, limit or 0, reverse=reverse, read_committed=read_committed
-            )
+        build_scan = partial(proto.Scan, read_committed=read_committed)
+        for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
             yield from ((row.key, row.value) for row in page.rows)
+
+    def _scan_pages(
+        self,
+        build_scan: Callable[..., proto.Scan],
+        start_key: bytes,
+        end_key: bytes,
+        limit: int | None,
+        *,
+        reverse: bool,
+    ) -> Iterator[proto.OperationResult]:
+        def build_operation() -> proto.Operation:
+            return proto.Operation(
+                scan=build_scan(start_key=start_key, end_key=end_key, limit=limit or 0, reverse=reverse)
+            )
+
+        while limit != 0:
+            page = self._run_operation(build_operation)
+            yield page
             if not page.HasField("resume_key"):
                 return
             if reverse:
@@ -47,21 +64,6 @@ class Reader(abc.ABC):
             else:
                 start_key = page.resume_key
             limit = None if limit is None else limit - len(page.rows)
-
-    def _scan_page(
-        self, start_key: bytes, end_key: bytes, limit: int, *, reverse: bool, read_committed: bool
-    ) -> proto.OperationResult:
-        return self._run_operation(
-            lambda: proto.Operation(
-                scan=proto.Scan(
-                    start_key=start_key,
-                    end_key=end_key,
-                    limit=limit,
-                    reverse=reverse,
-                    read_committed=read_committed,
-                )
-            )
-        )
 
     def _read_value(
         self, key: bytes, *, for_update: bool = False, read_committed: bool = False

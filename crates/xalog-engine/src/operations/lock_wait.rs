@@ -42,6 +42,38 @@ impl OperationExecutor<'_> {
         mode: LockMode,
         acquisition: Acquisition,
     ) -> Result<(), RequestError> {
+        if self.try_wait_for_lock(key, mode, acquisition).await? {
+            Ok(())
+        } else {
+            Err(self.refuse_lock_conflict(key, mode))
+        }
+    }
+
+    /// Waits for the writers that `acquisition` observes, and returns whether one of them remains. Unless
+    /// `is_last_committed`, that is an error.
+    pub async fn wait_for_key_writers(
+        &mut self,
+        key: &Key,
+        acquisition: Acquisition,
+        is_last_committed: bool,
+    ) -> Result<bool, RequestError> {
+        if self.try_wait_for_lock(key, LockMode::Shared, acquisition).await? {
+            return Ok(false);
+        } else if !is_last_committed {
+            return Err(self.refuse_lock_conflict(key, LockMode::Shared));
+        }
+        // Without a grant, it is unknown which decisions of earlier writers the read reveals.
+        self.durable_at = self.node.log.get_end_position().sequence;
+        Ok(true)
+    }
+
+    /// Returns false if `acquisition` is not granted in time.
+    pub async fn try_wait_for_lock(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+        acquisition: Acquisition,
+    ) -> Result<bool, RequestError> {
         let release_sequence = match acquisition {
             Acquisition::Granted(release_sequence) => Some(release_sequence),
             Acquisition::Queued(grant) if self.may_wait() => {
@@ -54,10 +86,10 @@ impl OperationExecutor<'_> {
             if self.stalled_wait.is_some() {
                 return Err(RequestError::new(ErrorCode::LockConflict, "the read starts again"));
             }
-            return Err(self.refuse_lock_conflict(key, mode));
+            return Ok(false);
         };
         self.durable_at = self.durable_at.max(release_sequence);
-        Ok(())
+        Ok(true)
     }
 
     async fn wait_for_grant(

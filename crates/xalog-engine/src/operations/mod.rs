@@ -121,7 +121,7 @@ impl<'a> OperationExecutor<'a> {
             .kind
             .ok_or_else(|| RequestError::from_invalid_argument("operation has no kind"))?
         {
-            Kind::Get(get) => self.run_get(get).await?,
+            Kind::Get(get) => return self.run_get(get).await,
             Kind::Put(put) => {
                 RequestError::check_limit(
                     "value length",
@@ -141,28 +141,46 @@ impl<'a> OperationExecutor<'a> {
         Ok(OperationResult { value, ..OperationResult::default() })
     }
 
-    async fn run_get(&mut self, get: Get) -> Result<Option<Vec<u8>>, RequestError> {
-        if get.for_update && get.read_committed {
-            return Err(RequestError::from_invalid_argument("for_update and read_committed are both set"));
+    async fn run_get(&mut self, get: Get) -> Result<OperationResult, RequestError> {
+        let is_unlocked = get.read_committed || get.last_committed;
+        if get.for_update && is_unlocked {
+            return Err(RequestError::from_invalid_argument(
+                "for_update excludes read_committed and last_committed",
+            ));
         }
-        let value =
-            if get.read_committed && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
-                Box::pin(self.read_without_lock(to_row_key(&get.key))).await?
-            } else {
-                let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
-                let key = self.lock_key(&get.key, mode).await?;
-                self.read_key(&key, true).await?
-            };
-        self.add_response_bytes(value.as_ref().map_or(0, Vec::len))?;
-        Ok(value)
+        self.check_outside_branch("last_committed", get.last_committed)?;
+        let result = if is_unlocked && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
+            Box::pin(self.read_without_lock(to_row_key(&get.key), get.last_committed)).await?
+        } else {
+            let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
+            let key = self.lock_key(&get.key, mode).await?;
+            OperationResult { value: self.read_key(&key, true).await?, ..OperationResult::default() }
+        };
+        self.add_response_bytes(result.value.as_ref().map_or(0, Vec::len))?;
+        Ok(result)
     }
 
-    async fn read_without_lock(&mut self, key: Key) -> Result<Option<Vec<u8>>, RequestError> {
-        self.wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key)).await?;
+    /// A branch could commit writes that depend on an outdated value.
+    pub fn check_outside_branch(&self, field_name: &str, is_set: bool) -> Result<(), RequestError> {
+        if is_set && self.owner.is_branch() {
+            return Err(RequestError::from_invalid_argument(format!(
+                "{field_name} is valid only in Read, not in a branch"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn read_without_lock(
+        &mut self,
+        key: Key,
+        is_last_committed: bool,
+    ) -> Result<OperationResult, RequestError> {
+        let has_undecided_write =
+            self.wait_for_key_writers(&key, self.node.locks.observe_writers(&key), is_last_committed).await?;
         let generation = self.node.state.index.get_generation();
         let (_, value) = self.read_committed_row(&key, true).await?;
         self.cover_repeated_lookups(generation);
-        Ok(value)
+        Ok(OperationResult { value, has_undecided_write, ..OperationResult::default() })
     }
 
     /// Ends a read without locks that began at `generation`. If a value's segment was removed meanwhile, the

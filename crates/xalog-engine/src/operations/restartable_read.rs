@@ -14,7 +14,7 @@ use crate::{
 /// A wait that was abandoned because the holder of `key` has stalled.
 pub struct StalledWait {
     pub key: Key,
-    /// False for a `read_committed` operation.
+    /// False for a `read_committed` or `last_committed` operation.
     pub takes_lock: bool,
 }
 
@@ -51,9 +51,11 @@ impl OperationExecutor<'_> {
             StalledWait { key, takes_lock: true } => {
                 self.lock_key(to_user_key(&key), LockMode::Shared).await.map(drop)
             }
-            StalledWait { key, .. } => {
-                self.wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key)).await
-            }
+            // After a timeout, the next attempt is refused or flags the key.
+            StalledWait { key, .. } => self
+                .try_wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key))
+                .await
+                .map(drop),
         }
     }
 }

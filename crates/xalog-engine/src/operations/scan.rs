@@ -26,6 +26,7 @@ impl OperationExecutor<'_> {
         let max_bound_length = self.node.options.limits.max_key_bytes + 1;
         RequestError::check_limit("start_key length", scan.start_key.len(), max_bound_length)?;
         RequestError::check_limit("end_key length", scan.end_key.len(), max_bound_length)?;
+        self.check_outside_branch("last_committed", scan.last_committed)?;
         let range = KeyRange::from_user_keys(&scan.start_key, &scan.end_key);
         if range.start >= range.end {
             return Ok(OperationResult::default());
@@ -36,10 +37,11 @@ impl OperationExecutor<'_> {
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
-        let unlocked_generation = scan.read_committed.then(|| self.node.state.index.get_generation());
+        let is_unlocked = scan.read_committed || scan.last_committed;
+        let unlocked_generation = is_unlocked.then(|| self.node.state.index.get_generation());
         loop {
-            let plan = match scan.read_committed {
-                true => self.plan_committed_scan(&query).await?,
+            let plan = match is_unlocked {
+                true => self.plan_committed_scan(&query, scan.last_committed).await?,
                 false => self.plan_locked_scan(&query).await?,
             };
             if let Some(result) = self.execute_plan(plan).await? {
@@ -59,7 +61,12 @@ impl OperationExecutor<'_> {
         };
         // No row is below the empty key, and as an `end_key` it would restart the scan.
         let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec()).filter(|key| !key.is_empty());
-        Ok(Some(OperationResult { value: None, rows, resume_key }))
+        Ok(Some(OperationResult {
+            value: None,
+            rows,
+            resume_key,
+            has_undecided_write: plan.has_undecided_write,
+        }))
     }
 
     /// A plan is only a guess until the range that it covers was locked before it was made, or is
@@ -79,23 +86,30 @@ impl OperationExecutor<'_> {
     }
 
     /// Like [`Self::plan_locked_scan`], but only waits once for the writers in each part of the range.
-    async fn plan_committed_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
-        let mut awaited_ranges = RangeSet::default();
-        loop {
+    async fn plan_committed_scan(
+        &mut self,
+        query: &ScanQuery,
+        is_last_committed: bool,
+    ) -> Result<ScanPlan, RequestError> {
+        let (mut awaited_ranges, mut undecided_keys) = (RangeSet::default(), Vec::new());
+        let mut plan = loop {
             let plan = self.plan_scan(query).await?;
             // Only a lock lets later scans skip a gap. Without one, draining a queue would be quadratic.
             if !plan.new_gaps.is_empty() {
                 return self.plan_locked_scan(query).await;
             }
             let Some(range) = awaited_ranges.find_missing_range(&query.get_covered_range(&plan)) else {
-                return Ok(plan);
+                break plan;
             };
-            self.wait_for_writers(&range).await?;
+            undecided_keys.extend(self.wait_for_writers(&range, is_last_committed).await?);
             if plan.is_current(&self.node.state.index) {
-                return Ok(plan);
+                break plan;
             }
             awaited_ranges.insert(range);
-        }
+        };
+        plan.has_undecided_write =
+            undecided_keys.iter().any(|key| query.get_covered_range(&plan).contains(key));
+        Ok(plan)
     }
 
     async fn read_planned_rows(

@@ -56,16 +56,24 @@ impl OperationExecutor<'_> {
     }
 
     /// Waits for the other branches that now hold a key in `range` for writing, and takes no range lock.
-    pub async fn wait_for_writers(&mut self, range: &KeyRange) -> Result<(), RequestError> {
+    /// With `is_last_committed`, returns the keys whose writers outlast the lock timeout.
+    pub async fn wait_for_writers(
+        &mut self,
+        range: &KeyRange,
+        is_last_committed: bool,
+    ) -> Result<Vec<Key>, RequestError> {
         let locks = &self.node.locks;
         let (mut keys, release_sequence) = locks.list_writer_keys(range);
         self.durable_at = self.durable_at.max(release_sequence);
         self.lock_workspace().map(|workspace| keys.retain(|key| !workspace.keys.contains_key(key)))?;
         let acquisitions: Vec<_> = keys.iter().map(|key| locks.observe_writers(key)).collect();
-        for (key, acquisition) in keys.iter().zip(acquisitions) {
-            self.wait_for_lock(key, LockMode::Shared, acquisition).await?;
+        let mut undecided_keys = Vec::new();
+        for (key, acquisition) in keys.into_iter().zip(acquisitions) {
+            if self.wait_for_key_writers(&key, acquisition, is_last_committed).await? {
+                undecided_keys.push(key);
+            }
         }
-        self.upgrade_escrow_locks(range).await
+        self.upgrade_escrow_locks(range).await.map(|()| undecided_keys)
     }
 
     /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.

@@ -32,6 +32,7 @@ pub struct ScanPlan {
     /// Set if a limit ended the scan: the bound after its last row.
     pub resume_key: Option<Key>,
     pub max_version: u64,
+    pub has_undecided_write: bool,
     witnesses: Vec<ScanWitness>,
     /// For [`ScanGaps`], once the plan is valid under its range lock.
     pub new_gaps: Vec<KeyRange>,

@@ -291,3 +291,32 @@ async fn grant_waits_for_the_sync_of_the_rollback_that_permitted_it() {
         }
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_committed_flags_only_the_keys_and_pages_of_undecided_writers() {
+    use xalog_proto::Get;
+    let node = create_sailing(10).await;
+    let build_get = |key: &str| Operation {
+        kind: Some(Kind::Get(Get { key: key.into(), last_committed: true, ..Get::default() })),
+    };
+    let build_scan =
+        |limit| Operation { kind: Some(Kind::Scan(Scan { limit, last_committed: true, ..Scan::default() })) };
+    node.start("port", vec![put("port", "")], Commit).await.unwrap();
+    node.start("stalled", vec![increment("sailing", -1), put("ticket", "")], Prepare).await.unwrap();
+    node.start("later", sell_slots(2), Commit).await.unwrap();
+
+    let result = node.read(build_get("sailing")).await.unwrap();
+    assert_eq!((result.value, result.has_undecided_write), (Some(8i64.to_be_bytes().into()), true));
+    let result = node.read(build_get("ticket")).await.unwrap();
+    assert_eq!((result.value, result.has_undecided_write), (None, true));
+    for (limit, expected) in [(1, (1, false)), (0, (2, true))] {
+        let page = node.read(build_scan(limit)).await.unwrap();
+        assert_eq!((page.rows.len(), page.has_undecided_write), expected);
+    }
+    let error = node.start("reader", vec![build_get("port")], Commit).await.unwrap_err();
+    assert_eq!(error.message, "last_committed is valid only in Read, not in a branch");
+
+    node.commit("stalled").await.unwrap();
+    let page = node.read(build_scan(0)).await.unwrap();
+    assert_eq!((page.rows.len(), page.has_undecided_write), (3, false));
+}

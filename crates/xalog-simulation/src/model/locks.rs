@@ -25,7 +25,7 @@ impl Lock {
     pub fn from_operation(operation: &Operation, resume_key: Option<&Vec<u8>>) -> Self {
         let (key, mode) = match operation.kind.as_ref().expect("the workload sets every kind") {
             Kind::Get(get) if get.for_update => (&get.key, LockMode::Exclusive),
-            Kind::Get(get) => (&get.key, get_read_mode(get.read_committed)),
+            Kind::Get(get) => (&get.key, get_read_mode(get.read_committed || get.last_committed)),
             Kind::Check(check) => (&check.key, LockMode::Shared),
             Kind::Put(put) => (&put.key, LockMode::Exclusive),
             Kind::Delete(delete) => (&delete.key, LockMode::Exclusive),
@@ -39,7 +39,7 @@ impl Lock {
                 return Self {
                     start_key: start_key.clone(),
                     end_key: end_key.clone(),
-                    mode: get_read_mode(scan.read_committed),
+                    mode: get_read_mode(scan.read_committed || scan.last_committed),
                 };
             }
         };

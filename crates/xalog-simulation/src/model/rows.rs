@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use xalog_proto::{Add, ErrorCode, Increment, KeyValue, Operation, OperationResult, Scan, operation::Kind};
+use xalog_proto::{
+    Add, ErrorCode, Get, Increment, KeyValue, Operation, OperationResult, Scan, operation::Kind,
+};
 
 use super::{
     Fact, Step,
@@ -104,6 +106,8 @@ pub struct Evaluation<'a> {
     /// The step at which the request began. A `read_committed` read may see any step since then.
     start_step: Step,
     step: Step,
+    /// The running operation has reported `has_undecided_write`, so it may lack a commit that had only voted.
+    is_flagged: bool,
     pub changes: Changes,
     /// One for each counter that the branch read after incrementing it.
     pub upgraded_locks: Vec<Lock>,
@@ -113,7 +117,15 @@ pub struct Evaluation<'a> {
 
 impl<'a> Evaluation<'a> {
     pub fn new(rows: &'a Rows, start_step: Step, step: Step, changes: Changes) -> Self {
-        Self { rows, start_step, step, changes, upgraded_locks: Vec::new(), observed_commits: Vec::new() }
+        Self {
+            rows,
+            start_step,
+            step,
+            is_flagged: false,
+            changes,
+            upgraded_locks: Vec::new(),
+            observed_commits: Vec::new(),
+        }
     }
 
     fn observe_last_version(&mut self, versions: &[Version]) -> Value {
@@ -162,7 +174,9 @@ impl<'a> Evaluation<'a> {
         let versions = self.rows.list_versions_until(key, Step::MAX);
         let required_count = versions
             .iter()
-            .rposition(|version| version.vote_step <= self.start_step)
+            .rposition(|version| {
+                self.start_step >= if self.is_flagged { version.step } else { version.vote_step }
+            })
             .map_or(0, |index| index + 1);
         let is_reported =
             |prefix: &&[Version]| prefix.last().and_then(|last| last.value.as_deref()) == reported_value;
@@ -217,7 +231,15 @@ impl<'a> Evaluation<'a> {
         operation: &Operation,
         reported: &OperationResult,
     ) -> Result<OperationResult, ErrorCode> {
-        let mut result = OperationResult::default();
+        self.is_flagged = reported.has_undecided_write
+            && matches!(
+                operation.kind,
+                Some(
+                    Kind::Get(Get { last_committed: true, .. })
+                        | Kind::Scan(Scan { last_committed: true, .. })
+                )
+            );
+        let mut result = OperationResult { has_undecided_write: self.is_flagged, ..Default::default() };
         let lock = Lock::from_operation(operation, reported.resume_key.as_ref());
         match operation.kind.as_ref().ok_or(ErrorCode::InvalidArgument)? {
             Kind::Get(get) => {

@@ -78,6 +78,8 @@ impl Model {
     }
 
     fn check_read(&mut self, call: &Call, request: &ReadRequest, response: &ReadResponse) -> Result<()> {
+        let is_flagged = response.results.iter().any(|result| result.has_undecided_write);
+        ensure!(call.is_contended || !is_flagged, "has_undecided_write is set without a writer");
         let mut result = Ok(Vec::new());
         for step in call.start_step..=self.step {
             let mut evaluation = Evaluation::new(&self.rows, call.start_step, step, Changes::default());

@@ -300,6 +300,7 @@ fn an_unlocked_scan_reaches_its_limit_when_a_planned_row_is_deleted_and_cleaned(
                 limit: 2,
                 read_committed: true,
                 reverse,
+                ..Scan::default()
             };
             let request = build_read(vec![Operation { kind: Some(Kind::Scan(scan)) }]);
             Ok(tokio::try_join!(process.send_request(request), delete_and_clean)?.0)

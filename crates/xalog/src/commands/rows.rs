@@ -12,10 +12,8 @@ use std::{
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
-use xalog_client::{Branch, Client, ClientError, operation, split_endpoint};
-use xalog_proto::{
-    BranchState, ErrorCode, Operation, OperationResult, ReadRequest, Scan, Xid, operation::Kind,
-};
+use xalog_client::{Branch, ClientError, operation, split_endpoint};
+use xalog_proto::{BranchState, ErrorCode, Get, Operation, Scan, Xid, operation::Kind};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -25,6 +23,8 @@ use crate::{
 
 /// "xcli" in ASCII: the format ID of the one-phase commits of `put`, `increment` and `delete`.
 const FORMAT_ID: i32 = 0x7863_6c69;
+const UNDECIDED_WRITE_WARNING: &str =
+    "warning: a branch has an undecided write here, so the result may not be current";
 const SCAN_PAGE_ROW_COUNT: u64 = 10_000;
 
 #[derive(Args)]
@@ -61,8 +61,8 @@ impl RowArguments {
         }
     }
 
-    fn format_json_row(&self, key: &[u8], value: RowValue) -> serde_json::Value {
-        let mut row = json!({});
+    fn format_json_row(&self, key: &[u8], value: RowValue, has_undecided_write: bool) -> serde_json::Value {
+        let mut row = if has_undecided_write { json!({ "has_undecided_write": true }) } else { json!({}) };
         let mut insert_bytes = |name: &str, bytes: &[u8]| {
             if self.hex {
                 row[format!("{name}_hex")] = hex::encode(bytes).into();
@@ -76,13 +76,6 @@ impl RowArguments {
             RowValue::Counter(number) => row["value"] = number.into(),
         }
         row
-    }
-
-    async fn run_read(&self, client: &Client, operation: Operation) -> anyhow::Result<OperationResult> {
-        let lock_timeout_ms = Some(self.lock_timeout.as_millis().try_into().unwrap_or(u32::MAX));
-        let request = ReadRequest { operations: vec![operation], lock_timeout_ms };
-        let mut response = client.resend_after_failover(|| client.read(request.clone())).await?;
-        response.results.pop().context("the node's response has no result")
     }
 
     async fn run_write(&self, operation: Operation) -> anyhow::Result<()> {
@@ -153,6 +146,9 @@ pub struct GetArguments {
     /// Wait only for the key's current writers, and delay no later one
     #[arg(long)]
     read_committed: bool,
+    /// Like --read-committed, but after --lock-timeout print what is committed, with a warning, instead of failing
+    #[arg(long)]
+    last_committed: bool,
     /// Print the key and the value as a JSON object
     #[arg(long)]
     json: bool,
@@ -161,10 +157,13 @@ pub struct GetArguments {
 }
 
 pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
-    let GetArguments { key, raw, counter, read_committed, json, row } = arguments;
+    let GetArguments { key, raw, counter, read_committed, last_committed, json, row } = arguments;
     let key = row.parse_bytes(&key)?;
-    let read = if read_committed { operation::get_committed(&key[..]) } else { operation::get(&key[..]) };
-    let result = row.run_read(&row.connection.create_client()?, read).await?;
+    let kind = Some(Kind::Get(Get { key: key.clone(), read_committed, last_committed, ..Get::default() }));
+    let result = row.connection.create_client()?.run_read(Operation { kind }, Some(row.lock_timeout)).await?;
+    if result.has_undecided_write {
+        eprintln!("{UNDECIDED_WRITE_WARNING}");
+    }
     let Some(value) = result.value else {
         return Err(ExitStatus::NotFound.with_message(format!("key {} is absent", row.format_bytes(&key))));
     };
@@ -173,7 +172,11 @@ pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
         return Ok(io::stdout().flush()?);
     }
     let value = RowValue::parse_value(&key, &value, counter)?;
-    Ok(print_line(if json { row.format_json_row(&key, value).to_string() } else { row.format_value(value) })?)
+    Ok(print_line(if json {
+        row.format_json_row(&key, value, result.has_undecided_write).to_string()
+    } else {
+        row.format_value(value)
+    })?)
 }
 
 /// Write a key and commit in one phase
@@ -269,6 +272,9 @@ pub struct ScanArguments {
     /// Take no lock: wait only for the present writers, and delay no later one
     #[arg(long)]
     read_committed: bool,
+    /// Like --read-committed, but after --lock-timeout print what is committed, with a warning, instead of failing
+    #[arg(long)]
+    last_committed: bool,
     /// Print one JSON object for each row
     #[arg(long)]
     json: bool,
@@ -283,8 +289,18 @@ fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
 }
 
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
-    let ScanArguments { start_key, end_key, prefix, limit, counter, reverse, read_committed, json, row } =
-        arguments;
+    let ScanArguments {
+        start_key,
+        end_key,
+        prefix,
+        limit,
+        counter,
+        reverse,
+        read_committed,
+        last_committed,
+        json,
+        row,
+    } = arguments;
     let has_prefix = prefix.is_some();
     let start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
     let end_key = if has_prefix {
@@ -295,14 +311,20 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let client = row.connection.create_client()?;
     let mut output = io::BufWriter::new(io::stdout());
     let mut remaining_count = limit.unwrap_or(u64::MAX);
-    let mut scan = Scan { start_key, end_key, reverse, read_committed, ..Scan::default() };
+    let mut scan = Scan { start_key, end_key, reverse, read_committed, last_committed, ..Scan::default() };
+    let mut has_warned = false;
     while remaining_count > 0 {
         scan.limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
-        let page = row.run_read(&client, Operation { kind: Some(Kind::Scan(scan.clone())) }).await?;
+        let page = client
+            .run_read(Operation { kind: Some(Kind::Scan(scan.clone())) }, Some(row.lock_timeout))
+            .await?;
+        if page.has_undecided_write && !std::mem::replace(&mut has_warned, true) {
+            eprintln!("{UNDECIDED_WRITE_WARNING}");
+        }
         for entry in &page.rows {
             let value = RowValue::parse_value(&entry.key, &entry.value, counter)?;
             if json {
-                writeln!(output, "{}", row.format_json_row(&entry.key, value))?;
+                writeln!(output, "{}", row.format_json_row(&entry.key, value, page.has_undecided_write))?;
             } else {
                 writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_value(value))?;
             }

@@ -92,14 +92,16 @@ class Xid(_message.Message):
     def __init__(self, format_id: _Optional[int] = ..., global_transaction_id: _Optional[bytes] = ..., branch_qualifier: _Optional[bytes] = ...) -> None: ...
 
 class Get(_message.Message):
-    __slots__ = ("key", "for_update", "read_committed")
+    __slots__ = ("key", "for_update", "read_committed", "last_committed")
     KEY_FIELD_NUMBER: _ClassVar[int]
     FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
     READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     for_update: bool
     read_committed: bool
-    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ...) -> None: ...
+    last_committed: bool
+    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ..., last_committed: _Optional[bool] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("key", "value")
@@ -146,18 +148,20 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse")
+    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
+    LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
     read_committed: bool
     reverse: bool
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ...) -> None: ...
+    last_committed: bool
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")
@@ -186,14 +190,16 @@ class KeyValue(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class OperationResult(_message.Message):
-    __slots__ = ("value", "rows", "resume_key")
+    __slots__ = ("value", "rows", "resume_key", "has_undecided_write")
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNDECIDED_WRITE_FIELD_NUMBER: _ClassVar[int]
     value: bytes
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
     resume_key: bytes
-    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
+    has_undecided_write: bool
+    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., has_undecided_write: _Optional[bool] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
     __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream", "new_xid")

@@ -3,7 +3,9 @@
 use std::{fmt, str::FromStr};
 
 use smallvec::SmallVec;
-use xalog_proto::{ORDERED_FORMAT_ID, Xid};
+pub(crate) use xalog_proto::{MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, decode_marked_context};
+use xalog_proto::{ORDERED_FORMAT_ID, Xid, parse_id_prefix};
+pub use xalog_proto::{ParseIdError, StoreKey, Voter, encode_marked_context};
 
 /// The `format_id` of every XID that this crate creates. A transaction has its XID before it is known
 /// to be marked.
@@ -16,19 +18,8 @@ pub(crate) const LEGACY_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
 const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
 
 const CONTEXT_VERSION: u8 = 1;
-pub(crate) const MARKED_CONTEXT_VERSION: u8 = 2;
 /// A node stores at most 4 KiB of `coordinator_context`.
 pub(crate) const MAX_PARTICIPANT_COUNT: usize = (4096 - 1) / size_of::<StoreKey>();
-/// A store key and two variable-length integers.
-const MAX_VOTER_LENGTH: usize = size_of::<StoreKey>() + 2 * 10;
-pub(crate) const MAX_VOTER_COUNT: usize = (4096 - 1) / MAX_VOTER_LENGTH;
-
-#[derive(Debug, thiserror::Error, PartialEq)]
-#[error("{text:?} is not {expected}")]
-pub struct ParseIdError {
-    text: String,
-    expected: &'static str,
-}
 
 /// Names one decision log, and starts every global transaction ID that it creates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -44,45 +35,13 @@ impl FromStr for CoordinatorId {
     type Err = ParseIdError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        decode_prefix(text, &[8, 24]).map(Self).ok_or_else(|| ParseIdError {
-            text: text.into(),
-            expected: "a coordinator ID (16 hexadecimal digits) or a global transaction ID (48)",
-        })
+        parse_id_prefix(
+            text,
+            &[8, 24],
+            "a coordinator ID (16 hexadecimal digits) or a global transaction ID (48)",
+        )
+        .map(Self)
     }
-}
-
-/// The first 8 bytes of a store ID. Names a participant, whatever its endpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
-pub struct StoreKey(pub(crate) [u8; 8]);
-
-impl StoreKey {
-    pub fn from_store_id(store_id: &[u8; 16]) -> Self {
-        Self(std::array::from_fn(|index| store_id[index]))
-    }
-}
-
-impl fmt::Display for StoreKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
-    }
-}
-
-impl FromStr for StoreKey {
-    type Err = ParseIdError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        decode_prefix(text, &[8, 16]).map(Self).ok_or_else(|| ParseIdError {
-            text: text.into(),
-            expected: "a store ID (32 hexadecimal digits, or the first 16)",
-        })
-    }
-}
-
-/// Returns the first 8 bytes of hexadecimal `text`, if it has one of the `byte_counts`.
-fn decode_prefix(text: &str, byte_counts: &[usize]) -> Option<[u8; 8]> {
-    let text = text.trim();
-    let bytes = hex::decode(text.strip_prefix("0x").unwrap_or(text)).ok()?;
-    bytes.first_chunk().copied().filter(|_| byte_counts.contains(&bytes.len()))
 }
 
 /// A transaction of one coordinator. The derived order is the byte order of the encoded ID.
@@ -171,33 +130,6 @@ pub(crate) fn encode_context(stores: impl ExactSizeIterator<Item = StoreKey>) ->
 pub(crate) fn decode_context(context: &[u8]) -> Option<SmallVec<[StoreKey; 4]>> {
     let (keys, remainder) = context.strip_prefix(&[CONTEXT_VERSION])?.as_chunks::<8>();
     remainder.is_empty().then(|| keys.iter().copied().map(StoreKey).collect())
-}
-
-/// A participant of a marked transaction, with a point in its history from before the vote. An old or
-/// restored copy of the store can thus tell that it may have lost the vote. Encoded with postcard.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Voter {
-    pub store: StoreKey,
-    pub incarnation: u64,
-    pub synced_position: u64,
-}
-
-pub fn encode_marked_context(voters: impl ExactSizeIterator<Item = Voter>) -> Vec<u8> {
-    let mut context = Vec::with_capacity(1 + voters.len() * MAX_VOTER_LENGTH);
-    context.push(MARKED_CONTEXT_VERSION);
-    voters.fold(context, |context, voter| {
-        postcard::to_extend(&voter, context).expect("encoding into memory cannot fail")
-    })
-}
-
-pub(crate) fn decode_marked_context(context: &[u8]) -> Option<Vec<Voter>> {
-    let (mut voters, mut bytes) = (Vec::new(), context.strip_prefix(&[MARKED_CONTEXT_VERSION])?);
-    while voters.is_empty() || !bytes.is_empty() {
-        let (voter, remaining_bytes) = postcard::take_from_bytes(bytes).ok()?;
-        voters.push(voter);
-        bytes = remaining_bytes;
-    }
-    Some(voters)
 }
 
 #[cfg(test)]

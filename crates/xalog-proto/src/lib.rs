@@ -1,6 +1,7 @@
 //! The messages of `proto/xalog/v1`, and the text form of an XID.
 
 mod id_formats;
+mod marked_context;
 mod xid;
 
 use std::time::Duration;
@@ -8,6 +9,10 @@ use std::time::Duration;
 include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
 pub use id_formats::{COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry, decode_start_time_ms};
+pub use marked_context::{
+    MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, ParseIdError, StoreKey, Voter, decode_marked_context,
+    encode_marked_context, parse_id_prefix,
+};
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;
 pub use prost::bytes::Bytes;

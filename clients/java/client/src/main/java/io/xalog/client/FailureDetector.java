@@ -73,7 +73,8 @@ final class FailureDetector {
 
     private void searchForSuccessor(long responseCount) throws InterruptedException {
         try (LeaderSearch search = opener.startSearch()) {
-            ManagedChannel successor = search.findLeader(other -> Long.compareUnsigned(other, incarnation) > 0,
+            ManagedChannel successor = search.findLeader(
+                    point -> Long.compareUnsigned(point.getIncarnation(), incarnation) > 0,
                     () -> stream.getResponseCount() == responseCount && !stream.isClosed());
             stream.close(Status.UNAVAILABLE.withDescription(successor.authority() + " now leads"));
             successor.shutdownNow();

@@ -7,6 +7,7 @@ import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.GetStoreInfoResponse;
+import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One search, on one thread. It polls each member independently, so one that never answers delays no other. */
@@ -130,18 +131,19 @@ final class LeaderSearch implements AutoCloseable {
     }
 
     /**
-     * Returns a channel, which the caller must close, to the first member whose incarnation is acceptable.
+     * Returns a channel, which the caller must close, to the first member whose history point is acceptable.
      *
      * @throws XalogException after the search timeout, or once shouldContinue returns false
      */
-    ManagedChannel findLeader(LongPredicate isAcceptable, BooleanSupplier shouldContinue) throws InterruptedException {
+    ManagedChannel findLeader(Predicate<HistoryPoint> isAcceptable, BooleanSupplier shouldContinue)
+            throws InterruptedException {
         sendDueProbes();
         // A JVM's first channels load gRPC's classes, which is no evidence of a failure.
         long deadlineMillis = getElapsedMillis() + SEARCH_TIMEOUT_MILLIS;
         while (getElapsedMillis() < deadlineMillis && shouldContinue.getAsBoolean()) {
             receiveResult();
             for (Probe probe : probes.values()) {
-                if (probe.response != null && isAcceptable.test(probe.response.getPoint().getIncarnation())
+                if (probe.response != null && isAcceptable.test(probe.response.getPoint())
                         && (!storeId.isEmpty() || isEndpointStore(probe))) {
                     members.recordMembers(probe.response.getMemberAddressesList());
                     return probes.remove(probe.address).channel;

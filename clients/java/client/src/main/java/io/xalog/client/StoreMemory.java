@@ -65,12 +65,6 @@ final class StoreMemory {
         return rememberedId == null ? defaultId : ByteString.copyFrom(rememberedId);
     }
 
-    /** The incarnation that the check requires, or 0. knownId may be empty. */
-    long getIncarnation(ByteString knownId, boolean isPinned) {
-        HistoryPoint point = buildCheck(knownId, isPinned).getKnownPoint();
-        return isNamedByProperty(point) ? 0 : point.getIncarnation();
-    }
-
     /** The remedy for a refused check. The property names the point, so it cannot accept a later loss too. */
     String describeRemedy(GetStoreInfoRequest check, ByteString reportedId) {
         return "; the decision log " + log.getPath() + " remembers that. If it is intended, "

@@ -11,6 +11,7 @@ import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -120,14 +121,14 @@ final class StreamOpener {
      * store may be an old copy, and the next search leaves that to the handshake.
      */
     private ManagedChannel findLeader() throws InterruptedException {
-        long minIncarnation = hasSearchFailed ? 0 : getKnownIncarnation();
+        List<HistoryPoint> knownPoints = hasSearchFailed ? List.of() : listKnownPoints();
         hasSearchFailed = true;
         StoreMemory currentMemory = memory;
         // Without an ID, most configured addresses must be members, which no longer holds after two replacements.
         if (storeId.isEmpty() && currentMemory != null) {
             ByteString rememberedId = currentMemory.getStoreIdOrDefault(ByteString.EMPTY);
             try {
-                return runSearch(rememberedId, minIncarnation);
+                return runSearch(rememberedId, knownPoints);
             } catch (XalogException failure) {
                 // The handshake with the store that serves instead refuses it, and names the remedy.
                 if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
@@ -135,22 +136,29 @@ final class StreamOpener {
                 }
             }
         }
-        return runSearch(storeId, minIncarnation);
+        return runSearch(storeId, knownPoints);
     }
 
-    private ManagedChannel runSearch(ByteString expectedId, long minIncarnation) throws InterruptedException {
+    private ManagedChannel runSearch(ByteString expectedId, List<HistoryPoint> knownPoints)
+            throws InterruptedException {
         try (LeaderSearch search = new LeaderSearch(members, channelFactory, expectedId)) {
             ManagedChannel channel = search.findLeader(
-                    incarnation -> Long.compareUnsigned(incarnation, minIncarnation) >= 0, () -> !isClosed);
+                    point -> knownPoints.stream().noneMatch(known -> isSuperseded(point, known)), () -> !isClosed);
             hasSearchFailed = false;
             return channel;
         }
     }
 
-    private long getKnownIncarnation() {
+    /** Incarnations of different timelines are not ordered. */
+    private static boolean isSuperseded(HistoryPoint point, HistoryPoint knownPoint) {
+        return point.getTimelineIdsList().equals(knownPoint.getTimelineIdsList())
+                && Long.compareUnsigned(point.getIncarnation(), knownPoint.getIncarnation()) < 0;
+    }
+
+    private List<HistoryPoint> listKnownPoints() {
         StoreMemory currentMemory = memory;
-        return currentMemory == checkedMemory ? getIncarnation()
-                : Math.max(getIncarnation(), currentMemory.getIncarnation(storeId, isPinned));
+        return currentMemory == checkedMemory ? List.of(handshakePoint)
+                : List.of(handshakePoint, currentMemory.buildCheck(storeId, isPinned).getKnownPoint());
     }
 
     private void runHandshake(MultiplexStream stream, Duration timeout) throws InterruptedException {

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AcceptedLossTest extends NodeFixture {
-    /** The log's point has the epoch counter of a copy whose loss was accepted. The group is the original. */
+    /** The log's point has the timeline of a copy whose loss was accepted. The group is the original. */
     @Test
     void propertyDoesNotAcceptAGroupThatARestoredCopyHasReplaced() throws Exception {
         XalogGroup group = closeAfterTest(new XalogGroup(directory));
@@ -20,6 +20,7 @@ class AcceptedLossTest extends NodeFixture {
         String storeId = client.getStoreId();
         HistoryPoint point = HistoryPoint.newBuilder()
                 .setStoreId(ByteString.copyFrom(HexFormat.of().parseHex(storeId)))
+                .addTimelineIds(1L << 62)
                 .setIncarnation(1L << 62)
                 .setSyncedPosition(1)
                 .build();

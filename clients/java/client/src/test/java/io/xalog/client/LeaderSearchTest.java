@@ -38,7 +38,7 @@ class LeaderSearchTest extends NodeFixture {
                 .setLeaderAddress(node.getEndpoint())
                 .build());
         LeaderSearch search = closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId));
-        assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> search.findLeader(incarnation -> true, () -> true));
+        assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> search.findLeader(point -> true, () -> true));
     }
 
     private DecisionLog rememberFirstStore() throws Exception {

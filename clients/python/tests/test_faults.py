@@ -186,9 +186,12 @@ def test_empty_disk_never_answers_for_the_old_store(client, node, connect, xid):
     assert connect(node.endpoint).get_branch_state(xid) is BranchState.UNKNOWN
 
 
-def test_old_disk_is_refused(client, node, tmp_path):
+@pytest.mark.parametrize("has_accepted_loss", [False, True])
+def test_old_disk_is_refused(client, node, connect, tmp_path, has_accepted_loss):
     client.get_store_id()
     node.kill()
+    if has_accepted_loss:
+        run_xalog("accept-data-loss", "--data-directory", node.directory)
     shutil.copytree(node.directory, tmp_path / "image")
     node.start()
     wait_until(client.get_store_id)
@@ -199,6 +202,8 @@ def test_old_disk_is_refused(client, node, tmp_path):
     node.start()
     with pytest.raises(xalog.StaleStoreError):
         wait_until(lambda: client.get(b"a") is None)
+    with pytest.raises(xalog.StaleStoreError):
+        connect(node.endpoint).get(b"a")
 
 
 def test_expired_commit_is_unknown(start_node, connect):

@@ -119,7 +119,10 @@ async fn wait_for_response<T>(
     response: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let Ok(result) = timeout(duration, response).await else {
-        fail!(Unreachable, "no {name} within {duration:?}; the node may be stalled, or waiting for a mirror")
+        fail!(
+            Unreachable,
+            "no {name} within {duration:?}; the node may be stalled, or waiting for a follower"
+        )
     };
     result
 }

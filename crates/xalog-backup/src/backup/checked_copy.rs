@@ -1,6 +1,6 @@
 //! Copies a snapshot's files into a backup or a restored directory, and reads every one of them back.
 //!
-//! A mirror has a scrub and a live source. These directories have neither, so a run checks both the files
+//! A member has a scrub and a live source. These directories have neither, so a run checks both the files
 //! that it keeps and those that it receives, before it installs any.
 
 use std::{

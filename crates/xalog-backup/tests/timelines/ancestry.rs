@@ -49,7 +49,7 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             assert!(execute_branch(&engine, step, Completion::Commit).await);
             history.commits.push(step);
             let Response::GetStoreInfo(info) = present_point(&engine, None).await else {
-                panic!("seed {seed}")
+                panic!("violation in seed {seed}")
             };
             clients.push((info.point, history.clone()));
             engine.close().await;
@@ -67,12 +67,11 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             (Response::Error(error), Response::GetStoreInfo(_)) if error.is_loss_accepted => {
                 Answer::LossAccepted
             }
-            responses => panic!("seed {seed}: {responses:?}"),
+            responses => panic!("violation in seed {seed}: {responses:?}"),
         };
-        assert_eq!(
-            answer,
-            predict_answer(history, client_history),
-            "seed {seed}: {history:?}, {client_history:?}"
+        assert!(
+            answer == predict_answer(history, client_history),
+            "violation in seed {seed}: {answer:?} from {history:?}, {client_history:?}"
         );
         answer_counts[answer as usize] += 1;
         engine.close().await;

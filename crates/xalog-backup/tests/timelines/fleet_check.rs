@@ -60,7 +60,7 @@ impl Fleet {
         }
         assert!(
             !self.is_split(first, second),
-            "seed {}: stores {first} and {second} vote, but are split",
+            "violation in seed {}: stores {first} and {second} vote, but are split",
             self.seed
         );
         for (index, other_index) in [(first, second), (second, first)] {
@@ -100,7 +100,7 @@ impl Fleet {
         let status = store.engine.get_status().timeline;
         store.engine.close().await;
         store.engine = open_engine(&store.disk, &mut self.random);
-        assert_eq!(store.engine.get_status().timeline, status, "seed {}", self.seed);
+        assert!(store.engine.get_status().timeline == status, "violation in seed {}", self.seed);
     }
 }
 
@@ -146,7 +146,7 @@ impl Check {
                 (0..STORE_COUNT).any(|other| fleet.is_split(index, other) && !fleet.is_unconfirmed(other));
             assert!(
                 !(was_unconfirmed && is_split),
-                "seed {}: store {index} is confirmed, but split",
+                "violation in seed {}: store {index} is confirmed, but split",
                 fleet.seed
             );
         }
@@ -159,7 +159,11 @@ async fn run_whole_check(fleet: &mut Fleet) -> bool {
     loop {
         if let Some(has_passed) = check.send_next_call(fleet).await {
             let is_split = (0..STORE_COUNT).any(|index| fleet.is_split(index, (index + 1) % STORE_COUNT));
-            assert!(!(has_passed && is_split), "seed {}: a split fleet passes its check", fleet.seed);
+            assert!(
+                !(has_passed && is_split),
+                "violation in seed {}: a split fleet passes its check",
+                fleet.seed
+            );
             return has_passed;
         }
     }
@@ -172,7 +176,11 @@ async fn run_round(fleet: &mut Fleet, checks: &mut [Check; 2]) -> usize {
         fleet.restore_store(index, cut_index).await;
     }
     if fleet.random.random_bool(0.7) {
-        assert!(run_whole_check(fleet).await, "seed {}: a correct restore fails its check", fleet.seed);
+        assert!(
+            run_whole_check(fleet).await,
+            "violation in seed {}: a correct restore fails its check",
+            fleet.seed
+        );
     }
     for _ in 0..24 {
         let index = fleet.random.random_range(0..STORE_COUNT);

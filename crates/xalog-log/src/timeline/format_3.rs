@@ -20,7 +20,7 @@ fn parse_copied_cut(text: &str) -> Option<(u64, u64)> {
     numbers.next()?.zip(numbers.next()?)
 }
 
-/// Removes those properties. Every copy of a store derives the same timeline from them.
+/// Removes those properties. Every copy of a store derives the same timeline ID from them.
 pub(super) fn take_timelines(manifest: &mut Manifest) -> Timelines {
     let [loss_counter, restore_time, restored_cut, earlier_restores, first_vote_time, copied_cut, _] = [
         "accepted_loss",
@@ -47,6 +47,7 @@ pub(super) fn take_timelines(manifest: &mut Manifest) -> Timelines {
         // The other stores know the restore by this number. It is only ever compared for equality.
         id: restore_time.parse().ok().filter(|id| *id > 0).unwrap_or(incarnation_floor),
         parent_id: 0,
+        // A lower bound if the manifest lists no later incarnation. `incarnation_floor` is always exact.
         fork_sequence: first_incarnation.map_or(manifest.synced_sequence, |first| first.first_sequence - 1),
         incarnation_floor,
         cut,

@@ -8,3 +8,4 @@ mod large_payload;
 mod recovery;
 mod recycling;
 mod replication;
+mod timelines;

@@ -158,8 +158,8 @@ pub async fn run_backup(
 
 /// Copy a backup into a new data directory
 ///
-/// The result lacks every later commit. It serves once it has caught up from a mirror, or once
-/// their loss is accepted. From a fleet backup, this also decides every branch that is in doubt.
+/// The result lacks every later commit. It serves once their loss is accepted. From a fleet backup,
+/// this also decides every branch that is in doubt.
 #[derive(Args)]
 pub struct RestoreArguments {
     #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY")]
@@ -205,15 +205,13 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         return Err(ExitStatus::DamagedStore.with_message(format!(
             "{truncation}. If `xalog verify` finds no damage in the backup, reads have failed: run `xalog restore` again. \
              Otherwise `xalog dump` reads the later records of the backup, and {data_directory:?} serves after \
-             `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
+             `xalog accept-data-loss`"
         )));
     }
     if accepts_data_loss {
         accept_data_loss(&environment, data_directory)?;
     } else {
-        eprintln!(
-            "note: it serves after `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
-        );
+        eprintln!("note: it serves after `xalog accept-data-loss`");
     }
     print_line(description)?;
     check_restored_store(data_directory, &report.damage)
@@ -225,7 +223,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
 /// stay committed. Clients that remember those commits are still refused.
 #[derive(Args)]
 pub struct AcceptArguments {
-    /// The directory of a stopped node or mirror
+    /// The directory of a stopped node
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
 }

@@ -79,6 +79,16 @@ async fn a_recently_restored_group_refuses_only_the_client_of_a_restored_copy() 
     try_put(&client, "key", "value").await.unwrap();
 }
 
+#[tokio::test]
+async fn a_client_of_a_restored_copy_marks_the_single_node_that_it_replaces_as_stale() {
+    let node = TestNode::start();
+    let known_point = Some(get_point_of_restored_copy(&node.process.get_endpoint()).await);
+    let result =
+        node.create_client().get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert!(!assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
+    assert_refused(try_get(&node.create_client(), "key").await, ErrorCode::StaleStore);
+}
+
 /// Serves an image of the disk of `node` for one start, and then the current disk again. Returns the point of a client
 /// that has written nothing to the image.
 async fn get_point_of_reverted_disk(node: &mut TestNode) -> HistoryPoint {

@@ -7,7 +7,7 @@ import xalog
 
 
 def write_tls_files(directory, authority):
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
     files = xalog.TlsFiles(directory / "certificate.pem", directory / "key.pem", directory / "ca.pem")
     certificate = authority.issue_cert("127.0.0.1")
     certificate.cert_chain_pems[0].write_to_path(files.certificate)
@@ -60,3 +60,20 @@ def test_pem_files_may_be_saved_by_windows(node, connect, files, encoding):
     for path in (files.certificate, files.key, files.ca):
         path.write_bytes(path.read_text().replace("\n", "\r\n").encode(encoding))
     assert connect(node.endpoint, tls=files).get(b"a") is None
+
+
+def test_the_certificate_must_have_the_name_in_the_endpoint(node, connect, files):
+    with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname verification|peer name"):
+        connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=files).get(b"a")
+
+
+def test_a_new_connection_uses_renewed_files_and_survives_deleted_ones(node, connect, files, tmp_path):
+    client = connect(node.endpoint, tls=files)
+    client.get_store_id()
+    new_authority = trustme.CA()
+    for name in ("node", "client"):
+        write_tls_files(tmp_path / name, new_authority)
+    node.restart(client)
+    files.key.unlink()
+    node.restart(client)
+    assert client.get(b"a") is None

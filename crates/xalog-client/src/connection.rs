@@ -210,7 +210,7 @@ impl Connection {
             (Some(leader), _) => leader,
             (None, None) => self.members.find_leader(self.get_store_id().as_deref(), is_current).await?,
             (None, Some(address)) => {
-                let channel = self.options.build_transport(&address)?.connect().await.map_err(|error| {
+                let channel = self.members.build_transport(&address)?.connect().await.map_err(|error| {
                     self.create_not_sent_error(&describe_status(&Status::from_error(error.into())))
                 })?;
                 Leader { address, channel, incarnation: 0 }
@@ -305,7 +305,9 @@ impl Connection {
             .await
             .map_err(|status| match status.code() {
                 // A TLS server closes a plaintext connection without a reason that HTTP/2 could carry.
-                Code::Unknown | Code::Internal | Code::Cancelled if self.options.tls.is_none() => {
+                Code::Unknown | Code::Internal | Code::Cancelled
+                    if self.options.tls.is_none() && self.options.tls_context.is_none() =>
+                {
                     self.create_not_sent_error(&format!("{}; does it require TLS?", describe_status(&status)))
                 }
                 _ => decode_refusal(&status)

@@ -17,7 +17,7 @@ use xalog_proto::{
 };
 
 use crate::{
-    ClientError, ClientOptions,
+    ClientError, ClientOptions, HostCache, Transport,
     error::{decode_refusal, describe_status},
     tuning::{MEMBER_PROBE_TIMEOUT, MIN_POLL_INTERVAL, POLL_INTERVAL_DIVISOR, STORE_CHECK_TIMEOUT},
 };
@@ -71,6 +71,7 @@ pub(crate) struct MemberSet {
     pub endpoint: Arc<str>,
     addresses: watch::Sender<Addresses>,
     options: ClientOptions,
+    hosts: HostCache,
 }
 
 impl MemberSet {
@@ -82,7 +83,16 @@ impl MemberSet {
             leader_hints: BTreeMap::new(),
             has_follower: false,
         };
-        Ok(Self { endpoint: endpoint.trim().into(), addresses: watch::Sender::new(addresses), options })
+        Ok(Self {
+            endpoint: endpoint.trim().into(),
+            addresses: watch::Sender::new(addresses),
+            options,
+            hosts: HostCache::default(),
+        })
+    }
+
+    pub fn build_transport(&self, address: &str) -> Result<Transport, ClientError> {
+        Ok(self.options.build_transport(address)?.with_host_cache(self.hosts.clone()))
     }
 
     pub fn is_group(&self) -> bool {
@@ -136,7 +146,7 @@ impl MemberSet {
     ) -> Result<(Channel, GetStoreInfoResponse), ClientError> {
         let channel = match channel {
             Some(channel) => channel.clone(),
-            None => channel.insert(self.options.build_transport(address)?.connect_lazy()).clone(),
+            None => channel.insert(self.build_transport(address)?.connect_lazy()).clone(),
         };
         let request = GetStoreInfoRequest {
             expected_store_id: store_id.unwrap_or_default().into(),
@@ -152,7 +162,8 @@ impl MemberSet {
     }
 
     /// Polls each member independently, so one that never answers delays no other. Ends with the first that
-    /// serves an incarnation for which `is_acceptable` holds, or after `connect_timeout`.
+    /// serves an incarnation for which `is_acceptable` holds, or `connect_timeout` after every name has been
+    /// looked up.
     pub async fn find_leader(
         &self,
         store_id: Option<&[u8]>,
@@ -162,6 +173,7 @@ impl MemberSet {
             if let Some(delay) = delay {
                 sleep(delay).await;
             }
+            self.hosts.wait_for_first_lookup(&address).await;
             let result =
                 timeout(MEMBER_PROBE_TIMEOUT, self.probe_member(&address, &mut channel, store_id)).await;
             let result = result.unwrap_or_else(|_| {
@@ -171,7 +183,7 @@ impl MemberSet {
             (address, channel, result)
         };
         let start_time = Instant::now();
-        let deadline = sleep(self.options.connect_timeout).deadline();
+        let mut deadline = sleep(self.options.connect_timeout).deadline();
         let (mut probes, mut polled_addresses) = (FuturesUnordered::new(), BTreeSet::new());
         let mut results = ProbeResults::new();
         let (mut leaders, mut check_deadline) = (BTreeMap::new(), None);
@@ -184,7 +196,12 @@ impl MemberSet {
             }
             // The end of the check is an event too.
             let wake_time = check_deadline.filter(|time| *time > Instant::now()).unwrap_or(deadline);
-            match timeout_at(wake_time.min(deadline), probes.next()).await {
+            let is_resolving = addresses.iter().any(|address| self.hosts.is_first_lookup_pending(address));
+            let event = timeout_at(wake_time.min(deadline), probes.next()).await;
+            if is_resolving {
+                deadline = sleep(self.options.connect_timeout).deadline();
+            }
+            match event {
                 Ok(Some((address, channel, result))) => {
                     leaders.remove(&address);
                     let result = result.map(|(channel, info)| {

@@ -1,13 +1,16 @@
 //! Opens gRPC channels over TCP or mutual TLS.
 
+use std::time::Duration;
+
 use futures::{FutureExt, future::BoxFuture};
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use hyper_util::rt::TokioIo;
+use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint, Uri};
-use tower::{BoxError, Service, ServiceExt, service_fn};
+use tower::{BoxError, Service, service_fn};
 use xalog_tls::{Socket, TlsContext, connect_handshake};
 
 use crate::{
-    ClientError, ClientOptions,
+    ClientError, ClientOptions, HostCache,
     tuning::{MAX_FRAME_SIZE, RECEIVE_WINDOW_SIZE},
 };
 
@@ -18,11 +21,18 @@ type Stream = TokioIo<Box<dyn Socket>>;
 pub struct Transport {
     endpoint: Endpoint,
     tls: Option<TlsContext>,
+    hosts: HostCache,
+    connect_timeout: Duration,
 }
 
 impl Transport {
     pub fn with_max_frame_size(self, size: u32) -> Self {
         Self { endpoint: self.endpoint.max_frame_size(size), ..self }
+    }
+
+    /// By default, only the channels of this transport share their name lookups.
+    pub fn with_host_cache(self, hosts: HostCache) -> Self {
+        Self { hosts, ..self }
     }
 
     pub async fn connect(&self) -> Result<Channel, tonic::transport::Error> {
@@ -42,17 +52,18 @@ impl Transport {
         Error = BoxError,
         Future = BoxFuture<'static, Result<Stream, BoxError>>,
     > + use<> {
-        let tls = self.tls.clone();
-        let mut tcp_connector = HttpConnector::new();
-        tcp_connector.set_nodelay(true);
-        // It divides the timeout among the addresses of the host.
-        tcp_connector.set_connect_timeout(self.endpoint.get_connect_timeout());
+        let transport = self.clone();
         service_fn(move |uri: Uri| {
-            let (tls, tcp_connector) = (tls.clone(), tcp_connector.clone());
+            let Self { tls, hosts, connect_timeout, .. } = transport.clone();
             async move {
-                let address = uri.authority().expect("build_transport sets the authority").to_string();
-                let socket = tcp_connector.oneshot(uri).await?.into_inner();
-                Ok(TokioIo::new(connect_handshake(socket, &address, tls.as_ref()).await?))
+                let address = uri.authority().expect("build_transport sets the authority").as_str();
+                hosts.wait_for_first_lookup(address).await;
+                let connect = async {
+                    let socket = hosts.connect_socket(address, connect_timeout).await?;
+                    connect_handshake(socket, address, tls.as_ref()).await
+                };
+                let socket = timeout(connect_timeout, connect).await.map_err(std::io::Error::from)?;
+                Ok(TokioIo::new(socket?))
             }
             .boxed()
         })
@@ -81,12 +92,11 @@ impl ClientOptions {
         // For an endpoint with the scheme https, Tonic would add a TLS layer of its own.
         let endpoint = Endpoint::from(build_uri("http")?)
             .origin(build_uri(if tls.is_some() { "https" } else { "http" })?)
-            .connect_timeout(self.connect_timeout)
             .http2_keep_alive_interval(self.keepalive_interval)
             .keep_alive_timeout(self.keepalive_timeout)
             .max_frame_size(MAX_FRAME_SIZE)
             .initial_stream_window_size(RECEIVE_WINDOW_SIZE)
             .initial_connection_window_size(RECEIVE_WINDOW_SIZE);
-        Ok(Transport { endpoint, tls })
+        Ok(Transport { endpoint, tls, hosts: HostCache::default(), connect_timeout: self.connect_timeout })
     }
 }

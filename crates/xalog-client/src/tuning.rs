@@ -14,6 +14,10 @@ pub const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
 pub const MAX_RESPONSE_GROUP_SIZE: usize = 64;
 /// Between the attempts of [`crate::Client::wait_until_ready`].
 pub const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A connection attempt waits this long for a name lookup, and then uses the previous answer.
+pub const LOOKUP_WAIT_TIMEOUT: Duration = Duration::from_millis(50);
+/// Far above the number of a store's members.
+pub const MAX_CACHED_HOST_COUNT: usize = 1024;
 
 // Buffers
 

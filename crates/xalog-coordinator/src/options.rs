@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::Duration};
 
-use xalog_client::TlsOptions;
+use xalog_client::{TlsContext, TlsOptions};
 
 use crate::{CoordinatorId, KeyQueues, OpenError, StoreKey};
 
@@ -41,6 +41,8 @@ pub struct CoordinatorOptions {
     /// it on where that runtime runs one transaction at a time, and decides each after its `prepare`.
     pub syncs_inline: bool,
     pub tls: Option<TlsOptions>,
+    /// Replaces `tls` with credentials that can change, from [`xalog_client::TlsFiles::start_reloading`].
+    pub tls_context: Option<TlsContext>,
     /// The ID that a new log takes, and that an existing log must have. Set it to recover the
     /// branches of a coordinator whose log is lost; that coordinator must not be running.
     pub coordinator_id: Option<CoordinatorId>,
@@ -71,6 +73,7 @@ impl Default for CoordinatorOptions {
             log_segment_size: 16 << 20,
             syncs_inline: false,
             tls: None,
+            tls_context: None,
             key_queues: None,
             coordinator_id: None,
             retired_stores: Vec::new(),

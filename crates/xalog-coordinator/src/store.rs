@@ -190,6 +190,7 @@ pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOption
     ClientOptions {
         request_timeout: options.request_timeout,
         tls: options.tls.clone(),
+        tls_context: options.tls_context.clone(),
         detects_failures: true,
         ..Default::default()
     }

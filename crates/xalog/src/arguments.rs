@@ -7,8 +7,10 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::Args;
-use xalog_client::{AdminClient, Client, ClientOptions, TlsFiles, TlsOptions};
+use xalog_client::{AdminClient, Client, ClientOptions, TlsContext, TlsFiles, TlsOptions};
 use xalog_log::SegmentId;
+
+use crate::exit_status::ExitStatus;
 
 pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
 
@@ -65,9 +67,15 @@ impl TlsArguments {
         Ok(self.get_files().map(|files| files.read_options()).transpose()?)
     }
 
+    /// A command such as `resolve --watch` or `import` may outlive its certificate.
+    pub fn start_reloading(&self) -> anyhow::Result<Option<TlsContext>> {
+        let context = self.get_files().map(TlsFiles::start_reloading).transpose();
+        context.map_err(|error| ExitStatus::InvalidArgument.with_message(error))
+    }
+
     /// The default client options, with these TLS files.
     pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
-        Ok(ClientOptions { tls: self.read_files()?, ..ClientOptions::default() })
+        Ok(ClientOptions { tls_context: self.start_reloading()?, ..ClientOptions::default() })
     }
 }
 

@@ -1,7 +1,6 @@
 """A client for xalog, a key-value store that is an XA two-phase commit participant."""
 
 from xalog._branch import Branch, Transaction
-from xalog._channel import TlsFiles
 from xalog._client import Client, HeuristicBranch, InDoubtBranch, LastCommitted, RecoveryList
 from xalog._errors import (
     AlreadyDecidedError,
@@ -16,6 +15,7 @@ from xalog._errors import (
     XalogError,
 )
 from xalog._retry import run_with_retries
+from xalog._transport import TlsFiles
 from xalog._xid import BranchState, Xid
 
 __all__ = [

@@ -12,10 +12,11 @@ from functools import partial
 from typing import Generic, TypeVar
 
 from xalog._branch import Branch, Transaction
-from xalog._channel import Channel, TlsFiles
+from xalog._channel import Channel
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._reader import Reader, check_bytes
 from xalog._retry import current_retry_state, record_commit
+from xalog._transport import TlsFiles
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
 

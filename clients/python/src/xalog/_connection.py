@@ -11,16 +11,14 @@ import _thread
 import os
 import threading
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 
-import grpc
-
 from xalog._errors import ConnectError, create_unavailable
 from xalog._members import PROBE_TIMEOUT, LeaderSearch, MemberSet
 from xalog._stream import TIMEOUT_ERROR, Stream
+from xalog._transport import ChannelFactory
 from xalog.v1 import xalog_pb2 as proto
 
 _CHECK_INTERVAL = 0.05
@@ -48,10 +46,10 @@ class _AcceptedStream:
 class Connection:
     """Each handshake checks the store's ID and history, so no other or older disk answers a request."""
 
-    def __init__(self, endpoint: str, open_channel: Callable[[str], grpc.Channel], store_id: bytes) -> None:
+    def __init__(self, endpoint: str, channels: ChannelFactory, store_id: bytes) -> None:
         self.store_id = store_id
         self.members = MemberSet(endpoint)
-        self.open_channel = open_channel
+        self.channels = channels
         self.is_closed = False
         self.accepted: _AcceptedStream | None = None
         """The latest stream whose handshake succeeded."""
@@ -154,7 +152,7 @@ class _Worker:
 
     def _start_search(self) -> LeaderSearch:
         connection = self.connection
-        return LeaderSearch(connection.members, connection.open_channel, connection.store_id)
+        return LeaderSearch(connection.members, connection.channels, connection.store_id)
 
     def _open_stream(self) -> _AcceptedStream:
         connection, members, timeout = self.connection, self.connection.members, self._timeout
@@ -172,7 +170,7 @@ class _Worker:
                 channel = self._start_search().find_leader(min_incarnation, self._should_continue)
                 timeout = PROBE_TIMEOUT
             else:
-                channel = connection.open_channel(members.configured_addresses[0])
+                channel = connection.channels.open_channel(members.configured_addresses[0])
             stream = self._stream = Stream(channel)
             if not self._should_continue():
                 raise ConnectError(CLOSED_ERROR)

@@ -14,6 +14,7 @@ from queue import Empty, SimpleQueue
 import grpc
 
 from xalog._errors import ConnectError, create_unavailable, extract_error
+from xalog._transport import ChannelFactory
 from xalog.v1 import xalog_pb2 as proto
 
 _SEARCH_TIMEOUT = 3.0
@@ -97,13 +98,12 @@ class _Probe:
 class LeaderSearch:
     """One search. It polls each member independently, so one that never answers delays no other."""
 
-    def __init__(
-        self, members: MemberSet, open_channel: Callable[[str], grpc.Channel], store_id: bytes
-    ) -> None:
+    def __init__(self, members: MemberSet, channels: ChannelFactory, store_id: bytes) -> None:
         self._members = members
-        self._open_channel = open_channel
+        self._channels = channels
         self._store_id = store_id
         self._start_time = time.monotonic()
+        self._deadline = self._start_time + _SEARCH_TIMEOUT
         self._check_deadline = math.inf
         self._probes: dict[str, _Probe] = {}
         self._results: SimpleQueue[tuple[_Probe, grpc.Future[bytes]]] = SimpleQueue()
@@ -111,7 +111,7 @@ class LeaderSearch:
     def find_leader(self, min_incarnation: int, should_continue: Callable[[], bool]) -> grpc.Channel:
         """Returns a channel that the caller must close, or raises ConnectError."""
         try:
-            while time.monotonic() < self._start_time + _SEARCH_TIMEOUT and should_continue():
+            while time.monotonic() < self._deadline and should_continue():
                 for address in self._members.list_addresses(self._store_id):
                     self._send_if_due(self._probes.setdefault(address, _Probe(address)))
                 self._receive_result()
@@ -133,9 +133,16 @@ class LeaderSearch:
                 probe.close_channel()
 
     def _send_if_due(self, probe: _Probe) -> None:
-        if probe.next_send_time <= time.monotonic():
+        if not self._channels.hosts.poll_first_lookup(probe.address):
+            self._deadline = time.monotonic() + _SEARCH_TIMEOUT
+        elif probe.next_send_time <= time.monotonic():
+            try:
+                probe.channel = probe.channel or self._channels.open_channel(probe.address)
+            except ConnectError as failure:
+                probe.response, probe.error = None, failure.error
+                self._schedule_probe(probe)
+                return
             probe.next_send_time = math.inf
-            probe.channel = probe.channel or self._open_channel(probe.address)
             send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = probe.channel.unary_unary(
                 "/xalog.v1.ResourceManager/GetStoreInfo"
             )
@@ -143,13 +150,16 @@ class LeaderSearch:
             probe.call = send.future(request.SerializeToString(), timeout=PROBE_TIMEOUT)
             probe.call.add_done_callback(lambda call: self._results.put((probe, call)))
 
+    def _schedule_probe(self, probe: _Probe) -> None:
+        now = time.monotonic()
+        probe.next_send_time = now + max(
+            _MIN_POLL_INTERVAL, (now - self._start_time) / _POLL_INTERVAL_DIVISOR
+        )
+
     def _receive_result(self) -> None:
         with suppress(Empty):
             probe, call = self._results.get(timeout=_MIN_POLL_INTERVAL)
-            now = time.monotonic()
-            probe.next_send_time = now + max(
-                _MIN_POLL_INTERVAL, (now - self._start_time) / _POLL_INTERVAL_DIVISOR
-            )
+            self._schedule_probe(probe)
             try:
                 probe.response, probe.error = proto.GetStoreInfoResponse.FromString(call.result()), None
             except grpc.RpcError as failure:

@@ -80,7 +80,8 @@ async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
             ExitStatus::InvalidArgument.with_message("--endpoints is empty; --watch needs every node")
         );
     }
-    let options = CoordinatorOptions { tls: arguments.tls.read_files()?, ..CoordinatorOptions::default() };
+    let options =
+        CoordinatorOptions { tls_context: arguments.tls.start_reloading()?, ..CoordinatorOptions::default() };
     // Nothing else reports a node that is down, or a transaction that needs an operator.
     start_logging(Level::WARN, LogFormat::Text);
     // A closed standard output is no reason to leave keys locked.
@@ -202,7 +203,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let endpoints = choose_endpoints(&arguments, directory).await?;
     let options = CoordinatorOptions {
-        tls: arguments.tls.read_files()?,
+        tls_context: arguments.tls.start_reloading()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,
         accepted_loss_stores: arguments.accept_data_loss,

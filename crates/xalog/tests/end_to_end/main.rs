@@ -9,6 +9,7 @@ mod fleet;
 mod flow_control;
 mod grpc;
 mod hard_links;
+mod names;
 mod offline;
 mod operations;
 mod path_arguments;

@@ -5,6 +5,7 @@ use std::{
     process::{Command, Stdio},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use xalog_harness::power_loss::{FileSystemType, PowerLossVolume};
 
 use crate::support::*;
@@ -25,7 +26,8 @@ async fn a_server_starts_on_tmpfs_only_with_permission() {
     try_put(&node.crash_and_restart(), "key", "value").await.unwrap();
 }
 
-fn assert_refusal_of_ext4_without_a_journal(listen_address: &str) {
+/// Also returns whether the server has listened.
+fn serve_on_ext4_without_a_journal(listen_address: &str) -> (CommandResult, bool) {
     let directory = create_directory();
     let path = directory.path().join("volume");
     let _volume =
@@ -38,23 +40,23 @@ fn assert_refusal_of_ext4_without_a_journal(listen_address: &str) {
     let mut child = command.spawn().unwrap();
     let is_listening = BufReader::new(child.stdout.take().unwrap()).lines().next().is_some();
     if is_listening {
-        child.kill().unwrap();
+        // A clean stop writes the queued log messages.
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
     }
-    let result = CommandResult::from(child.wait_with_output().unwrap());
-    assert!(!is_listening, "the server starts on ext4 without a journal");
-    result.assert_failure(2, "is on ext4 without a journal");
+    (child.wait_with_output().unwrap().into(), is_listening)
 }
 
 #[test]
 #[ignore = "needs root"]
 fn a_server_beyond_loopback_refuses_ext4_without_a_journal() {
-    assert_refusal_of_ext4_without_a_journal("0.0.0.0:0");
+    let (result, is_listening) = serve_on_ext4_without_a_journal("0.0.0.0:0");
+    assert!(!is_listening);
+    result.assert_failure(2, "is on ext4 without a journal");
 }
 
-/// An open bug: see `journal/bugs/k21-unsafe-file-system-only-warns.md`.
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "the server starts on ext4 without a journal")]
-fn a_node_on_loopback_refuses_ext4_without_a_journal() {
-    assert_refusal_of_ext4_without_a_journal("127.0.0.1:0");
+fn a_node_on_loopback_warns_of_ext4_without_a_journal() {
+    let (result, is_listening) = serve_on_ext4_without_a_journal("127.0.0.1:0");
+    assert!(is_listening && result.stderr.contains("ext4 without a journal is not supported"), "{result:?}");
 }

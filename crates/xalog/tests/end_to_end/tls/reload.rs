@@ -131,3 +131,24 @@ async fn a_renewal_need_not_cover_a_name_that_no_client_accepted() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_connects_with_its_renewed_certificate() {
+    let authority = Authority::generate();
+    let node = start_node(&authority.issue_certificate("127.0.0.1"));
+    let (directory, flags) = write_files(&authority.issue_with_expiry("watcher", 2000));
+    let mut command = std::process::Command::new(EXECUTABLE);
+    command.args(["resolve", "--watch", "--endpoints", &node.process.get_endpoint()]).args(flags);
+    let mut watcher = xalog_harness::process::spawn_dependent_child(command).unwrap();
+    wait_for_log_event(&node.process, "", "expired").await;
+    let has_polled = async || {
+        let is_poll_count =
+            |line: &str| line.contains("\"Recover\"") && !line.ends_with(" 0") && !line.ends_with(" 0.0");
+        get_http(&node.process, "/metrics").lines().any(is_poll_count)
+    };
+    assert!(!has_polled().await);
+    replace_files(directory.path(), &authority.issue_certificate("watcher"));
+    wait_until("the watcher polls the node", has_polled).await;
+    watcher.kill().unwrap();
+    watcher.wait().unwrap();
+}

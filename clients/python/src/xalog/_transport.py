@@ -1,0 +1,87 @@
+"""Opens gRPC channels with the latest TLS files and IP addresses."""
+
+from __future__ import annotations
+
+import codecs
+import os
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+import grpc
+
+from xalog._hosts import HostCache
+
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    # By default a new channel would share the reconnection backoff of others.
+    ("grpc.use_local_subchannel_pool", 1),
+    # http_proxy is for the internet, and the other clients ignore it too.
+    ("grpc.enable_http_proxy", 0),
+]
+
+
+@dataclass(frozen=True)
+class TlsFiles:
+    """PEM files for mutual TLS. `ca` has the authorities that may sign the node's certificate.
+
+    Each new connection reads them again.
+    """
+
+    certificate: str | os.PathLike[str]
+    key: str | os.PathLike[str]
+    ca: str | os.PathLike[str]
+
+
+def _load_credentials(tls: TlsFiles) -> grpc.ChannelCredentials:
+    # gRPC reports a wrong file only in its log, at the first connection.
+    def read_pem(name: str, label: str) -> bytes:
+        path = Path(getattr(tls, name))
+        content = path.read_bytes()
+        # Windows tools save PEM with a byte order mark, or as UTF-16.
+        encoding = "utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8"
+        content = path.read_text(encoding, errors="replace").replace("\ufeff", "").encode()
+        if f"{label}-----".encode() not in content:
+            raise ValueError(f"tls.{name} {str(path)!r} contains no PEM {label} section")
+        return content
+
+    return grpc.ssl_channel_credentials(
+        root_certificates=read_pem("ca", "CERTIFICATE"),
+        private_key=read_pem("key", "PRIVATE KEY"),
+        certificate_chain=read_pem("certificate", "CERTIFICATE"),
+    )
+
+
+@cache
+def _keep_grpc_initialized(process_id: int) -> grpc.Channel:
+    """Returns a channel that never connects and is never closed.
+
+    gRPC shuts down in the background when its last channel closes, as it does before a fork. If the two
+    overlap, it loses track of a thread, for which a later fork waits for ever.
+    """
+    return grpc.insecure_channel("dns:///localhost")
+
+
+class ChannelFactory:
+    def __init__(self, tls: TlsFiles | None) -> None:
+        self.hosts = HostCache()
+        self._credentials = _load_credentials(tls) if tls else None
+        # The application may change its working directory.
+        self._tls = (
+            TlsFiles(*(Path(path).absolute() for path in (tls.certificate, tls.key, tls.ca))) if tls else None
+        )
+
+    def open_channel(self, address: str) -> grpc.Channel:
+        """Raises ConnectError if the host has no IP address."""
+        _keep_grpc_initialized(os.getpid())
+        target = self.hosts.resolve_target(address)
+        options = [*_CHANNEL_OPTIONS, ("grpc.default_authority", address)]
+        if not (self._tls and self._credentials):
+            return grpc.insecure_channel(target, options)
+        # A renewal may be writing a file, or the application may have deleted its temporary ones.
+        with suppress(OSError, ValueError):
+            self._credentials = _load_credentials(self._tls)
+        # The certificate must have the host's name, and not its IP address.
+        options.append(("grpc.ssl_target_name_override", address.rpartition(":")[0].strip("[]")))
+        return grpc.secure_channel(target, self._credentials, options)

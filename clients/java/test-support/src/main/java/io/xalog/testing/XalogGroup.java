@@ -17,11 +17,18 @@ public final class XalogGroup implements AutoCloseable {
     private static final int WORKER_COUNT = 8;
 
     private final Path directory;
+    private final List<String> serveOptions;
     private final List<String> addresses = new ArrayList<>();
     private final List<XalogNode> members = new ArrayList<>();
 
     public XalogGroup(Path directory) throws Exception {
+        this(directory, List.of());
+    }
+
+    /** The group's own commands also use the serveOptions of the form --tls-NAME=FILE. */
+    public XalogGroup(Path directory, List<String> serveOptions) throws Exception {
         this.directory = directory;
+        this.serveOptions = serveOptions;
         while (addresses.size() < MEMBER_COUNT) {
             addresses.add(XalogNode.allocateEndpoint());
         }
@@ -32,8 +39,16 @@ public final class XalogGroup implements AutoCloseable {
     }
 
     private XalogNode startMember(String address) throws IOException {
-        List<String> peers = addresses.stream().filter(peer -> !peer.equals(address)).map("--peer="::concat).toList();
-        return new XalogNode(directory.resolve(address), address, members.isEmpty(), peers);
+        List<String> options = new ArrayList<>(serveOptions);
+        addresses.stream().filter(peer -> !peer.equals(address)).forEach(peer -> options.add("--peer=" + peer));
+        return new XalogNode(directory.resolve(address), address, members.isEmpty(), options);
+    }
+
+    private String runCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.add("--endpoint=" + getEndpoint());
+        serveOptions.stream().filter(option -> option.startsWith("--tls-")).forEach(command::add);
+        return members.get(0).runCommand(command.toArray(new String[0]));
     }
 
     /** Returns the new member's address. */
@@ -42,12 +57,20 @@ public final class XalogGroup implements AutoCloseable {
         String newAddress = XalogNode.allocateEndpoint();
         String oldAddress = addresses.set(index, newAddress);
         members.set(index, startMember(newAddress)).kill();
-        members.get(0).runCommand("replace-member", oldAddress, newAddress, "--endpoint", getEndpoint());
+        runCommand("replace-member", oldAddress, newAddress);
         return newAddress;
     }
 
     public String getEndpoint() {
         return String.join("+", addresses);
+    }
+
+    public List<XalogNode> getMembers() {
+        return List.copyOf(members);
+    }
+
+    public XalogNode waitForLeader() throws Exception {
+        return members.get(waitForLeaderIndex());
     }
 
     public String findFollowerAddress() throws Exception {
@@ -60,7 +83,7 @@ public final class XalogGroup implements AutoCloseable {
         waitUntil("both followers count", () -> {
             lines.clear();
             try {
-                lines.addAll(members.get(0).runCommand("mirrors", "--endpoint", getEndpoint()).lines().toList());
+                lines.addAll(runCommand("mirrors").lines().toList());
             } catch (IOException expected) {
                 // No member leads yet.
             }
@@ -92,7 +115,7 @@ public final class XalogGroup implements AutoCloseable {
         workers.forEach(worker -> new Thread(worker).start());
         try {
             waitForCommits(workers, commitCounts);
-            members.get(0).runCommand("transfer-leadership", "--endpoint", getEndpoint());
+            runCommand("transfer-leadership");
             waitForCommits(workers, commitCounts);
             XalogNode leader = members.get(waitForLeaderIndex());
             leader.kill();

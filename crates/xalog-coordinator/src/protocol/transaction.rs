@@ -186,7 +186,7 @@ impl Transaction {
         };
         branch_set.clear_rollback_refusals();
         let (resultless_node_index, is_marked) = (branch_set.resultless_node_index, branch_set.is_marked);
-        let mut decided = PreparedTransaction::new(branch_set).log_commit().await?;
+        let mut decided = PreparedTransaction::new(branch_set).decide_commit().await?;
         if !is_marked {
             // Boxed because it is rare, and would enlarge every transaction's future.
             decided = Box::pin(decided.deliver_early()).await?;

@@ -101,3 +101,16 @@ async fn random_steps_and_restarts_never_shorten_the_retention() {
         node.engine.close().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_step_understates_the_age_of_a_vote_or_overstates_the_retained_age() {
+    let node = TestNode::create(build_options());
+    node.start("x", vec![put("x", "value")], Completion::Prepare).await.unwrap();
+    run_for_days(2).await;
+    for (step_ms, expected_age_days) in [(-YEAR_MS, 2), (2 * YEAR_MS, 367)] {
+        node.scheduler.adjust_unix_time(step_ms);
+        let response = node.engine.get_transaction(to_xid("x")).await.unwrap();
+        let ages_ms = [response.branches[0].age_ms, response.retained_age_ms];
+        assert_eq!(ages_ms.map(|age_ms| age_ms.unwrap() as i64 / DAY_MS), [expected_age_days, 2]);
+    }
+}

@@ -55,13 +55,21 @@ async fn no_request_of_300_000_short_lived_jvms_is_refused() {
         let usage = ProcessUsage::measure(node.get_process_id().unwrap()).unwrap();
         let status = run_xalog(&["status", "--json", "--endpoint", &node.get_endpoint()]).parse_json();
         let status = ["released_ranges", "log_bytes", "index_bytes"]
-            .map(|name| format!("{name} {}", status[name]))
+            .map(|name| format!("{name} {}", status[0][name]))
             .join(", ");
         println!(
             "{} JVMs: median {median:?}, p99 {p99:?}, {usage:?}, {status}",
             (round + 1) * ROUND_JVM_COUNT
         );
     }
+}
+
+async fn print_cpu_time(fleet: &Fleet, label: &str) {
+    sleep(Duration::from_secs(5)).await;
+    let measure_cpu_time = || ProcessUsage::measure_total(&fleet.cluster.get_process_ids()).unwrap().cpu_time;
+    let earlier_cpu_time = measure_cpu_time();
+    sleep(Duration::from_secs(20)).await;
+    println!("{label}: {:?} of CPU time in 20 s", measure_cpu_time() - earlier_cpu_time);
 }
 
 /// A JVM polls each of its stores separately, so one store shows the cost for each of 100.
@@ -76,6 +84,14 @@ async fn polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unconfigured()
         incarnation: point.incarnation,
         synced_position: point.synced_position,
     });
+    let idle_clients = join_all((0..500).map(async |index| {
+        sleep(Duration::from_millis(2) * index).await;
+        let client = fleet.create_client(0);
+        client.wait_until_ready(LONG_TIMEOUT).await.map(|_| client).unwrap()
+    }))
+    .await;
+    print_cpu_time(&fleet, "500 idle connections").await;
+    drop(idle_clients);
     let resolvers = join_all((0..500).map(async |index| {
         sleep(Duration::from_millis(2) * index).await;
         watch_nodes(&endpoints, &Default::default(), &|xid, _| panic!("{xid} is decided")).await.unwrap()
@@ -88,14 +104,7 @@ async fn polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unconfigured()
                 let mut branch = Branch::new(&client, create_ordered_id(index as u128).encode_xid());
                 branch.execute_and_prepare(operations, context).await.unwrap();
             }
-            sleep(Duration::from_secs(5)).await;
-            let measure_usage = || ProcessUsage::measure_total(&fleet.cluster.get_process_ids()).unwrap();
-            let earlier_usage = measure_usage();
-            sleep(Duration::from_secs(20)).await;
-            println!(
-                "{branch_count} in doubt, in 20 s: {:?}",
-                measure_usage().subtract_counters(earlier_usage)
-            );
+            print_cpu_time(&fleet, &format!("500 resolvers, {branch_count} in doubt")).await;
             assert_eq!(client.recover_all().await.unwrap().branches.len(), branch_count);
         }
     };

@@ -87,3 +87,18 @@ A model that wrote none of these changes checked each one in `233d2dc..6b5c5110`
 | `tolerate_full_mirrors` has no allowance after a start, and `check-upgrade` requires the refusal of 0.2.0 | Stricter |
 | The simulated network has `is_call_lost`, and the planted bug `directed-retained-log-not-awaited` is refreshed | As strict: the filter is off by default and draws no random number, and the patch plants the same fault. Every patch applies |
 | `values_are_refused_before_the_only_mirror_has_used_its_last_inode` uses 64 KiB segments from the first start, instead of after a restart | The setup was wrong. The old rows were in the first start's large spare segments, so deleting them freed no inode, and 2 of 24 runs ended with 62 of the 64 reserved inodes and rightly refused values. A new assertion requires over 50 files. The timeout, the workload and the other assertions are the same; 36 of 36 runs pass |
+
+## Fences, ordered IDs and monotonic ages
+
+These changes still need a review by someone other than their author.
+
+| Change | Reason |
+|---|---|
+| The two expected failures of K13's case (3) became `log_copies.rs`, on real processes | They made the copy's rollback by hand, without the fences that a copy now sets first. The new tests stop the copy after each of its requests |
+| K4's expected failure is deleted | It took `log_commit` for a commit, which no user can call. `reported_commit_survives_the_copy` covers what is reported |
+| The expected failures of K1 and of K13's case (4) became `assumptions.rs` | They assert the documented result |
+| K20's two unit tests became one | The wall-clock fields are no longer read. It has both of their offsets, and a process test is added |
+| Python's two tests of old nodes became one, and the mock nodes set `protocol_version` | There is one check instead of two |
+| The tests of epoch gaps name the gap in the request | The node no longer parses the IDs. No assertion changes |
+| The coordinated simulation runs 80 seeds instead of 40 | Half of them have ordered IDs. Only in those may a vote stay in doubt, and only beside an expired sibling |
+| The planted bug `coordinator-release-proves-rollback` also affects resolvers | The owner and the resolvers now share that line |

@@ -32,6 +32,12 @@
       <artifactId>protobuf-java</artifactId>
       <version>${protobuf.version}</version>
     </dependency>
+    <!-- The version that gRPC uses. -->
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>33.6.0-android</version>
+    </dependency>
     <dependency>
       <groupId>io.xalog</groupId>
       <artifactId>xalog-decision-log</artifactId>

@@ -2,7 +2,8 @@ package io.xalog.client;
 
 /** Counts the sessions that are working in one branch, and those that have suspended their work in it. */
 final class Associations {
-    private int activeCount;
+    /** The session that starts a branch is associated with it. */
+    private int activeCount = 1;
     private int suspendedCount;
 
     synchronized void addActive() {

@@ -3,67 +3,135 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.BranchState;
-import io.xalog.v1.CommitResponse;
 import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
-import io.xalog.v1.ExecuteResponse;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
+import io.xalog.v1.PrepareRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
- * The client's side of one transaction branch. The node learns of it with its first request.
+ * The client's side of a transaction's branch on one store. The node learns of it with its first request.
  *
  * <p>executionLock orders the requests of sessions that have joined the branch, since each request needs the
  * token from the previous response. {@link #abort} does not take it, so that a transaction manager's timeout
- * can cancel an operation that is waiting for a lock.
+ * can cancel an operation that is waiting for a lock. It is no monitor, because before JDK 24 a virtual thread that
+ * waits inside one blocks its carrier.
  */
-final class Branch {
+final class Branch extends XaBranch {
+    private static final AtomicLong NEXT_LOCK_RANK = new AtomicLong();
+
     private final XalogClient client;
-    private final XalogXid xid;
-    private final Duration timeout;
-    private final long startNanos = System.nanoTime();
-    private final Associations associations = new Associations();
-    /** Null outside {@link Retries}. */
-    private final TransactionAttempt attempt = TransactionAttempt.findCurrent();
+    /** The XID under which the node knows the branch until an unmarked vote. It differs only in a FleetBranch. */
+    private final XalogXid initialXid;
     /** Null unless the manager's adapter reports one. */
     private final Object siblingGroup;
 
-    private final Object executionLock = new Object();
+    private final ReentrantLock executionLock = new ReentrantLock();
+    private final long lockRank = NEXT_LOCK_RANK.getAndIncrement();
     private final WriteBuffer buffer;
     private ByteString token = ByteString.EMPTY;
+    private boolean isRenaming;
 
     // The fields below are written under the monitor, which is never held during a request.
-    /** The first reason why the branch cannot commit. */
-    private volatile RuntimeException failure;
     /** The node may hold locks for this branch. */
     private volatile boolean needsRollback;
-    /** The node may have received a request to prepare or commit, so only it knows the branch's state. */
     private volatile boolean isCompleting;
-    private volatile boolean hasTimedOut;
     /** The branch is certain to roll back, even if it is completing. */
     private volatile boolean isRolledBack;
-    /** It voted read-only, or committed without operations. */
-    private volatile boolean isReadOnly;
-    /** The response to a prepare that the manager has not called yet. Until it does, the branch cannot commit. */
-    private volatile Supplier<BranchState> earlyVote;
-    private volatile Supplier<CommitResponse> earlyCommit;
-    private final AtomicReference<Runnable> earlyRollback = new AtomicReference<>();
+    /** From the latest response. Also READ_ONLY for a branch that has ended without operations. */
+    private volatile BranchState reportedState = BranchState.BRANCH_STATE_UNSPECIFIED;
+    /** A prepare that the manager has not called yet. Until it does, the branch cannot commit. */
+    private volatile Request earlyVote;
+    private volatile NodeApi.Decision earlyCommit;
+    private final AtomicReference<NodeApi.Decision> earlyRollback = new AtomicReference<>();
+
+    /**
+     * One request of the branch, which needs executionLock until its response is read. It records what the node may
+     * know before it is sent, and corrects that if it fails.
+     */
+    final class Request {
+        private final boolean neededRollback = needsRollback;
+        private final boolean wasCompleting = isCompleting;
+        private final List<Operation> operations;
+        private final Call call;
+
+        /** Throws XalogException only before it has sent anything. */
+        private Request(List<Operation> operations, boolean completesBranch, Supplier<Call> sender) {
+            this.operations = operations;
+            recordRequest(completesBranch);
+            call = sender.get();
+        }
+
+        Call getCall() {
+            return call;
+        }
+
+        /** The results of the request's own operations, without the buffered ones. */
+        List<OperationResult> getResults() {
+            List<OperationResult> results = getResponse().getExecute().getResultsList();
+            return results.subList(results.size() - operations.size(), results.size());
+        }
+
+        MultiplexResponse getResponse() {
+            MultiplexResponse response;
+            try {
+                response = call.getResponse();
+            } catch (XalogException exception) {
+                XalogException failure = convertTakeover(exception);
+                recordFailure(failure);
+                throw failure;
+            }
+            if (response.hasExecute()) {
+                token = response.getExecute().getBranchToken();
+                buffer.acknowledge(operations);
+            }
+            reportedState = response.hasExecute() ? response.getExecute().getState() : response.getPrepare().getState();
+            return response;
+        }
+
+        /** An ordered ID is unique, so only a resolver's rollback can have preceded its start. A retry may succeed. */
+        private XalogException convertTakeover(XalogException exception) {
+            boolean isTakeover = exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID
+                    && exception.hasEndedBranch() && !initialXid.equals(getXid()) && !isRenaming;
+            return !isTakeover ? exception : new XalogException(
+                    exception.getError().toBuilder().setCode(ErrorCode.ERROR_CODE_ALREADY_DECIDED).build(), true, null);
+        }
+
+        private void recordFailure(XalogException exception) {
+            reportToAttempt(exception);
+            // A duplicate XID belongs to another branch, which a rollback from this one would destroy.
+            boolean hadNoEffect = !exception.wasSent() || exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID;
+            synchronized (Branch.this) {
+                if (hadNoEffect) {
+                    needsRollback = neededRollback;
+                    isCompleting = wasCompleting;
+                } else if (!wasCompleting && exception.hasEndedBranch()) {
+                    needsRollback = false;
+                    isCompleting = false;
+                }
+            }
+            markRollbackOnly(exception);
+        }
+    }
 
     Branch(XalogClient client, XalogXid xid, Duration timeout, boolean isLocal) {
+        super(xid, timeout);
         this.client = client;
-        this.xid = xid;
-        this.timeout = timeout;
+        initialXid = xid;
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
         siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
-        // Retries repeats the work whether a lock conflict surfaces at a write or at the commit.
-        WriteBuffer.Deferral deferral = isLocal || client.usesDeferredLocking() ? WriteBuffer.Deferral.ALL
-                : attempt != null ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE;
+        WriteBuffer.Deferral deferral = isLocal ? WriteBuffer.Deferral.ALL : chooseDeferral();
         buffer = new WriteBuffer(deferral);
         // A local transaction has no other participant that could release locks early.
         if (!isLocal && deferral != WriteBuffer.Deferral.NONE
@@ -71,6 +139,41 @@ final class Branch {
             buffer.disableDeferral();
         }
         TransactionAttempt.observeBranch(this);
+    }
+
+    Branch(XalogClient client, FleetBranch parent, XalogXid initialXid, boolean mayDeferLocks) {
+        super(parent);
+        this.client = client;
+        this.initialXid = initialXid;
+        siblingGroup = null;
+        buffer = new WriteBuffer(mayDeferLocks ? chooseDeferral() : WriteBuffer.Deferral.NONE);
+    }
+
+    /** Retries repeats the work whether a lock conflict surfaces at a write or at the commit. */
+    private WriteBuffer.Deferral chooseDeferral() {
+        return client.usesDeferredLocking() ? WriteBuffer.Deferral.ALL
+                : usesRetries() ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE;
+    }
+
+    /** Takes the branches' execution locks in one order, so that two callers cannot deadlock. */
+    static <T> T callWithLocks(List<Branch> branches, Supplier<T> action) {
+        List<Branch> sorted = new ArrayList<>(branches);
+        sorted.sort(Comparator.comparingLong(branch -> branch.lockRank));
+        sorted.forEach(branch -> branch.executionLock.lock());
+        try {
+            return action.get();
+        } finally {
+            sorted.forEach(branch -> branch.executionLock.unlock());
+        }
+    }
+
+    private <T> T callWithLock(Supplier<T> action) {
+        executionLock.lock();
+        try {
+            return action.get();
+        } finally {
+            executionLock.unlock();
+        }
     }
 
     /** Ends the deferral if {@link Retries} is its only reason. */
@@ -81,34 +184,22 @@ final class Branch {
     }
 
     /** Sends the operations that have no locks yet, and sends later ones at once. */
-    private void endDeferral() {
-        synchronized (executionLock) {
-            buffer.disableDeferral();
-            if (hasDeferredLocks() && canStartPrepare() && getFailure() == null) {
-                execute(List::of);
-            }
-        }
+    void endDeferral() {
+        callWithLock(() -> disableDeferral() ? execute(List::of) : null);
+    }
+
+    /** Returns whether the caller has to send the buffered operations. Requires executionLock. */
+    boolean disableDeferral() {
+        buffer.disableDeferral();
+        return hasDeferredLocks() && canStartPrepare() && getFailure() == null;
     }
 
     XalogClient getClient() {
         return client;
     }
 
-    XalogXid getXid() {
-        return xid;
-    }
-
-    Associations getAssociations() {
-        return associations;
-    }
-
     boolean hasDeferredLocks() {
         return buffer.hasDeferredLocks();
-    }
-
-    /** The nodes end a deadlock of such a branch after about one hold time, instead of the lock timeout. */
-    boolean usesRetries() {
-        return attempt != null;
     }
 
     boolean hasWrites() {
@@ -124,17 +215,31 @@ final class Branch {
         return !isCompleting && earlyVote == null;
     }
 
+    @Override
     boolean isCompleting() {
         return isCompleting;
     }
 
+    @Override
+    boolean isRegistered() {
+        return BranchTable.findBranch(client, getXid()) == this;
+    }
+
     /** Whether the branch's writes have taken effect, or still could without a further prepare. */
     boolean mayCommit() {
-        return isCompleting && !isRolledBack && !isReadOnly;
+        return isCompleting && !isRolledBack && !isReadOnly();
+    }
+
+    boolean mayHoldLocks() {
+        return needsRollback && !isReadOnly();
     }
 
     boolean isReadOnly() {
-        return isReadOnly;
+        return reportedState == BranchState.BRANCH_STATE_READ_ONLY;
+    }
+
+    BranchState getReportedState() {
+        return reportedState;
     }
 
     /** The outcome of its transaction. A retry cannot replace a rollback-only branch that it did not start. */
@@ -142,112 +247,89 @@ final class Branch {
         if (isRolledBack) {
             return Outcome.ROLLED_BACK;
         }
-        if (isCompleting || isReadOnly) {
+        if (isCompleting || isReadOnly()) {
             return Outcome.POSSIBLY_COMMITTED;
         }
-        return failure != null && observer == attempt ? Outcome.ROLLED_BACK : Outcome.ACTIVE;
+        return hasFailed() && observer == findAttempt() ? Outcome.ROLLED_BACK : Outcome.ACTIVE;
     }
 
-    void recordRollbackDecision() {
+    /** Synchronized, so that after a failure each request has either been recorded or will be refused. */
+    synchronized void recordRollbackDecision() {
         isRolledBack = true;
     }
 
     /** An operator may have committed the branch before its rollback. */
     void recordRollbackFailure(XalogException exception) {
-        if (attempt != null && exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
-            attempt.recordFailure(exception);
-        }
-    }
-
-    boolean hasTimedOut() {
-        return hasTimedOut;
-    }
-
-    /** Returns the reason why the branch is rollback-only, or null. */
-    synchronized RuntimeException getFailure() {
-        if (failure == null && !isCompleting && getRemainingMillis() <= 0) {
-            hasTimedOut = true;
-            failure = XalogException.createRolledBack(
-                    "XID " + xid + " exceeded its timeout of " + timeout.toMillis() + " ms", true);
-        }
-        return failure;
-    }
-
-    synchronized void markRollbackOnly(RuntimeException reason) {
-        if (getFailure() == null) {
-            failure = reason;
+        if (exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
+            reportToAttempt(exception);
         }
     }
 
     List<OperationResult> execute(Supplier<List<Operation>> operations) {
-        return runOperations(operations, false);
+        return callWithLock(() -> runOperations(() -> startExecute(operations.get()).getResults()));
     }
 
-    void submit(Supplier<List<Operation>> operations) {
-        runOperations(operations, true);
+    void submit(Supplier<List<Operation>> supplier) {
+        callWithLock(() -> runOperations(() -> {
+            List<Operation> operations = supplier.get();
+            return buffer.tryAppend(operations) ? null : startExecute(operations).getResponse();
+        }));
     }
 
-    private List<OperationResult> runOperations(Supplier<List<Operation>> supplier, boolean mayBuffer) {
+    /** Like {@link #execute}, without the wait. Requires executionLock. */
+    Request startOperations(List<Operation> operations) {
+        return runOperations(() -> startExecute(operations));
+    }
+
+    private <T> T runOperations(Supplier<T> action) {
         TransactionAttempt.observeBranch(this);
-        synchronized (executionLock) {
-            if (isCompleting) {
-                throw new IllegalStateException("XID " + xid + " is already prepared or committed");
+        checkNotCompleting();
+        try {
+            checkCanCommit();
+            if (earlyVote != null || isReadOnly()) {
+                throw new IllegalStateException("XID " + getXid() + " is already being prepared");
             }
-            try {
-                checkCanCommit();
-                if (earlyVote != null) {
-                    throw new IllegalStateException("XID " + xid + " is already being prepared");
-                }
-                if (attempt != null) {
-                    // After this transaction's commit, a conflict at the outer one's commit could not be retried.
-                    attempt.listOuterBranches(this).forEach(Branch::endDefaultDeferral);
-                }
-                List<Operation> operations = supplier.get();
-                if (mayBuffer && buffer.tryAppend(operations)) {
-                    return List.of();
-                }
-                List<OperationResult> results =
-                        sendExecute(operations, Completion.COMPLETION_UNSPECIFIED).getResultsList();
-                return results.subList(results.size() - operations.size(), results.size());
-            } catch (RuntimeException exception) {
-                markRollbackOnly(exception);
-                throw exception;
-            } catch (Error error) {
-                // An application may survive an OutOfMemoryError from the copy of a large value.
-                markRollbackOnly(new IllegalStateException("an operation failed with " + error, error));
-                throw error;
+            if (usesRetries()) {
+                // After this transaction's commit, a conflict at the outer one's commit could not be retried.
+                findAttempt().listOuterBranches(this).forEach(Branch::endDefaultDeferral);
             }
+            return action.get();
+        } catch (RuntimeException | Error failure) {
+            markRollbackOnly(failure);
+            throw failure;
         }
     }
 
+    /** Returns true, and ends the branch, if it has no operation and so needs no request. Requires executionLock. */
+    boolean tryFinishEmpty() {
+        if (needsRollback || !buffer.getOperations().isEmpty()) {
+            return false;
+        }
+        reportedState = BranchState.BRANCH_STATE_READ_ONLY;
+        return true;
+    }
+
     /**
-     * Returns PREPARED or READ_ONLY. A read-only vote releases the branch's locks, so mayVoteReadOnly must be
-     * false while any branch of the transaction has locks left to acquire.
+     * Returns once the branch has voted yes or {@link #isReadOnly}. A read-only vote releases the branch's locks, so
+     * mayVoteReadOnly must be false while any branch of the transaction has locks left to acquire.
      */
-    BranchState prepare(boolean mayVoteReadOnly) {
+    void prepare(boolean mayVoteReadOnly) {
         TransactionAttempt.observeBranch(this);
-        synchronized (executionLock) {
-            try {
-                checkCanCommit();
-                if (isEmpty()) {
-                    isReadOnly = true;
-                    return BranchState.BRANCH_STATE_READ_ONLY;
-                }
-                Supplier<BranchState> request = earlyVote;
-                if (isCompleting) {
-                    request = () -> sendPrepare().get();
-                } else if (request == null) {
-                    request = () -> startVote(mayVoteReadOnly).get();
-                }
-                BranchState vote = sendRequest(true, request);
-                if (vote == BranchState.BRANCH_STATE_READ_ONLY) {
-                    isReadOnly = true;
-                }
-                return vote;
-            } catch (XalogException exception) {
-                markRollbackOnly(exception);
-                throw exception;
+        executionLock.lock();
+        try {
+            checkCanCommit();
+            if (earlyVote != null && !isCompleting) {
+                recordRequest(true);
+                earlyVote.getResponse();
+            } else if (!tryFinishEmpty()) {
+                startUnmarkedVote(mayVoteReadOnly, true).getResponse();
             }
+        } catch (XalogException exception) {
+            reportToAttempt(exception);
+            markRollbackOnly(exception);
+            throw exception;
+        } finally {
+            executionLock.unlock();
         }
     }
 
@@ -260,73 +342,104 @@ final class Branch {
         if (!canStartPrepare()) {
             return true;
         }
-        synchronized (executionLock) {
-            try {
-                if (!canStartPrepare() || isEmpty()) {
-                    return true;
+        executionLock.lock();
+        try {
+            if (canStartPrepare() && (needsRollback || !buffer.getOperations().isEmpty())) {
+                if (waitsForLocks) {
+                    acquireDeferredLocks();
                 }
-                if (waitsForLocks && hasDeferredLocks()) {
-                    sendExecute(List.of(), Completion.COMPLETION_UNSPECIFIED);
-                }
-                recordRequest(false);
-                earlyVote = startVote(mayVoteReadOnly);
-                return true;
-            } catch (XalogException exception) {
-                if (attempt != null) {
-                    attempt.recordFailure(exception);
-                }
-                markRollbackOnly(exception);
-                return false;
+                earlyVote = startUnmarkedVote(mayVoteReadOnly, false);
             }
+            return true;
+        } catch (XalogException exception) {
+            reportToAttempt(exception);
+            markRollbackOnly(exception);
+            return false;
+        } finally {
+            executionLock.unlock();
         }
     }
 
-    private Supplier<BranchState> startVote(boolean mayVoteReadOnly) {
-        if (mayVoteReadOnly && buffer.getOperations().isEmpty()) {
-            return sendPrepare();
-        }
-        Supplier<ExecuteResponse> response = startExecute(List.of(), Completion.COMPLETION_PREPARE);
-        return () -> response.get().getState();
-    }
-
-    private Supplier<BranchState> sendPrepare() {
-        return client.getNode().startPrepare(xid, token, ManagerAdapter.buildCoordinatorContext(this));
-    }
-
-    /** Sends the request of {@link #commit}. Requires the manager's decision, so a duplicate is harmless. */
-    void startCommit() {
-        if (mayCommit() && failure == null && earlyCommit == null) {
-            earlyCommit = client.getNode().startCommit(xid);
+    /** Requires executionLock, as do the three methods below. */
+    void acquireDeferredLocks() {
+        if (hasDeferredLocks()) {
+            startExecute(List.of()).getResponse();
         }
     }
 
-    CommitResponse commit() {
-        return (earlyCommit == null ? client.getNode().startCommit(xid) : earlyCommit).get();
+    /** The vote has the manager's XID, and the manager's log decides it. */
+    Request startUnmarkedVote(boolean mayVoteReadOnly, boolean completesBranch) {
+        ByteString context = ManagerAdapter.buildCoordinatorContext(this);
+        isRenaming = !initialXid.equals(getXid());
+        return startVote(mayVoteReadOnly, context, completesBranch);
+    }
+
+    /** The transaction is committed once every store in context has such a vote. */
+    Request startMarkedVote(boolean mayVoteReadOnly, ByteString context) {
+        return startVote(mayVoteReadOnly, context, true);
+    }
+
+    Request startOnePhaseCommit() {
+        ExecuteRequest.Builder request = buildExecute(List.of()).setCompletion(Completion.COMPLETION_COMMIT);
+        return new Request(List.of(), true, () -> client.getNode().startExecute(request));
+    }
+
+    private Request startVote(boolean mayVoteReadOnly, ByteString context, boolean completesBranch) {
+        // Only Prepare repeats a vote.
+        if (isCompleting || mayVoteReadOnly && buffer.getOperations().isEmpty()) {
+            PrepareRequest.Builder request = PrepareRequest.newBuilder()
+                    .setXid(initialXid.message())
+                    .setBranchToken(token)
+                    .setCoordinatorContext(context);
+            if (isRenaming) {
+                request.setNewXid(getXid().message());
+            }
+            MultiplexRequest.Builder prepare = MultiplexRequest.newBuilder().setPrepare(request);
+            return new Request(List.of(), completesBranch, () -> client.getNode().startCall(prepare));
+        }
+        ExecuteRequest.Builder request =
+                buildExecute(List.of()).setCompletion(Completion.COMPLETION_PREPARE).setCoordinatorContext(context);
+        if (isRenaming && token.isEmpty()) {
+            request.setXid(getXid().message());
+        } else if (isRenaming) {
+            request.setNewXid(getXid().message());
+        }
+        return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request));
+    }
+
+    /** Sends the request of {@link #startCommit}. Requires the manager's decision, so a duplicate is harmless. */
+    void startEarlyCommit() {
+        if (mayCommit() && !hasFailed()) {
+            earlyCommit = startCommit();
+        }
+    }
+
+    NodeApi.Decision startCommit() {
+        return earlyCommit == null ? client.getNode().startCommit(getXid()) : earlyCommit;
     }
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
     void commitOnePhase() {
         OutcomeResolver.CommitTime commitTime = OutcomeResolver.CommitTime.now();
         TransactionAttempt.observeBranch(this);
-        synchronized (executionLock) {
-            try {
-                checkCanCommit();
-                if (isEmpty()) {
-                    isReadOnly = true;
-                } else {
-                    sendExecute(List.of(), Completion.COMPLETION_COMMIT);
-                }
-            } catch (XalogException exception) {
-                markRollbackOnly(exception);
-                if (!isCompleting || exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE) {
-                    abort();
-                    throw exception;
-                }
-                if (!OutcomeResolver.resolveCommit(client.getNode(), xid, commitTime)) {
-                    recordRollbackDecision();
-                    throw exception;
-                }
+        executionLock.lock();
+        try {
+            checkCanCommit();
+            if (!tryFinishEmpty()) {
+                startOnePhaseCommit().getResponse();
             }
+        } catch (XalogException exception) {
+            markRollbackOnly(exception);
+            if (!isCompleting || exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                abort();
+                throw exception;
+            }
+            if (!OutcomeResolver.resolveCommit(client.getNode(), initialXid, commitTime)) {
+                recordRollbackDecision();
+                throw exception;
+            }
+        } finally {
+            executionLock.unlock();
         }
     }
 
@@ -335,16 +448,14 @@ final class Branch {
      * no response unless it is completing: no manager has its vote, and the rollback is resent in the background.
      */
     boolean abort() {
+        markRolledBack();
         recordRollbackDecision();
-        synchronized (this) {
-            markRolledBack();
-            if (!needsRollback) {
-                return true;
-            }
+        if (!needsRollback) {
+            return true;
         }
         try {
-            Runnable rollback = earlyRollback.getAndSet(null);
-            (rollback == null ? client.getNode().startRollbackOnce(xid) : rollback).run();
+            NodeApi.Decision rollback = earlyRollback.getAndSet(null);
+            (rollback == null ? startRollback() : rollback).response().get();
             return true;
         } catch (XalogException exception) {
             recordRollbackFailure(exception);
@@ -356,113 +467,47 @@ final class Branch {
     /** Sends the request of {@link #abort}, unless the manager has asked for the branch's vote. */
     void startAbort() {
         synchronized (this) {
-            if (isCompleting || failure != null || !needsRollback) {
+            if (isCompleting || hasFailed() || !needsRollback) {
                 return;
             }
             markRolledBack();
         }
-        earlyRollback.set(client.getNode().startRollbackOnce(xid));
+        earlyRollback.set(startRollback());
     }
 
-    private synchronized void markRolledBack() {
-        if (failure == null) {
-            failure = XalogException.createRolledBack("XID " + xid + " was rolled back", true);
+    private NodeApi.Decision startRollback() {
+        if (earlyVote != null) {
+            earlyVote.getCall().abandonCall();
         }
+        return client.getNode().startRollbackOnce(initialXid);
     }
 
-    private boolean isEmpty() {
-        return !needsRollback && buffer.getOperations().isEmpty();
+    private Request startExecute(List<Operation> operations) {
+        ExecuteRequest.Builder request = buildExecute(operations);
+        return new Request(operations, false, () -> client.getNode().startExecute(request));
     }
 
-    private long getAgeMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    }
-
-    private long getRemainingMillis() {
-        return timeout.toMillis() - getAgeMillis();
-    }
-
-    private void checkCanCommit() {
-        RuntimeException reason = getFailure();
-        if (reason != null) {
-            boolean isRetryable = reason instanceof XalogException refusal && refusal.isRetryable();
-            XalogException exception = XalogException.createRolledBack(
-                    "XID " + xid + " is rollback-only after " + reason.getMessage(), isRetryable);
-            exception.addSuppressed(reason);
-            throw exception;
-        }
-    }
-
-    private ExecuteResponse sendExecute(List<Operation> operations, Completion completion) {
-        boolean completesBranch = completion != Completion.COMPLETION_UNSPECIFIED;
-        return sendRequest(completesBranch, () -> startExecute(operations, completion).get());
-    }
-
-    /** The supplier, too, requires executionLock. */
-    private Supplier<ExecuteResponse> startExecute(List<Operation> operations, Completion completion) {
+    private ExecuteRequest.Builder buildExecute(List<Operation> operations) {
         ExecuteRequest.Builder request = ExecuteRequest.newBuilder()
-                .setXid(xid.message())
+                .setXid(initialXid.message())
                 .setBranchToken(token)
                 .addAllOperations(buffer.getOperations())
-                .addAllOperations(operations)
-                .setCompletion(completion);
+                .addAllOperations(operations);
         if (token.isEmpty()) {
             request.setBranchTimeoutMs((int) Math.max(1, Math.min(getRemainingMillis(), Integer.MAX_VALUE)));
             request.setBindToStream(true);
         }
-        if (attempt == null) {
-            request.setTransactionAgeMs((int) getAgeMillis());
+        if (usesRetries()) {
+            findAttempt().setTimes(request);
         } else {
-            attempt.setTimes(request);
+            request.setTransactionAgeMs((int) getAgeMillis());
         }
-        if (completion == Completion.COMPLETION_PREPARE) {
-            request.setCoordinatorContext(ManagerAdapter.buildCoordinatorContext(this));
-        }
-        Supplier<ExecuteResponse> pendingResponse = client.getNode().startExecute(request);
-        return () -> {
-            ExecuteResponse response = pendingResponse.get();
-            token = response.getBranchToken();
-            buffer.acknowledge(operations);
-            return response;
-        };
+        return request;
     }
 
     private synchronized void recordRequest(boolean completesBranch) {
         checkCanCommit();
         needsRollback = true;
         isCompleting |= completesBranch;
-    }
-
-    /** Records what the node may know before the request is sent, and corrects it if the request fails. */
-    private <T> T sendRequest(boolean completesBranch, Supplier<T> request) {
-        boolean neededRollback = needsRollback;
-        boolean wasCompleting = isCompleting;
-        recordRequest(completesBranch);
-        try {
-            return request.get();
-        } catch (XalogException exception) {
-            if (attempt != null) {
-                attempt.recordFailure(exception);
-            }
-            // A duplicate XID belongs to another branch, which a rollback from this one would destroy.
-            boolean hadNoEffect =
-                    !exception.wasSent() || exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID;
-            synchronized (this) {
-                if (hadNoEffect) {
-                    needsRollback = neededRollback;
-                    isCompleting = wasCompleting;
-                } else if (!wasCompleting && hasEndedBranch(exception)) {
-                    needsRollback = false;
-                    isCompleting = false;
-                }
-            }
-            throw exception;
-        }
-    }
-
-    /** A full node refuses a new branch without recording an outcome, and may refuse its rollback too. */
-    private static boolean hasEndedBranch(XalogException refusal) {
-        return refusal.getError().getState() == BranchState.BRANCH_STATE_ROLLED_BACK
-                || refusal.getCode() == ErrorCode.ERROR_CODE_STORAGE_FULL;
     }
 }

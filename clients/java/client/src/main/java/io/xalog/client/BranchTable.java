@@ -23,10 +23,6 @@ final class BranchTable {
         return findBranch(listBranches(xid), client, xid);
     }
 
-    static boolean containsBranch(Branch branch) {
-        return findBranch(branch.getClient(), branch.getXid()) == branch;
-    }
-
     /** Returns false if the table already has a branch with that XID on that node. */
     static boolean addBranch(Branch branch) {
         return TRANSACTIONS.merge(getKey(branch.getXid()), List.of(branch), (branches, addition) -> {

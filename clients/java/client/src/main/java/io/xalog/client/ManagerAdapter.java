@@ -83,13 +83,8 @@ public abstract class ManagerAdapter {
         return false;
     }
 
-    /** Called when a branch starts. Returns its timeout if the manager does not pass that through XA, or else 0. */
-    protected int findTimeoutSeconds(Xid xid) {
-        return 0;
-    }
-
     public static boolean isXalogResource(XAResource resource) {
-        return resource instanceof XalogXaResource;
+        return resource instanceof AbstractXaResource;
     }
 
     /** Applies this adapter to every branch that starts with its XID format from now on. */
@@ -108,6 +103,10 @@ public abstract class ManagerAdapter {
      * resourceName is the manager's name for the node, or null if it has none; the endpoint then stands for it.
      */
     public final XAResource startRecovery(XalogClient client, String resourceName) {
+        if (log.isDiskless()) {
+            client.getNode().requireStoreWithoutMemory(client.toString());
+            return new XalogXaResource(client, XalogXaResource.NO_RECOVERY);
+        }
         OpenClients.addClient(client);
         client.getNode().rememberStore(log, resourceName == null ? client.getEndpoint() : resourceName);
         OrphanResolver resolver = new OrphanResolver(this, client.getNode());
@@ -152,6 +151,10 @@ public abstract class ManagerAdapter {
         ManagerAdapter adapter = findAdapter(branch.getXid());
         if (adapter == null) {
             return ByteString.EMPTY;
+        }
+        if (adapter.log.isDiskless()) {
+            throw XalogException.createInvalidArgument(
+                    DecisionLog.DISKLESS_PROPERTY + " is set, so nothing could decide a prepared branch after a crash");
         }
         List<BranchContext.Sibling> siblings = BranchTable.listBranches(branch.getXid()).stream()
                 .filter(sibling -> sibling != branch && sibling.hasWrites())

@@ -3,12 +3,9 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.BranchFilter;
-import io.xalog.v1.BranchState;
 import io.xalog.v1.CommitRequest;
-import io.xalog.v1.CommitResponse;
-import io.xalog.v1.ErrorCode;
+import io.xalog.v1.Error;
 import io.xalog.v1.ExecuteRequest;
-import io.xalog.v1.ExecuteResponse;
 import io.xalog.v1.ForgetRequest;
 import io.xalog.v1.GetBranchRequest;
 import io.xalog.v1.GetBranchResponse;
@@ -18,7 +15,6 @@ import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
-import io.xalog.v1.PrepareRequest;
 import io.xalog.v1.ReadRequest;
 import io.xalog.v1.RecoverRequest;
 import io.xalog.v1.RecoverResponse;
@@ -49,13 +45,18 @@ final class NodeApi {
     /** Empty leaves the wait to the node, which then also keeps the queue of a hot key short. */
     private final OptionalInt lockTimeoutMillis;
     private final Duration operationTimeout;
-    private final PendingDecisions pendingDecisions = new PendingDecisions();
+    private final PendingDecisions pendingDecisions;
     /** Not null while the thread xalog-scan-probe runs. */
     private final AtomicReference<XalogException> slowScanFailure = new AtomicReference<>();
+
+    /** A decision that has been sent once. response waits for the answer, and resends the decision if necessary. */
+    record Decision(Call firstCall, Supplier<MultiplexResponse> response) {
+    }
 
     NodeApi(Connection connection, Duration requestTimeout, Duration lockTimeout) {
         this.connection = connection;
         this.requestTimeout = requestTimeout;
+        pendingDecisions = connection.getPendingDecisions();
         lockTimeoutMillis = lockTimeout == null ? OptionalInt.empty() : OptionalInt.of((int) lockTimeout.toMillis());
         operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
     }
@@ -73,52 +74,59 @@ final class NodeApi {
         });
     }
 
-    /** The start methods return as {@link Connection#startCall} does. */
-    Supplier<ExecuteResponse> startExecute(ExecuteRequest.Builder request) {
+    /** Replaces {@link #rememberStore} in a JVM without a log. */
+    void requireStoreWithoutMemory(String clientName) {
+        connection.getOpener().requireStoreWithoutMemory(clientName);
+    }
+
+    Duration getRequestTimeout() {
+        return requestTimeout;
+    }
+
+    /** A point in the store's history that precedes every later request. Connects if the client never has. */
+    HistoryPoint getHistoryPoint() {
+        if (connection.getResponseCount() == 0) {
+            getStoreId();
+        }
+        return connection.getOpener().getLatestPoint();
+    }
+
+    /** For a request that waits for no lock. */
+    Call startCall(MultiplexRequest.Builder request) {
+        return Call.startCall(connection, request, requestTimeout);
+    }
+
+    Call startExecute(ExecuteRequest.Builder request) {
         lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
-        Supplier<MultiplexResponse> response =
-                connection.startCall(MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
-        return () -> response.get().getExecute();
+        return Call.startCall(connection, MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
     }
 
     List<OperationResult> read(List<Operation> operations) {
         ReadRequest.Builder request = ReadRequest.newBuilder().addAllOperations(operations);
         lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
-        return connection.call(MultiplexRequest.newBuilder().setRead(request), operationTimeout)
-                .getRead()
-                .getResultsList();
+        Call call = Call.startCall(connection, MultiplexRequest.newBuilder().setRead(request), operationTimeout);
+        return call.getResponse().getRead().getResultsList();
     }
 
-    Supplier<BranchState> startPrepare(XalogXid xid, ByteString token, ByteString coordinatorContext) {
-        PrepareRequest.Builder request = PrepareRequest.newBuilder()
-                .setXid(xid.message())
-                .setBranchToken(token)
-                .setCoordinatorContext(coordinatorContext);
-        Supplier<MultiplexResponse> response =
-                connection.startCall(MultiplexRequest.newBuilder().setPrepare(request), requestTimeout);
-        return () -> response.get().getPrepare().getState();
-    }
-
-    Supplier<CommitResponse> startCommit(XalogXid xid) {
-        Supplier<MultiplexResponse> response = startDecision(buildCommit(xid), requestTimeout);
-        return () -> response.get().getCommit();
+    Decision startCommit(XalogXid xid) {
+        return startDecision(buildCommit(xid), requestTimeout);
     }
 
     /**
      * For a manager's recovery, which replays its records on one thread. It waits for one attempt only, and for none
      * while the node has not answered an earlier decision, so that a node that is down delays no other.
      */
-    CommitResponse replayCommit(XalogXid xid) {
+    Decision replayCommit(XalogXid xid) {
         if (pendingDecisions.isEmpty()) {
-            return startDecision(buildCommit(xid), Duration.ZERO).get().getCommit();
+            return startDecision(buildCommit(xid), Duration.ZERO);
         }
-        resendInBackground(buildCommit(xid));
+        resendInBackground(buildCommit(xid).build());
         throw XalogException.createUnavailable(
                 "the commit of XID " + xid + " is queued behind decisions that the node has not answered", true, null);
     }
 
-    RollbackResponse rollback(XalogXid xid) {
-        return startDecision(buildRollback(xid), requestTimeout).get().getRollback();
+    Decision startRollback(XalogXid xid) {
+        return startDecision(buildRollback(xid), requestTimeout);
     }
 
     /**
@@ -128,12 +136,12 @@ final class NodeApi {
     RollbackResponse rollBackToResolve(XalogXid xid) {
         MultiplexRequest.Builder request = buildRollback(xid);
         request.getRollbackBuilder().setCondition(RollbackCondition.ROLLBACK_CONDITION_UNLESS_FENCED);
-        return startDecision(request, requestTimeout).get().getRollback();
+        return startDecision(request, requestTimeout).response().get().getRollback();
     }
 
     /** Waits for one attempt only. */
-    Runnable startRollbackOnce(XalogXid xid) {
-        return startDecision(buildRollback(xid), Duration.ZERO)::get;
+    Decision startRollbackOnce(XalogXid xid) {
+        return startDecision(buildRollback(xid), Duration.ZERO);
     }
 
     /** The in-doubt and the heuristically decided branches, with their coordinator contexts. */
@@ -225,35 +233,35 @@ final class NodeApi {
         return callOnce(request).getGetStoreInfo().getPoint().getStoreId();
     }
 
-    private static MultiplexRequest.Builder buildCommit(XalogXid xid) {
+    static MultiplexRequest.Builder buildCommit(XalogXid xid) {
         return MultiplexRequest.newBuilder().setCommit(CommitRequest.newBuilder().setXid(xid.message()));
     }
 
-    private static MultiplexRequest.Builder buildRollback(XalogXid xid) {
+    static MultiplexRequest.Builder buildRollback(XalogXid xid) {
         return MultiplexRequest.newBuilder().setRollback(RollbackRequest.newBuilder().setXid(xid.message()));
     }
 
     private MultiplexResponse callOnce(MultiplexRequest.Builder request) {
-        return connection.call(request, requestTimeout);
+        return startCall(request).getResponse();
     }
 
-    private Supplier<MultiplexResponse> startDecision(MultiplexRequest.Builder request, Duration retryDuration) {
-        Supplier<MultiplexResponse> firstResponse = connection.startCall(request, requestTimeout);
-        return () -> waitForDecision(firstResponse, request, retryDuration);
+    private Decision startDecision(MultiplexRequest.Builder builder, Duration retryDuration) {
+        MultiplexRequest request = builder.build();
+        Call firstCall = startCall(builder);
+        return new Decision(firstCall, () -> waitForDecision(firstCall, request, retryDuration));
     }
 
     /**
      * Resends a decision until the node answers: on this thread for retryDuration, and then in the background. A
      * manager's recovery may not run for minutes, and the branch would hold its locks for that long.
      */
-    private MultiplexResponse waitForDecision(
-            Supplier<MultiplexResponse> firstResponse, MultiplexRequest.Builder request, Duration retryDuration) {
+    private MultiplexResponse waitForDecision(Call firstCall, MultiplexRequest request, Duration retryDuration) {
         long startNanos = System.nanoTime();
-        for (boolean isFirstAttempt = true;; isFirstAttempt = false) {
+        for (Call call = firstCall;; call = startCall(request.toBuilder())) {
             try {
-                return isFirstAttempt ? firstResponse.get() : callOnce(request);
+                return call.getResponse();
             } catch (XalogException exception) {
-                if (isAnswer(exception) || connection.isClosed()) {
+                if (exception.wasSent() && isAnswer(request, exception.getError()) || connection.isClosed()) {
                     throw exception;
                 }
                 if (!exception.isRetryable() || System.nanoTime() - startNanos >= retryDuration.toNanos()) {
@@ -267,33 +275,71 @@ final class NodeApi {
     }
 
     /**
-     * Whether the failure is the right store's answer to a decision, so that a repetition would get the same. Only an
-     * unknown XID gets STORAGE_FULL. It holds no locks, and must not delay the decisions of branches that do.
+     * Sends a decision ahead of the client's later requests, and resends it until the node answers. No thread waits
+     * and no timer runs: a silent stream is closed at the timeout of another request, such as a resolver's scan.
+     * The future has the answer, and never completes if the client is closed first.
      */
-    private static boolean isAnswer(XalogException failure) {
-        return failure.getCode() == ErrorCode.ERROR_CODE_STORAGE_FULL
-                || failure.wasSent() && !failure.getError().getRetryable()
-                && failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE;
+    CompletableFuture<MultiplexResponse> deliverDecision(MultiplexRequest request) {
+        MultiplexStream stream = connection.findOpenStream();
+        if (stream == null) {
+            synchronized (pendingDecisions) {
+                stream = connection.findOpenStream();
+                if (stream == null) {
+                    return resendInBackground(request);
+                }
+            }
+        }
+        CompletableFuture<MultiplexResponse> answer = new CompletableFuture<>();
+        stream.sendRequest(request.toBuilder()).whenComplete((response, failure) -> {
+            if (failure == null && isAnswer(request, response)) {
+                answer.complete(response);
+            } else {
+                resendInBackground(request).thenAccept(answer::complete);
+            }
+        });
+        return answer;
     }
 
-    private void resendInBackground(MultiplexRequest.Builder request) {
-        if (pendingDecisions.addDecision(request.clearRequestId().build())) {
-            retryInBackground("xalog-decision-sender", this::sendPendingDecisions);
-        }
+    private static boolean isAnswer(MultiplexRequest decision, MultiplexResponse response) {
+        return response.hasError() ? isAnswer(decision, response.getError())
+                : response.hasCommit() || response.hasRollback();
+    }
+
+    /**
+     * Whether the error is the right store's answer to a decision, so that a repetition would get the same. Only an
+     * unknown XID gets STORAGE_FULL. It holds no locks, and must not delay the decisions of branches that do. After an
+     * accepted loss, the right store refuses an earlier known_point for ever.
+     */
+    private static boolean isAnswer(MultiplexRequest decision, Error error) {
+        return switch (error.getCode()) {
+            case ERROR_CODE_STORAGE_FULL -> true;
+            case ERROR_CODE_STALE_STORE -> decision.getRollback().hasKnownPoint();
+            default -> !error.getRetryable();
+        };
+    }
+
+    private CompletableFuture<MultiplexResponse> resendInBackground(MultiplexRequest request) {
+        return pendingDecisions.addDecision(
+                request, () -> retryInBackground("xalog-decision-sender", this::sendPendingDecisions));
     }
 
     private void sendPendingDecisions() {
-        MultiplexRequest decision;
-        while ((decision = pendingDecisions.findNextDecision()) != null) {
-            try {
-                callOnce(decision.toBuilder());
-            } catch (XalogException exception) {
-                // The manager's recovery gets any other answer again, and reports it.
-                if (!isAnswer(exception)) {
-                    throw exception;
+        while (!pendingDecisions.tryStopSender()) {
+            List<MultiplexRequest> decisions = pendingDecisions.listDecisions();
+            List<CompletableFuture<MultiplexResponse>> responses =
+                    decisions.stream().map(decision -> startCall(decision.toBuilder()).getResponseAsync()).toList();
+            int unansweredCount = 0;
+            for (int index = 0; index < decisions.size(); index++) {
+                MultiplexResponse response = responses.get(index).join();
+                if (isAnswer(decisions.get(index), response)) {
+                    pendingDecisions.completeDecision(decisions.get(index), response);
+                } else {
+                    unansweredCount++;
                 }
             }
-            pendingDecisions.removeDecision(decision);
+            if (unansweredCount > 0) {
+                throw XalogException.createUnavailable(unansweredCount + " decisions got no answer", true, null);
+            }
         }
     }
 

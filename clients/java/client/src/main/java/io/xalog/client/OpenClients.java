@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.transaction.xa.XAException;
 
 /**
  * The open clients that are registered for recovery, through which a logged decision or a question about a sibling
@@ -52,6 +53,20 @@ final class OpenClients {
         }
         List<XalogClient> matches = listClients(storeId);
         return !matches.isEmpty() && matches.stream().allMatch(matches.get(0)::isSameNode) ? matches.get(0) : null;
+    }
+
+    /** Like {@link #findClient}, for a manager's recovery, which tries again after the exception. */
+    static XalogClient getClient(String storeId) throws XAException {
+        XalogClient client = findClient(storeId);
+        if (client == null) {
+            throw XaErrors.createException(
+                    XAException.XAER_RMFAIL, "no single registered client reaches store " + storeId);
+        }
+        return client;
+    }
+
+    static List<XalogClient> listClients() {
+        return List.copyOf(CLIENTS);
     }
 
     private static List<XalogClient> listClients(String storeId) {

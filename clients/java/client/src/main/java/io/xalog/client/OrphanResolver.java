@@ -161,9 +161,9 @@ final class OrphanResolver {
             if (decision == Decision.COMMIT) {
                 LOGGER.log(Level.WARNING, "committing XID " + xid + " like its sibling, although the decision log has"
                         + " no record of it; check the transaction's branches in resources other than xalog");
-                node.startCommit(xid).get();
+                node.startCommit(xid).response().get();
             } else if (decision == Decision.ROLL_BACK) {
-                node.rollback(xid);
+                node.startRollback(xid).response().get();
             }
         } catch (XalogException exception) {
             // The node leaves a vote from before an accepted loss to an operator. The other orphans must not wait.

@@ -7,7 +7,7 @@ import javax.transaction.xa.Xid;
 /**
  * A one-phase commit got no response, and the node stayed unreachable for the request timeout, or the
  * outcome may have expired. It is not retryable, because the commit may have taken effect;
- * {@link XalogClient#resolveOutcome} asks again.
+ * {@link XalogFleet#resolveOutcome} or {@link XalogClient#resolveOutcome} asks again.
  */
 public final class OutcomeUnknownException extends XalogException {
     private static final long serialVersionUID = 1L;
@@ -18,7 +18,7 @@ public final class OutcomeUnknownException extends XalogException {
         this(xid, cause.getError().getMessage(), cause);
     }
 
-    OutcomeUnknownException(XalogXid xid, String reason, XalogException cause) {
+    OutcomeUnknownException(XalogXid xid, String reason, Throwable cause) {
         super(createError(xid, reason), true, cause);
         this.xid = xid.message();
     }

@@ -1,33 +1,48 @@
 package io.xalog.client;
 
 import io.xalog.v1.MultiplexRequest;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import io.xalog.v1.MultiplexResponse;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The commits and rollbacks that one node has not answered, in order. One thread resends them while any exist. */
 final class PendingDecisions {
-    private final Set<MultiplexRequest> requests = new LinkedHashSet<>();
+    private final Map<MultiplexRequest, CompletableFuture<MultiplexResponse>> answers = new LinkedHashMap<>();
     private boolean hasSender;
 
-    /** Returns true if the caller has to start the sending thread. */
-    synchronized boolean addDecision(MultiplexRequest request) {
-        requests.add(request);
-        boolean needsSender = !hasSender;
-        hasSender = true;
-        return needsSender;
+    /** Returns the future of the node's answer. senderStarter starts the sending thread. */
+    synchronized CompletableFuture<MultiplexResponse> addDecision(MultiplexRequest request, Runnable senderStarter) {
+        CompletableFuture<MultiplexResponse> answer =
+                answers.computeIfAbsent(request, newRequest -> new CompletableFuture<>());
+        if (!hasSender) {
+            senderStarter.run();
+            hasSender = true;
+        }
+        return answer;
     }
 
     synchronized boolean isEmpty() {
-        return requests.isEmpty();
+        return answers.isEmpty();
     }
 
-    /** Returns null if none is left, and the sending thread must then end. */
-    synchronized MultiplexRequest findNextDecision() {
-        hasSender = !requests.isEmpty();
-        return hasSender ? requests.iterator().next() : null;
+    synchronized List<MultiplexRequest> listDecisions() {
+        return List.copyOf(answers.keySet());
     }
 
-    synchronized void removeDecision(MultiplexRequest request) {
-        requests.remove(request);
+    /** Returns true if no decision is left, and the sending thread must then end. */
+    synchronized boolean tryStopSender() {
+        hasSender = !answers.isEmpty();
+        return !hasSender;
+    }
+
+    /** Only the sending thread calls this. */
+    void completeDecision(MultiplexRequest request, MultiplexResponse response) {
+        CompletableFuture<MultiplexResponse> answer;
+        synchronized (this) {
+            answer = answers.remove(request);
+        }
+        answer.complete(response);
     }
 }

@@ -10,22 +10,22 @@ import java.util.List;
  * tells them of another thread. So under an adapter there is one for each transaction, and an operation runs only in
  * that of the calling thread.
  */
-final class SessionBranches {
+final class SessionBranches<B extends XaBranch> {
     /** transaction is null unless an adapter reports it. */
-    private record Entry(Branch branch, Object transaction, Thread enlistingThread) {
+    private record Entry<B>(B branch, Object transaction, Thread enlistingThread) {
     }
 
-    private final List<Entry> entries = new ArrayList<>(1);
+    private final List<Entry<B>> entries = new ArrayList<>(1);
     /** The session has been in several transactions since it was last in none. */
     private boolean isShared;
     /** The XID of a failed enlistment, until the next one succeeds. */
     private XalogXid refusedXid;
 
     /** Returns a branch whose association forbids one with xid, or null. */
-    synchronized Branch checkEnlistment(XalogXid xid) {
+    synchronized B checkEnlistment(XalogXid xid) {
         // A manager may roll a branch back without ending its associations.
-        entries.removeIf(entry -> !BranchTable.containsBranch(entry.branch()));
-        for (Entry entry : entries) {
+        entries.removeIf(entry -> !entry.branch().isRegistered());
+        for (Entry<B> entry : entries) {
             Object transaction = getCurrentTransaction(xid);
             if (transaction == null || entry.transaction() == null || entry.transaction() == transaction) {
                 refusedXid = entry.branch().getXid().equals(xid) ? refusedXid : xid;
@@ -35,14 +35,14 @@ final class SessionBranches {
         return null;
     }
 
-    synchronized void addBranch(Branch branch) {
+    synchronized void addBranch(B branch) {
         refusedXid = null;
         isShared = !entries.isEmpty();
-        entries.add(new Entry(branch, getCurrentTransaction(branch.getXid()), Thread.currentThread()));
+        entries.add(new Entry<>(branch, getCurrentTransaction(branch.getXid()), Thread.currentThread()));
     }
 
     /** Returns null if the session is not associated with xid. */
-    synchronized Branch removeBranch(XalogXid xid) {
+    synchronized B removeBranch(XalogXid xid) {
         for (int index = 0; index < entries.size(); index++) {
             if (entries.get(index).branch().getXid().equals(xid)) {
                 return entries.remove(index).branch();
@@ -52,8 +52,8 @@ final class SessionBranches {
     }
 
     /** Returns the branch for an operation of the calling thread, or null. */
-    synchronized Branch findCurrentBranch() {
-        for (Entry entry : entries) {
+    synchronized B findCurrentBranch() {
+        for (Entry<B> entry : entries) {
             // Narayana reports a failed enlistment only by returning false, so the operation may be for that XID.
             if (refusedXid != null) {
                 entry.branch().markRollbackOnly(new IllegalStateException("its session was used after the failed"

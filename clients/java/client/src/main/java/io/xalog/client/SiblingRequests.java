@@ -37,7 +37,7 @@ final class SiblingRequests {
     static void startCommits(Branch branch) {
         for (Branch sibling : BranchTable.listSiblingGroup(branch)) {
             if (sibling != branch) {
-                sibling.startCommit();
+                sibling.startEarlyCommit();
             }
         }
     }

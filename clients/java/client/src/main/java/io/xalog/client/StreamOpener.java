@@ -3,6 +3,7 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetStoreInfoRequest;
@@ -24,6 +25,8 @@ import java.util.function.Function;
  * No request follows before the node accepts it, so a replaced or restored disk never answers one.
  */
 final class StreamOpener {
+    static final int PROTOCOL_VERSION = 1;
+    private static final String UNREPLICATED_PROPERTY = "xalog.allowUnreplicatedStores";
     /** A leader that has answered a probe, and then no handshake for this long, may have a successor. */
     private static final Duration GROUP_HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -39,6 +42,7 @@ final class StreamOpener {
     private volatile StoreMemory memory;
     /** Equals memory once the store has passed its check. */
     private volatile StoreMemory checkedMemory;
+    private volatile boolean requiresReplication;
     private boolean hasSearchFailed;
     private volatile MultiplexStream latestStream;
     private volatile boolean isClosed;
@@ -69,13 +73,26 @@ final class StreamOpener {
         }
     }
 
+    /** A JVM that remembers nothing recognizes an empty disk only by the pin, and leaves an old one to the group. */
+    void requireStoreWithoutMemory(String clientName) {
+        if (!isPinned) {
+            throw new IllegalStateException(DecisionLog.DISKLESS_PROPERTY + " is set, but " + clientName
+                    + " has no pinned store ID, so it would accept a node with an empty disk; call setStoreId");
+        }
+        requiresReplication = !Boolean.getBoolean(UNREPLICATED_PROPERTY);
+        MultiplexStream stream = latestStream;
+        if (requiresReplication && stream != null) {
+            stream.close(Status.CANCELLED.withDescription("its store has not been checked for replication"));
+        }
+    }
+
     /** Returns null unless the store has passed the check of expectedMemory. */
     HistoryPoint findCheckedPoint(StoreMemory expectedMemory) {
         return checkedMemory == expectedMemory ? getLatestPoint() : null;
     }
 
     /** Synchronized, so that an incarnation is never paired with the position of another. */
-    private synchronized HistoryPoint getLatestPoint() {
+    synchronized HistoryPoint getLatestPoint() {
         long position = Math.max(handshakePoint.getSyncedPosition(), acceptedStream.getSyncedPosition());
         return handshakePoint.toBuilder().setSyncedPosition(position).build();
     }
@@ -167,13 +184,14 @@ final class StreamOpener {
             request.setKnownPoint(getLatestPoint());
         }
         GetStoreInfoResponse info = requestStoreInfo(stream, request.build(), timeout);
-        // It ignores the fields that it does not know, so a reverse scan would return ascending rows.
-        if (!info.getHasRollbackConditions()) {
-            throw XalogException.createInvalidArgument("it runs xalog 0.1.0; upgrade nodes before clients");
+        // It would ignore the fields that it does not know.
+        if (Integer.compareUnsigned(info.getProtocolVersion(), PROTOCOL_VERSION) < 0) {
+            throw XalogException.createInvalidArgument("it has protocol version " + info.getProtocolVersion()
+                    + ", and this client requires " + PROTOCOL_VERSION + "; upgrade nodes before clients");
         }
-        // Its answer for an expired commit would pass for the proof of a rollback.
-        if (!info.getReportsExpiredOutcomes()) {
-            throw XalogException.createInvalidArgument("it runs xalog 0.2.0; upgrade nodes before clients");
+        if (requiresReplication && info.getMemberAddressesCount() < 2) {
+            throw XalogException.createInvalidArgument("it is not replicated, and with " + DecisionLog.DISKLESS_PROPERTY
+                    + " this JVM would accept an old copy of its disk; add members, or set " + UNREPLICATED_PROPERTY);
         }
         StoreMemory currentMemory = memory;
         if (currentMemory != checkedMemory) {

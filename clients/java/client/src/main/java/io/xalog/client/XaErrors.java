@@ -21,7 +21,7 @@ final class XaErrors {
     }
 
     /** The XA_RB* code for a branch that is rollback-only. */
-    static XAException convertBranchFailure(Branch branch) {
+    static XAException convertBranchFailure(XaBranch branch) {
         RuntimeException failure = branch.getFailure();
         if (branch.hasTimedOut()) {
             return createException(XAException.XA_RBTIMEOUT, failure);
@@ -51,7 +51,8 @@ final class XaErrors {
             case ERROR_CODE_ALREADY_DECIDED -> failure.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)
                     ? XAException.XA_HEURCOM
                     : XAException.XA_HEURRB;
-            case ERROR_CODE_UNKNOWN_XID, ERROR_CODE_OUTCOME_RELEASED -> XAException.XAER_NOTA;
+            case ERROR_CODE_UNKNOWN_XID, ERROR_CODE_OUTCOME_RELEASED, ERROR_CODE_OUTCOME_EXPIRED ->
+                    XAException.XAER_NOTA;
             case ERROR_CODE_INVALID_STATE -> XAException.XAER_PROTO;
             default -> XAException.XAER_RMFAIL;
         };

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.transaction.xa.Xid;
@@ -50,9 +51,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return new Builder(endpoint);
     }
 
-    /** Creates a session for transactions that a transaction manager drives. Makes no request. */
+    /** Creates a session whose XAResource stands for this store alone; see {@link XalogFleet}. Makes no request. */
     public XalogSession createSession() {
-        return new XalogSession(this);
+        XalogXaResource resource = new XalogXaResource(this, null);
+        return new XalogSession(resource, resource::getCurrentBranch);
     }
 
     /** Begins a transaction on this node alone. Makes no request. */
@@ -71,7 +73,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
      *     of the XID and the commit is older than its outcome retention or was sent by another JVM
      */
     public boolean resolveOutcome(Xid xid) {
-        return OutcomeResolver.resolveOutcome(node, XalogXid.copyOf(xid));
+        XalogXid copy = XalogXid.copyOf(xid);
+        // This store alone cannot decide a fleet's transaction.
+        return copy.getFormatId() == TransactionIds.FORMAT_ID || OneSyncCommit.findUnknownCommit(copy) != null
+                ? OneSyncCommit.resolveOutcome(copy) : OutcomeResolver.resolveOutcome(node, copy);
     }
 
     /** Asks the node for its store ID, as 32 hexadecimal digits. */
@@ -117,6 +122,12 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     String getKnownStoreId() {
         ByteString storeId = connection.getKnownStoreId();
         return storeId.isEmpty() ? null : formatStoreId(storeId);
+    }
+
+    /** The store's name in a marked context. Empty if the ID is not pinned and no request has been sent. */
+    OptionalLong findStoreKey() {
+        ByteString storeId = connection.getKnownStoreId();
+        return storeId.isEmpty() ? OptionalLong.empty() : OptionalLong.of(MarkedTransaction.Voter.getStoreKey(storeId));
     }
 
     /** Depends on the configuration alone, so the answer never changes during a transaction. */

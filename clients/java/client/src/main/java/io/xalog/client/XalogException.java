@@ -85,6 +85,26 @@ public sealed class XalogException extends RuntimeException permits ConditionFai
         return wasSent;
     }
 
+    /** A full node refuses a new branch without recording an outcome, and may refuse its rollback too. */
+    boolean hasEndedBranch() {
+        return error.getState() == BranchState.BRANCH_STATE_ROLLED_BACK
+                || getCode() == ErrorCode.ERROR_CODE_STORAGE_FULL;
+    }
+
+    /**
+     * Whether this failure of a request for a vote shows that the branch never votes, without a further rollback. The
+     * node has made the rollback durable, or would refuse a copy of the request and the rollback alike.
+     */
+    boolean excludesVote() {
+        return !wasSent || switch (getCode()) {
+            case ERROR_CODE_STORAGE_FULL, ERROR_CODE_PERMISSION_DENIED, ERROR_CODE_OUTCOME_EXPIRED,
+                    ERROR_CODE_CLOCK_MISMATCH -> true;
+            // A copy may have voted, and an operator may have rolled it back and forgotten that.
+            case ERROR_CODE_DUPLICATE_XID, ERROR_CODE_ALREADY_DECIDED -> false;
+            default -> error.getState() == BranchState.BRANCH_STATE_ROLLED_BACK;
+        };
+    }
+
     long getArrivalNanos() {
         return arrivalNanos;
     }

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import java.util.function.Supplier;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -7,24 +8,21 @@ import javax.transaction.xa.XAResource;
  * connection and needs no closing. It serves one transaction at a time and may be reused for the next.
  */
 public final class XalogSession extends KeyValueSession {
-    private final XalogXaResource resource;
+    private final XAResource resource;
+    private final Supplier<Branch> branchSupplier;
 
-    XalogSession(XalogClient client) {
-        resource = new XalogXaResource(client, null);
+    XalogSession(XAResource resource, Supplier<Branch> branchSupplier) {
+        this.resource = resource;
+        this.branchSupplier = branchSupplier;
     }
 
-    /** The resource to pass to {@code Transaction.enlistResource}. */
+    /** The resource to pass to {@code Transaction.enlistResource}. The sessions of a {@link FleetSession} share it. */
     public XAResource getXAResource() {
         return resource;
     }
 
     @Override
     Branch getBranch() {
-        Branch branch = resource.findCurrentBranch();
-        if (branch == null) {
-            throw new IllegalStateException("the session is not associated with the current transaction: its"
-                    + " XAResource is not enlisted, or the transaction is suspended, finished or timed out");
-        }
-        return branch;
+        return branchSupplier.get();
     }
 }

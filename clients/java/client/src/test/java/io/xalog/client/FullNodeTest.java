@@ -30,7 +30,7 @@ class FullNodeTest {
             rollbackCount.addAndGet(request.hasRollback() ? 1 : 0);
             response.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_STORAGE_FULL).setRetryable(true);
         } else {
-            response.getGetStoreInfoBuilder().setHasRollbackConditions(true).setReportsExpiredOutcomes(true);
+            response.getGetStoreInfoBuilder().setProtocolVersion(StreamOpener.PROTOCOL_VERSION);
         }
     }
 

@@ -90,7 +90,7 @@ class OrphanResolverTest {
             rolledBackXids.add(new XalogXid(request.getRollback().getXid()));
             response.getRollbackBuilder();
         } else {
-            response.getGetStoreInfoBuilder().setHasRollbackConditions(true).setReportsExpiredOutcomes(true);
+            response.getGetStoreInfoBuilder().setProtocolVersion(StreamOpener.PROTOCOL_VERSION);
         }
     }
 
@@ -105,7 +105,7 @@ class OrphanResolverTest {
         if (request.hasGetBranch()) {
             response.getGetBranchBuilder();
         } else if (!request.hasRollback()) {
-            response.getGetStoreInfoBuilder().setHasRollbackConditions(true).setReportsExpiredOutcomes(true)
+            response.getGetStoreInfoBuilder().setProtocolVersion(StreamOpener.PROTOCOL_VERSION)
                     .getPointBuilder().setStoreId(ByteString.copyFrom(HexFormat.of().parseHex(siblingStoreId)));
         } else if (isSiblingFull
                 && request.getRollback().getCondition() == RollbackCondition.ROLLBACK_CONDITION_UNSPECIFIED) {

@@ -21,8 +21,7 @@ import org.junit.jupiter.api.Test;
 class WaitFieldsTest {
     private static final class RecordingNode extends ResourceManagerGrpc.ResourceManagerImplBase {
         private final List<ExecuteRequest> requests = new CopyOnWriteArrayList<>();
-        private volatile boolean isUpgraded;
-        private volatile boolean reportsExpiredOutcomes;
+        private volatile int protocolVersion;
 
         @Override
         public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
@@ -33,8 +32,8 @@ class WaitFieldsTest {
                         requests.add(request.getExecute());
                     }
                     MultiplexResponse.Builder response = MultiplexResponse.newBuilder();
-                    response.getGetStoreInfoBuilder().setHasRollbackConditions(isUpgraded)
-                            .setReportsExpiredOutcomes(reportsExpiredOutcomes);
+                    response.getGetStoreInfoBuilder().setHasRollbackConditions(true).setReportsExpiredOutcomes(true)
+                            .setProtocolVersion(protocolVersion);
                     responses.onNext(response.setRequestId(request.getRequestId()).build());
                 }
 
@@ -61,14 +60,10 @@ class WaitFieldsTest {
                 transaction.delete(new byte[1]);
                 transaction.commit();
             };
-            // Release 0.1.0 would ignore these fields, so it gets no request.
+            // An earlier release would ignore the fields that it does not know, so it gets no request.
             String message = assertThrows(XalogException.class, deleteKey::run).getMessage();
             assertTrue(message.contains("upgrade nodes before clients"), message);
-            node.isUpgraded = true;
-            // Release 0.2.0 would report an expired commit as a rollback.
-            message = assertThrows(XalogException.class, deleteKey::run).getMessage();
-            assertTrue(message.contains("runs xalog 0.2.0"), message);
-            node.reportsExpiredOutcomes = true;
+            node.protocolVersion = StreamOpener.PROTOCOL_VERSION;
             deleteKey.run();
             Retries.runTransaction(Duration.ofMinutes(1), deleteKey::run);
         } finally {

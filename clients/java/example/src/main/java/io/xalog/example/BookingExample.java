@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import io.xalog.client.ConditionFailedException;
+import io.xalog.client.FleetSession;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
-import io.xalog.client.XalogSession;
+import io.xalog.client.XalogFleet;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
@@ -43,12 +44,13 @@ public final class BookingExample {
                 transaction.commit();
             }
             NarayanaRecoveryHelper.registerClients(inventory, billing);
-            try {
+            // Narayana sees one resource, so a booking commits with one sync.
+            try (XalogFleet fleet = new XalogFleet(inventory, billing)) {
                 // The last booking finds no slot, and its charge is rolled back.
                 for (int bookingIndex = 0; bookingIndex <= SLOT_COUNT; bookingIndex++) {
                     try {
                         Retries.runTransaction(BOOKING_TIMEOUT,
-                                () -> bookSlot(manager, inventory.createSession(), billing.createSession()));
+                                () -> bookSlot(manager, fleet.createSession(), inventory, billing));
                         System.out.println("booked");
                     } catch (ConditionFailedException exception) {
                         System.out.println("sold out");
@@ -63,15 +65,14 @@ public final class BookingExample {
         }
     }
 
-    private static void bookSlot(TransactionManager manager, XalogSession inventory, XalogSession billing)
-            throws Exception {
+    private static void bookSlot(TransactionManager manager, FleetSession session, XalogClient inventory,
+            XalogClient billing) throws Exception {
         manager.begin();
         try {
-            manager.getTransaction().enlistResource(billing.getXAResource());
-            manager.getTransaction().enlistResource(inventory.getXAResource());
+            manager.getTransaction().enlistResource(session.getXAResource());
             // Concurrent bookings share both counters, and together never take the slots below 0.
-            billing.increment(AMOUNT_DUE, PRICE);
-            inventory.increment(FREE_SLOTS, -1, 0);
+            session.getSession(billing).increment(AMOUNT_DUE, PRICE);
+            session.getSession(inventory).increment(FREE_SLOTS, -1, 0);
         } catch (Exception exception) {
             manager.rollback();
             throw exception;

@@ -36,7 +36,9 @@ public class XalogAutoConfiguration {
     @Bean("transactionManager")
     @ConditionalOnMissingBean
     JtaTransactionManager createTransactionManager(XalogProperties properties) throws CoreEnvironmentBeanException {
-        NarayanaSetup.applySettings(properties.narayana());
+        if (!properties.diskless()) {
+            NarayanaSetup.applySettings(properties.narayana());
+        }
         return new JtaTransactionManager(UserTransaction.userTransaction(), TransactionManager.transactionManager());
     }
 
@@ -48,6 +50,9 @@ public class XalogAutoConfiguration {
         Assert.notEmpty(properties.nodes(), "xalog.nodes is empty; set xalog.nodes.NAME.endpoint and store-id");
         Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
                 "the JtaTransactionManager must use Narayana");
+        if (properties.diskless()) {
+            NarayanaSetup.applyDisklessSettings(properties);
+        }
         return new XalogNodes(properties.nodes(), manager, factoryCheck);
     }
 

@@ -1,7 +1,9 @@
 package io.xalog.spring;
 
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import io.xalog.client.FleetSession;
 import io.xalog.client.XalogClient;
+import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogSession;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import jakarta.transaction.RollbackException;
@@ -23,6 +25,7 @@ import org.springframework.util.ReflectionUtils;
 public final class XalogNodes implements AutoCloseable {
     private final Map<String, XalogClient> clients = new TreeMap<>();
     private final CompletableFuture<Void> closeEvent = new CompletableFuture<>();
+    private final XalogFleet fleet;
     private final JtaTransactionManager manager;
     private final EntityManagerFactoryCheck factoryCheck;
     private final TransactionSynchronizationRegistry registry =
@@ -35,8 +38,9 @@ public final class XalogNodes implements AutoCloseable {
         try {
             nodes.forEach(this::addClient);
             startRecovery();
+            fleet = new XalogFleet(clients.values());
         } catch (RuntimeException exception) {
-            close();
+            closeClients();
             throw exception;
         }
     }
@@ -75,7 +79,12 @@ public final class XalogNodes implements AutoCloseable {
         return client;
     }
 
-    /** The node's session in the current transaction, which the first call enlists. */
+    /** The fleet of all nodes, for {@link XalogFleet#resolveOutcome}. */
+    public XalogFleet getFleet() {
+        return fleet;
+    }
+
+    /** The node's session in the current transaction. The first call enlists one resource for all nodes. */
     public XalogSession getSession(String name) {
         XalogClient client = getClient(name);
         try {
@@ -83,16 +92,16 @@ public final class XalogNodes implements AutoCloseable {
             if (transaction == null) {
                 throw new NoTransactionException("getSession(\"" + name + "\") needs a @Transactional method");
             }
-            XalogSession session = (XalogSession) registry.getResource(client);
+            FleetSession session = (FleetSession) registry.getResource(fleet);
             if (session == null) {
-                session = client.createSession();
+                session = fleet.createSession();
                 if (!transaction.enlistResource(session.getXAResource())) {
                     throw new TransactionSystemException("Narayana refused to enlist node " + name + "; see its log");
                 }
                 factoryCheck.registerCheck(registry);
-                registry.putResource(client, session);
+                registry.putResource(fleet, session);
             }
-            return session;
+            return session.getSession(client);
         } catch (RollbackException exception) {
             throw new UnexpectedRollbackException("cannot enlist node " + name + ": rollback-only", exception);
         } catch (SystemException exception) {
@@ -100,8 +109,17 @@ public final class XalogNodes implements AutoCloseable {
         }
     }
 
+    /** First finishes the commits that are running, so that a JVM that is scaled away leaves no branch in doubt. */
     @Override
     public void close() {
+        try {
+            fleet.close();
+        } finally {
+            closeClients();
+        }
+    }
+
+    private void closeClients() {
         try {
             NarayanaRecoveryHelper.finishFirstScan();
             clients.values().forEach(NarayanaRecoveryHelper::unregisterClient);

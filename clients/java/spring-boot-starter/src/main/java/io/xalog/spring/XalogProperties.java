@@ -13,7 +13,8 @@ import org.springframework.util.Assert;
 /** The properties under "xalog". Paths are strings, because Spring would resolve a Path as a resource. */
 @ConfigurationProperties("xalog")
 public record XalogProperties(@DefaultValue Map<String, Node> nodes, @DefaultValue Narayana narayana,
-        @DefaultValue("10s") Duration retryTimeout, @DefaultValue Set<String> nonTransactionalDataSources) {
+        @DefaultValue("10s") Duration retryTimeout, @DefaultValue Set<String> nonTransactionalDataSources,
+        boolean diskless, boolean allowUnreplicatedStores) {
 
     /** Unused if the application has its own JtaTransactionManager. */
     public record Narayana(String nodeIdentifier, String logDirectory) {

@@ -47,7 +47,7 @@ public class HookResource implements XAResource, Serializable {
     }
 
     @Override
-    public int prepare(Xid xid) {
+    public int prepare(Xid xid) throws XAException {
         runHook(prepareHook);
         return XA_OK;
     }

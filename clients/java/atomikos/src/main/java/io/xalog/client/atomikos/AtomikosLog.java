@@ -71,6 +71,9 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     static AtomikosLog openLog() {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
+        if (log.isDiskless()) {
+            return new AtomikosLog(log);
+        }
         try {
             RunHistory.importPreviousLog(
                     log, AtomikosSettings.resolveFile(".id"), hasDecisionToImport(log), AtomikosLog::readPreviousLog);
@@ -263,7 +266,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
             try {
                 if (record.state.isFinalState()) {
                     log.removeRecord(KEY_PREFIX + id);
-                } else {
+                } else if (record.superiorId != null || !observer.hasDelegatedDecision(id)) {
                     List<String> names = observer.findResourceNames(id);
                     AtomikosRecord value = new AtomikosRecord(record, names == null ? findResourceNames(id) : names);
                     log.writeRecords(Map.of(KEY_PREFIX + id, value.encodeRecord()));

@@ -4,6 +4,7 @@ import com.atomikos.icatch.TransactionServicePlugin;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.OltpLog;
 import com.atomikos.recovery.OltpLogFactory;
+import io.xalog.client.log.DecisionLog;
 import java.nio.file.Files;
 import java.util.List;
 
@@ -26,7 +27,9 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
             AtomikosSettings.checkProperties(Configuration.getResources().size() > resources.size());
             AtomikosSettings.pinThrowOnHeuristic();
         }
-        AtomikosSettings.checkResourceNames(resources.stream().map(AtomikosResource::getName).toList());
+        if (!DecisionLog.isDisklessJvm()) {
+            AtomikosSettings.checkResourceNames(resources.stream().map(AtomikosResource::getName).toList());
+        }
         closeAdapter();
         if (!resources.isEmpty() || !Files.notExists(AtomikosLog.resolveLogFile())) {
             AtomikosLog log = AtomikosLog.openLog();
@@ -51,6 +54,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
             TransactionIdGenerator.installGenerator();
             adapter.observeTransactions();
             listResources().forEach(resource -> resource.startRecovery(adapter));
+            AtomikosFleetResource.addResource(listResources());
         }
     }
 

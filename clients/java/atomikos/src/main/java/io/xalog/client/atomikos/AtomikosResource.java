@@ -33,6 +33,10 @@ public final class AtomikosResource extends XATransactionalResource {
         this.client = client;
     }
 
+    XalogClient getClient() {
+        return client;
+    }
+
     void startRecovery(AtomikosAdapter adapter) {
         if (recovery == null) {
             recovery = new NodeRecovery(getName(), adapter, client);

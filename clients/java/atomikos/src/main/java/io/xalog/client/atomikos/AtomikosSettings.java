@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.provider.ConfigProperties;
 import com.atomikos.recovery.OltpLogFactory;
+import io.xalog.client.log.DecisionLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,10 +52,11 @@ final class AtomikosSettings {
             problems.add(ConfigProperties.ENABLE_LOGGING_PROPERTY_NAME + " is false, so a crash would lose decisions");
         }
         String name = settings.getTmUniqueName();
-        if (DEFAULT_NAME.matcher(name).matches()) {
+        boolean needsName = !DecisionLog.isDisklessJvm();
+        if (needsName && DEFAULT_NAME.matcher(name).matches()) {
             problems.add(ConfigProperties.TM_UNIQUE_NAME_PROPERTY_NAME + " is the default, " + name + ", which all"
                     + " JVMs of a host share; set a name that is unique to this JVM and survives its restarts");
-        } else if (hasOtherResources && name.indexOf('/') != name.length() - 1) {
+        } else if (needsName && hasOtherResources && name.indexOf('/') != name.length() - 1) {
             problems.add(ConfigProperties.TM_UNIQUE_NAME_PROPERTY_NAME + " is " + name + ", so in resources other than"
                     + " xalog this JVM would roll back the branches of a JVM named " + name + "0; end every name with"
                     + " its only \"/\"");

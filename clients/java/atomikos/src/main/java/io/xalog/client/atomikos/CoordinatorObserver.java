@@ -89,9 +89,20 @@ final class CoordinatorObserver implements FSMEnterListener {
         CoordinatorImp coordinator = findResources(transactionId).map(BranchResources::coordinator).orElse(null);
         return coordinator == null ? null : List.copyOf(coordinator.getParticipants()).stream()
                 .filter(XAResourceTransaction.class::isInstance)
-                .map(Participant::getResourceName)
+                .flatMap(branch -> AtomikosFleetResource.listRecoveringResources((XAResourceTransaction) branch))
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * Whether the transaction needs no record, which Atomikos writes even for a one-phase commit. Nothing is prepared
+     * under its XID, so recovery could not use it.
+     */
+    boolean hasDelegatedDecision(String transactionId) {
+        CoordinatorImp coordinator = findResources(transactionId).map(BranchResources::coordinator).orElse(null);
+        List<Participant> participants = coordinator == null ? List.of() : List.copyOf(coordinator.getParticipants());
+        return participants.size() == 1 && participants.get(0) instanceof XAResourceTransaction
+                && coordinator.getState() == TxState.ACTIVE;
     }
 
     /**

@@ -41,6 +41,12 @@ import java.util.stream.Collectors;
  * The managers' own logs break both rules; see journal/java-decision-log.md.
  */
 public final class DecisionLog implements AutoCloseable {
+    /**
+     * With this system property, the log has no file and refuses every write, so that no transaction can prepare. A JVM
+     * then needs neither a directory nor a name. Off by default, because it excludes a second resource and forgets the
+     * stores' history points. See journal/java-single-resource.md.
+     */
+    public static final String DISKLESS_PROPERTY = "xalog.diskless";
     private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -52,6 +58,7 @@ public final class DecisionLog implements AutoCloseable {
     private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
     }
 
+    /** Both are null in a diskless log. */
     private final LogFile file;
     private final FileChannel lockedFile;
     /** Has a record only once it is durable. Reads do no I/O, so no error can make a record appear absent. */
@@ -83,6 +90,20 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
+    private DecisionLog() {
+        file = null;
+        lockedFile = null;
+        writer.shutdown();
+    }
+
+    public static boolean isDisklessJvm() {
+        return Boolean.getBoolean(DISKLESS_PROPERTY);
+    }
+
+    public boolean isDiskless() {
+        return file == null;
+    }
+
     /** Each manager's name has a file of its own, so JVMs may share a directory, or start from a copy of one. */
     public static Path resolveFile(Path directory, String managerName) {
         // Path has already replaced the two slashes of a URL by one.
@@ -95,8 +116,12 @@ public final class DecisionLog implements AutoCloseable {
 
     /** Creates the file if necessary. The log stays locked against other JVMs until it is closed. */
     public static DecisionLog openLog(Path path) {
+        if (isDisklessJvm() && Files.exists(path)) {
+            throw new IllegalStateException(DISKLESS_PROPERTY + " is set, so the decisions in " + path + " would never"
+                    + " be delivered; unset it, or delete that file once none of its branches is in doubt");
+        }
         try {
-            return new DecisionLog(new LogFile(path));
+            return isDisklessJvm() ? new DecisionLog() : new DecisionLog(new LogFile(path));
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open the decision log " + path + ": " + exception, exception);
         }
@@ -126,8 +151,9 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
+    /** Null in a diskless log. */
     public Path getPath() {
-        return file.getPath();
+        return isDiskless() ? null : file.getPath();
     }
 
     /** Returns null if the key has no record. */
@@ -145,6 +171,10 @@ public final class DecisionLog implements AutoCloseable {
 
     /** Writes all of the records durably, or throws and never writes any. Ignores interruption. */
     public void writeRecords(Map<String, byte[]> newRecords) throws IOException {
+        if (isDiskless()) {
+            throw new IOException(DISKLESS_PROPERTY + " is set, so a transaction can have only one resource, such as a"
+                    + " FleetSession's; to use more, unset it and give the manager a name and a log directory");
+        }
         CompletableFuture<Void> completion = submitUpdate(newRecords);
         while (true) {
             try {
@@ -172,7 +202,7 @@ public final class DecisionLog implements AutoCloseable {
      * durable before the state that source had at its write.
      */
     public synchronized void addChangeSource(Consumer<Map<String, byte[]>> source) {
-        if (changeSources.isEmpty()) {
+        if (changeSources.isEmpty() && !isDiskless()) {
             writer.scheduleWithFixedDelay(
                     this::writeQueuedUpdates, SOURCE_INTERVAL_MILLIS, SOURCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }

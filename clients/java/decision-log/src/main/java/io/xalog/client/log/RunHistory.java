@@ -37,7 +37,9 @@ public final class RunHistory {
     public RunHistory(DecisionLog log) {
         this.log = log;
         try {
-            log.writeRecords(Map.of(KEY_PREFIX + currentRunId, EMPTY_VALUE));
+            if (!log.isDiskless()) {
+                log.writeRecords(Map.of(KEY_PREFIX + currentRunId, EMPTY_VALUE));
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
         }

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.arjuna.ats.jta.xa.XidImple;
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.TxState;
 import com.google.protobuf.ByteString;
@@ -123,8 +122,9 @@ abstract class ApplicationFixture extends NodeFixture {
             TransactionRanges ranges = new TransactionRanges(log);
             for (Xid xid : orphanXids) {
                 if (manager == Manager.NARAYANA) {
-                    String uid = new XidImple(xid).getTransactionUid().stringForm();
-                    ranges.syncTransaction(uid.substring(0, uid.lastIndexOf(':')), 1);
+                    // XidImple would make Narayana read its settings before NarayanaTest has set them in this JVM.
+                    long hostField = ByteBuffer.wrap(xid.getGlobalTransactionId()).getLong();
+                    ranges.syncTransaction(Long.toHexString(hostField) + ":0:0:0", 1);
                 } else {
                     String id = new String(xid.getGlobalTransactionId(), UTF_8);
                     long number = Long.parseLong(id.substring(id.length() - 18));

@@ -6,6 +6,7 @@ import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
 import io.xalog.client.XalogClient;
+import io.xalog.client.log.DecisionLog;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,9 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
      */
     public static synchronized void registerClients(XalogClient... clients) {
         List<NarayanaRecoveryHelper> helpers = Stream.of(clients).map(NarayanaRecoveryHelper::new).toList();
+        if (DecisionLog.isDisklessJvm()) {
+            return;
+        }
         // The backoff between a scan's passes lets this JVM's transactions finish, and at startup it has none.
         RecoveryEnvironmentBean settings = recoveryPropertyManager.getRecoveryEnvironmentBean();
         int backoffSeconds = settings.getRecoveryBackoffPeriod();

@@ -18,6 +18,7 @@ import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.common.JTAEnvironmentBean;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
+import io.xalog.client.log.DecisionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,12 @@ final class NarayanaSettings {
     /** Returns Narayana's store, or throws IllegalStateException, which names the settings to change. */
     static XalogObjectStore configureNarayana() {
         NarayanaSettings settings = new NarayanaSettings();
-        settings.checkNames();
+        if (DecisionLog.isDisklessJvm()) {
+            // It would write its port to a file, for a recovery manager in another process.
+            arjPropertyManager.getCoordinatorEnvironmentBean().setTransactionStatusManagerEnable(false);
+        } else {
+            settings.checkNames();
+        }
         settings.checkProtocol();
         settings.checkRecovery();
         settings.checkStoreType();

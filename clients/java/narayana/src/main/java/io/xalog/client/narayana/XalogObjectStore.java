@@ -4,6 +4,7 @@ import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.coordinator.ActionManager;
+import com.arjuna.ats.arjuna.coordinator.ActionStatus;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
 import com.arjuna.ats.arjuna.objectstore.ObjectStoreAPI;
@@ -53,7 +54,9 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             String name = arjPropertyManager.getCoreEnvironmentBean().getNodeIdentifier();
             DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
             try {
-                PreviousObjectStore.importRecords(log, name);
+                if (!log.isDiskless()) {
+                    PreviousObjectStore.importRecords(log, name);
+                }
                 ProcessHistory history = new ProcessHistory(log);
                 ThreadActionData.addSetup(() -> HistorySynchronization.observeCurrentTransaction(history));
                 sharedHistory = history;
@@ -107,6 +110,10 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
         try {
             BasicAction action = isTransactionType(type) ? ActionManager.manager().get(uid) : null;
+            // No branch was prepared, so this record of a one-phase commit's unknown outcome decides nothing.
+            if (log.isDiskless() && action != null && action.status() == ActionStatus.H_HAZARD) {
+                return true;
+            }
             if (action == null) {
                 log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
             } else {
@@ -181,7 +188,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     @Override
     public String getStoreName() {
-        return log.getPath().toString();
+        return String.valueOf(log.getPath());
     }
 
     @Override

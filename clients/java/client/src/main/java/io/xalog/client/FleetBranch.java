@@ -1,0 +1,269 @@
+package io.xalog.client;
+
+import io.xalog.client.TransactionIds.TransactionId;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a manager takes for one branch, and is a {@link Branch} on each store that the transaction uses. They start
+ * under an ordered ID of the fleet. A one-phase commit keeps that, so that any resolver can finish it. A prepare
+ * renames them to the manager's XID, which no resolver lists and whose outcome nobody releases.
+ */
+final class FleetBranch extends XaBranch {
+    /** Bounds the wait of a failed prepare for rollbacks, whose responses can only reveal an operator's commit. */
+    private static final long ROLLBACK_TIMEOUT_MILLIS = 1000;
+    /** By the manager's XID. Static, because a manager may decide a branch through a resource of its recovery. */
+    private static final Map<XalogXid, FleetBranch> REGISTERED = new ConcurrentHashMap<>();
+
+    private final XalogFleet fleet;
+    // The fields below are written under the monitor, which is never held during a request.
+    /** In the order of first use. The lists are never modified. */
+    private volatile List<Branch> branches = List.of();
+    private volatile boolean isCompleting;
+    private volatile OneSyncCommit oneSyncCommit;
+    private boolean mayDeferLocks;
+    /** The fleet's close waits for this branch. */
+    private boolean isCounted;
+    /** Both are set before the first branch is added. */
+    private TransactionId id;
+    private XalogXid orderedXid;
+
+    private FleetBranch(XalogFleet fleet, XalogXid xid, Duration timeout) {
+        super(xid, timeout);
+        this.fleet = fleet;
+    }
+
+    /** Returns null if the XID is in use. */
+    static FleetBranch tryRegisterBranch(XalogFleet fleet, XalogXid xid, Duration timeout) {
+        FleetBranch branch = new FleetBranch(fleet, xid, timeout);
+        if (REGISTERED.putIfAbsent(xid, branch) != null) {
+            return null;
+        }
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
+        if (adapter != null && (branch.usesRetries() || fleet.usesDeferredLocking())) {
+            synchronized (branch) {
+                branch.mayDeferLocks = adapter.tryDeferLocks(xid, branch::endDeferral);
+            }
+        }
+        return branch;
+    }
+
+    static FleetBranch findBranch(XalogXid xid) {
+        return REGISTERED.get(xid);
+    }
+
+    @Override
+    boolean isRegistered() {
+        return findBranch(getXid()) == this;
+    }
+
+    @Override
+    boolean isCompleting() {
+        return isCompleting;
+    }
+
+    /** Returns null unless the manager has asked for a one-phase commit. */
+    OneSyncCommit findOneSyncCommit() {
+        return oneSyncCommit;
+    }
+
+    Branch getStoreBranch(XalogClient client) {
+        Branch branch = findStoreBranch(client);
+        return branch == null ? addStoreBranch(client) : branch;
+    }
+
+    private Branch findStoreBranch(XalogClient client) {
+        for (Branch branch : branches) {
+            if (branch.getClient() == client) {
+                return branch;
+            }
+        }
+        return null;
+    }
+
+    private synchronized Branch addStoreBranch(XalogClient client) {
+        Branch branch = findStoreBranch(client);
+        if (branch != null) {
+            return branch;
+        }
+        checkNotCompleting();
+        if (branches.size() == MarkedTransaction.MAX_VOTER_COUNT) {
+            markRollbackOnly(XalogException.createInvalidArgument(
+                    "a transaction can use at most " + MarkedTransaction.MAX_VOTER_COUNT + " stores of a fleet"));
+        }
+        checkCanCommit();
+        if (id == null) {
+            id = fleet.getTransactionIds().createId();
+            orderedXid = id.encodeXid();
+        }
+        branch = new Branch(client, this, orderedXid, mayDeferLocks);
+        if (!BranchTable.addBranch(branch)) {
+            markRollbackOnly(new IllegalStateException("XID " + getXid() + " is already started on " + client));
+            checkCanCommit();
+        }
+        List<Branch> extended = new ArrayList<>(branches);
+        extended.add(branch);
+        branches = extended;
+        return branch;
+    }
+
+    /** Sends the operations that have no locks yet, and sends later ones at once. */
+    private void endDeferral() {
+        List<Branch> current;
+        synchronized (this) {
+            mayDeferLocks = false;
+            current = branches;
+        }
+        if (!usesRetries()) {
+            current.forEach(Branch::endDeferral);
+            return;
+        }
+        Branch.callWithLocks(current, () -> ParallelRequests.runRequests(
+                current.stream().filter(Branch::disableDeferral).toList(),
+                branch -> branch.startOperations(List.of())).getAnsweredRequests());
+    }
+
+    /** Returns the final list of branches. */
+    private synchronized List<Branch> startCompletion() {
+        // The timeout applies for the last time.
+        if (!isCompleting && getFailure() == null) {
+            isCounted = fleet.tryAddCommit();
+            if (!isCounted) {
+                markRollbackOnly(XalogException.createRolledBack("the fleet is closed", false));
+            }
+        }
+        isCompleting = true;
+        return branches;
+    }
+
+    /** Returns the branches that have to vote. Requires their execution locks. */
+    List<Branch> selectVoters() {
+        branches.forEach(TransactionAttempt::observeBranch);
+        checkCanCommit();
+        List<Branch> voters = new ArrayList<>(branches);
+        voters.removeIf(Branch::tryFinishEmpty);
+        if (!usesRetries()) {
+            // Without retries, applications rely on the order of first use against deadlocks.
+            List<Branch> deferring = voters.stream().filter(Branch::hasDeferredLocks).toList();
+            deferring.subList(0, Math.max(0, deferring.size() - 1)).forEach(Branch::acquireDeferredLocks);
+        }
+        return voters;
+    }
+
+    /** Returns after every vote or the first failure. A repeated call returns the same object. */
+    OneSyncCommit commitOnePhase() {
+        synchronized (this) {
+            if (oneSyncCommit != null) {
+                return oneSyncCommit;
+            }
+            oneSyncCommit = new OneSyncCommit(fleet, orderedXid);
+            startCompletion();
+        }
+        Branch.callWithLocks(branches, () -> oneSyncCommit.commitBranches(this, branches)).thenAccept(mayRelease -> {
+            if (mayRelease) {
+                releaseOrderedId();
+            }
+            endCompletion();
+        });
+        return oneSyncCommit;
+    }
+
+    /**
+     * Collects unmarked votes, because a later resource may still vote no. After a failure, the caller must call
+     * {@link #abort}.
+     */
+    void prepare() {
+        Branch.callWithLocks(startCompletion(), () -> {
+            try {
+                List<Branch> voters = selectVoters();
+                // A repeated prepare repeats the vote.
+                voters.removeIf(Branch::isCompleting);
+                boolean mayVoteReadOnly = !BranchTable.hasDeferredLocks(getXid());
+                return ParallelRequests.runRequests(voters, branch -> branch.startUnmarkedVote(mayVoteReadOnly, true))
+                        .getAnsweredRequests();
+            } catch (XalogException failure) {
+                markRollbackOnly(failure);
+                throw failure;
+            }
+        });
+        releaseOrderedId();
+    }
+
+    /** The stores on which a branch with the manager's XID may be prepared. */
+    List<XalogClient> listPreparedClients() {
+        return branches.stream()
+                .filter(branch -> branch.isCompleting() && !branch.isReadOnly())
+                .map(Branch::getClient)
+                .toList();
+    }
+
+    /**
+     * Rolls back a branch whose vote the manager lacks, so that no response is needed. Returns false if an operator
+     * has committed part of it.
+     */
+    boolean abort() {
+        tryRollBackActiveBranches();
+        List<CompletableFuture<MultiplexResponse>> responses = listPreparedClients().stream()
+                .map(client -> client.getNode().deliverDecision(NodeApi.buildRollback(getXid()).build()).copy()
+                        .completeOnTimeout(
+                                MultiplexResponse.getDefaultInstance(), ROLLBACK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .toList();
+        return responses.stream()
+                .noneMatch(response -> response.join().getError().getState() == BranchState.BRANCH_STATE_COMMITTED);
+    }
+
+    /** Refuses further requests, and ends whatever is not renamed. Returns false after a one-phase commit has begun. */
+    boolean tryRollBackActiveBranches() {
+        List<Branch> current;
+        synchronized (this) {
+            if (oneSyncCommit != null) {
+                return false;
+            }
+            markRolledBack();
+            current = branches;
+        }
+        for (Branch branch : current) {
+            branch.recordRollbackDecision();
+            if (branch.mayHoldLocks() && branch.getReportedState() != BranchState.BRANCH_STATE_PREPARED) {
+                branch.getClient().getNode().deliverDecision(NodeApi.buildRollback(orderedXid).build());
+            }
+        }
+        releaseOrderedId();
+        return true;
+    }
+
+    private void releaseOrderedId() {
+        if (!branches.isEmpty()) {
+            fleet.getReleaser().addFinishedTransaction(id, branches);
+        }
+        if (hasFailed() && getFailure() instanceof XalogException failure
+                && (failure.getCode() == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED
+                        || failure.getCode() == ErrorCode.ERROR_CODE_CLOCK_MISMATCH)) {
+            fleet.getTransactionIds().renewSeriesEarly();
+        }
+    }
+
+    /** For the end of the manager's last call. The delivery of a one-phase commit may continue. */
+    void unregisterBranch() {
+        REGISTERED.remove(getXid(), this);
+        branches.forEach(BranchTable::removeBranch);
+        if (oneSyncCommit == null) {
+            endCompletion();
+        }
+    }
+
+    private synchronized void endCompletion() {
+        if (isCounted) {
+            isCounted = false;
+            fleet.removeCommit();
+        }
+    }
+}

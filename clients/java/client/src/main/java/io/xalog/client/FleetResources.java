@@ -1,0 +1,25 @@
+package io.xalog.client;
+
+import java.util.List;
+import javax.transaction.xa.XAResource;
+
+/** For the managers' adapters: what they need to know about the XAResource of a {@link FleetSession}. */
+public final class FleetResources {
+    private FleetResources() {
+    }
+
+    /** The clients of the resource's fleet. Empty for any other resource. */
+    public static List<XalogClient> listFleetClients(XAResource resource) {
+        return resource instanceof FleetXaResource fleetResource ? fleetResource.listFleetClients() : List.of();
+    }
+
+    /** The clients of the stores on which the resource has prepared any branch. Empty for any other resource. */
+    public static List<XalogClient> listPreparedClients(XAResource resource) {
+        return resource instanceof FleetXaResource fleetResource ? fleetResource.listPreparedClients() : List.of();
+    }
+
+    /** A resource that repeats the decision of any fleet's branch, through the registered clients. */
+    public static XAResource createReplayResource() {
+        return new FleetXaResource(null);
+    }
+}

@@ -1,0 +1,186 @@
+package io.xalog.client;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import io.xalog.client.Inquiry.Verdict;
+import io.xalog.client.MarkedTransaction.Voter;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The owner's side of a fleet's one-phase commit. The transaction is committed once every store's marked vote is
+ * durable, so the caller waits for one sync, nothing is logged in this JVM, and the commits follow in the background.
+ * A single store commits at once instead of voting. journal/java-single-resource.md has the design.
+ */
+final class OneSyncCommit {
+    private static final int MAX_UNKNOWN_COUNT = 50_000;
+    private static final long RESOLUTION_INTERVAL_MILLIS = 1000;
+    /** The latest commits that were reported as unknown, by both the manager's XID and the ordered one. */
+    private static final Cache<XalogXid, OneSyncCommit> UNKNOWN_COMMITS =
+            CacheBuilder.newBuilder().maximumSize(2 * MAX_UNKNOWN_COUNT).build();
+
+    enum Outcome {
+        COMMITTED,
+        ROLLED_BACK,
+        /** An operator has decided a branch against the others. */
+        MIXED,
+        UNKNOWN,
+    }
+
+    private final XalogFleet fleet;
+    /** Null if the transaction has used no store. */
+    private final XalogXid orderedXid;
+    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+
+    OneSyncCommit(XalogFleet fleet, XalogXid orderedXid) {
+        this.fleet = fleet;
+        this.orderedXid = orderedXid;
+    }
+
+    /** Returns null unless {@link #createUnknownOutcome} has recorded the XID. */
+    static OneSyncCommit findUnknownCommit(XalogXid xid) {
+        return UNKNOWN_COMMITS.getIfPresent(xid);
+    }
+
+    /** Keeps this commit for the manager's replay and for {@link #resolveOutcome}. cause may be null. */
+    OutcomeUnknownException createUnknownOutcome(XalogXid managerXid, Throwable cause) {
+        XalogXid xid = orderedXid == null ? managerXid : orderedXid;
+        UNKNOWN_COMMITS.put(managerXid, this);
+        UNKNOWN_COMMITS.put(xid, this);
+        return new OutcomeUnknownException(
+                xid, "no store has confirmed its rollback" + (cause == null ? "" : " after " + cause), cause);
+    }
+
+    /** See {@link XalogFleet#resolveOutcome}. */
+    static boolean resolveOutcome(XalogXid xid) {
+        OneSyncCommit commit = findUnknownCommit(xid);
+        if (commit == null) {
+            throw new OutcomeUnknownException(xid, "this JVM has no record of it; use `xalog transaction`", null);
+        }
+        return switch (commit.waitForOutcome()) {
+            case COMMITTED -> true;
+            case ROLLED_BACK -> false;
+            case MIXED -> throw new OutcomeUnknownException(xid, "an operator has split the transaction", null);
+            case UNKNOWN -> throw commit.createUnknownOutcome(xid, null);
+        };
+    }
+
+    /** Waits for up to the request timeout, and ignores interruption. */
+    Outcome waitForOutcome() {
+        return outcome.isDone() ? outcome.join() : outcome.copy()
+                .completeOnTimeout(Outcome.UNKNOWN, fleet.getRequestTimeout().toNanos(), TimeUnit.NANOSECONDS).join();
+    }
+
+    /**
+     * Returns after every vote or the first failure. The future completes when nothing is left to send, with whether
+     * the stores may discard the outcome. Requires the execution locks of branches, which are all those of parent.
+     */
+    CompletableFuture<Boolean> commitBranches(FleetBranch parent, List<Branch> branches) {
+        List<Branch> voters = List.of();
+        // Set for as long as a resolver could find every vote.
+        MarkedTransaction transaction = null;
+        try {
+            voters = parent.selectVoters();
+            MarkedTransaction description = describeTransaction(voters);
+            ByteString context = description.encodeContext();
+            boolean mayVoteReadOnly = !BranchTable.hasDeferredLocks(parent.getXid());
+            // Read-only votes alone leave nothing in doubt, so they can always be reported as rolled back.
+            boolean isReadOnly = mayVoteReadOnly && voters.stream().noneMatch(Branch::hasWrites);
+            transaction = isReadOnly ? null : description;
+            ParallelRequests votes = ParallelRequests.runRequests(voters, voters.size() == 1 && !isReadOnly
+                    ? Branch::startOnePhaseCommit : branch -> branch.startMarkedVote(mayVoteReadOnly, context));
+            transaction = votes.excludesVote() ? null : transaction;
+            votes.getAnsweredRequests();
+        } catch (RuntimeException | Error failure) {
+            parent.markRollbackOnly(failure);
+            if (failure instanceof XalogException exception) {
+                parent.reportToAttempt(exception);
+            }
+            return transaction == null ? applyDecision(branches, false, Outcome.ROLLED_BACK)
+                    : withdrawVotes(transaction, voters, branches);
+        }
+        return applyDecision(branches, true, Outcome.COMMITTED);
+    }
+
+    /** Lists the readers too, because a reader that has lost its locks must prevent the commit. */
+    private MarkedTransaction describeTransaction(List<Branch> branches) {
+        List<Voter> voters = new ArrayList<>(branches.size());
+        for (Branch branch : branches) {
+            Voter voter = new Voter(branch.getClient().getNode().getHistoryPoint());
+            for (int index = 0; index < voters.size(); index++) {
+                // A resolver would count one vote twice.
+                if (voters.get(index).storeKey() == voter.storeKey()) {
+                    throw XalogException.createInvalidArgument(branches.get(index).getClient() + " and "
+                            + branch.getClient() + " both have the store ID " + branch.getClient().getKnownStoreId());
+                }
+            }
+            voters.add(voter);
+        }
+        return new MarkedTransaction(orderedXid, voters);
+    }
+
+    private CompletableFuture<Boolean> withdrawVotes(
+            MarkedTransaction transaction, List<Branch> voters, List<Branch> branches) {
+        CompletableFuture<Inquiry> result = new CompletableFuture<>();
+        transaction.rollBackAsOwner((voter, request) ->
+                        voters.get(transaction.voters().indexOf(voter)).getClient().getNode().deliverDecision(request))
+                .thenApply(inquiry -> inquiry.hasDecision() && result.complete(inquiry));
+        continueAsResolver(transaction, result);
+        return result.thenCompose(inquiry -> {
+            if (!inquiry.hasDecision()) {
+                outcome.complete(Outcome.UNKNOWN);
+                return CompletableFuture.completedFuture(false);
+            }
+            boolean isCommit = inquiry.getVerdict() == Verdict.COMMIT;
+            return applyDecision(branches, isCommit,
+                    inquiry.isSplit() ? Outcome.MIXED : isCommit ? Outcome.COMMITTED : Outcome.ROLLED_BACK);
+        });
+    }
+
+    /** A store that has answered with a fence may get the decision from a resolver that reaches the others. */
+    private void continueAsResolver(MarkedTransaction transaction, CompletableFuture<Inquiry> result) {
+        fleet.scheduleTask(RESOLUTION_INTERVAL_MILLIS, () -> {
+            if (!result.isDone()) {
+                transaction.findDecision(fleet.getResolver()::sendRequest).thenAccept(inquiry -> {
+                    if (inquiry.getVerdict() == Verdict.WAIT) {
+                        continueAsResolver(transaction, result);
+                    } else {
+                        result.complete(inquiry);
+                    }
+                });
+            }
+        });
+    }
+
+    /** The requests precede the report, so that the caller's next transaction follows them on each stream. */
+    private CompletableFuture<Boolean> applyDecision(List<Branch> branches, boolean isCommit, Outcome report) {
+        CompletableFuture<Boolean> mayRelease = CompletableFuture.completedFuture(report != Outcome.MIXED);
+        MultiplexRequest decision = branches.isEmpty() ? null : MarkedTransaction.buildDecision(orderedXid, isCommit);
+        for (Branch branch : branches) {
+            if (report == Outcome.ROLLED_BACK) {
+                branch.recordRollbackDecision();
+            }
+            boolean isFinished = branch.isReadOnly() || branch.getReportedState() == BranchState.BRANCH_STATE_COMMITTED;
+            if (isCommit ? !isFinished : branch.mayHoldLocks()) {
+                CompletableFuture<Boolean> isAcknowledged =
+                        branch.getClient().getNode().deliverDecision(decision).thenApply(this::checkResponse);
+                mayRelease = isCommit ? mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd) : mayRelease;
+            }
+        }
+        outcome.complete(report);
+        return mayRelease;
+    }
+
+    /** Returns whether response acknowledges a commit. After an operator's decision, the evidence must stay. */
+    private boolean checkResponse(MultiplexResponse response) {
+        MarkedTransaction.logContraryOutcome(orderedXid, response);
+        return response.hasCommit() ? !response.getCommit().getHeuristic()
+                : response.getError().getState() == BranchState.BRANCH_STATE_READ_ONLY;
+    }
+}

@@ -1,0 +1,141 @@
+package io.xalog.client;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
+import io.xalog.client.TransactionIds.Series;
+import io.xalog.client.TransactionIds.TransactionId;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.ReleaseOutcomesRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells the stores which of a fleet's outcomes they may discard. A resolver takes a released outcome beside a branch in
+ * doubt for a rollback, so a range contains only IDs that were reported to {@link #addFinishedTransaction}.
+ */
+final class OutcomeReleaser {
+    /** What a store has not acknowledged by then is left to its watermark. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    private record FinishedTransaction(TransactionId id, XalogClient[] clients) {
+    }
+
+    /** The releases of one series on one store. */
+    private static final class StoreReleases {
+        private final NodeApi node;
+        private final Series series;
+        /** Guarded by itself. */
+        private final RangeSet<Long> acknowledged = TreeRangeSet.create();
+        /** Follows the highest sequence number that has used the store, so that an idle store gets no request. */
+        private long usedEnd;
+        private CompletableFuture<?> latestRound = CompletableFuture.completedFuture(null);
+
+        StoreReleases(NodeApi node, Series series) {
+            this.node = node;
+            this.series = series;
+        }
+
+        /** The ranges include the transactions of other stores, so that the node merges them into one. */
+        void startRound(RangeSet<Long> finished, long end) {
+            RangeSet<Long> due = TreeRangeSet.create(finished.subRangeSet(Range.lessThan(Math.min(end, usedEnd))));
+            synchronized (acknowledged) {
+                due.removeAll(acknowledged);
+            }
+            latestRound = CompletableFuture.allOf(due.asRanges().stream()
+                    .map(range -> releaseRange(range.lowerEndpoint(), range.upperEndpoint()))
+                    .toArray(CompletableFuture<?>[]::new));
+        }
+
+        private CompletableFuture<Void> releaseRange(long start, long end) {
+            if (start >= end) {
+                return CompletableFuture.completedFuture(null);
+            }
+            ReleaseOutcomesRequest request = ReleaseOutcomesRequest.newBuilder()
+                    .setFormatId(TransactionIds.FORMAT_ID)
+                    .setStartId(series.encodeGlobalId(start))
+                    .setEndId(series.encodeGlobalId(end))
+                    .build();
+            Call call = node.startCall(MultiplexRequest.newBuilder().setReleaseOutcomes(request));
+            return call.getResponseAsync().thenCompose(response -> {
+                ByteString blockingId = response.getError().getBlockingXid().getGlobalTransactionId();
+                if (response.hasReleaseOutcomes()
+                        || response.getError().getCode() == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED) {
+                    synchronized (acknowledged) {
+                        acknowledged.add(Range.closedOpen(start, end));
+                    }
+                } else if (blockingId.size() == request.getStartId().size()) {
+                    // A heuristic decision stays until an operator forgets it, and must not keep all later outcomes.
+                    long blocking =
+                            blockingId.substring(blockingId.size() - Long.BYTES).asReadOnlyByteBuffer().getLong();
+                    if (start <= blocking && blocking < end) {
+                        return CompletableFuture.allOf(releaseRange(start, blocking), releaseRange(blocking + 1, end));
+                    }
+                }
+                return CompletableFuture.completedFuture(null);
+            });
+        }
+    }
+
+    private static final class SeriesReleases {
+        private final RangeSet<Long> finished = TreeRangeSet.create();
+        private final Map<XalogClient, StoreReleases> stores = new HashMap<>();
+        /** The next sequence number at the previous round. Below it, only slow transactions split a range. */
+        private long settledEnd;
+        private long lastUseNanos;
+    }
+
+    private final Queue<FinishedTransaction> newlyFinished = new ConcurrentLinkedQueue<>();
+    private final Map<Series, SeriesReleases> allSeries = new HashMap<>();
+
+    /** Requires that the transaction is rolled back or renamed, or that every branch has acknowledged its commit. */
+    void addFinishedTransaction(TransactionId id, List<Branch> branches) {
+        XalogClient[] clients = new XalogClient[branches.size()];
+        for (int index = 0; index < clients.length; index++) {
+            clients[index] = branches.get(index).getClient();
+        }
+        newlyFinished.add(new FinishedTransaction(id, clients));
+    }
+
+    /** The last round also releases the newest outcomes. The future completes when every store has responded. */
+    synchronized CompletableFuture<Void> startRound(boolean isLast) {
+        long nowNanos = System.nanoTime();
+        // The queue may never be empty under load.
+        for (int remainingCount = newlyFinished.size(); remainingCount > 0; remainingCount--) {
+            recordTransaction(newlyFinished.remove(), nowNanos);
+        }
+        allSeries.values().removeIf(releases -> nowNanos - releases.lastUseNanos > MAX_IDLE_NANOS);
+        List<CompletableFuture<?>> rounds = new ArrayList<>();
+        allSeries.forEach((series, releases) -> {
+            for (StoreReleases store : releases.stores.values()) {
+                if (isLast || store.latestRound.isDone()) {
+                    store.startRound(releases.finished, isLast ? Long.MAX_VALUE : releases.settledEnd);
+                    rounds.add(store.latestRound);
+                }
+            }
+            releases.settledEnd = series.nextSequence().get();
+        });
+        return CompletableFuture.allOf(rounds.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void recordTransaction(FinishedTransaction transaction, long nowNanos) {
+        Series series = transaction.id().series();
+        long sequence = transaction.id().sequence();
+        SeriesReleases releases = allSeries.computeIfAbsent(series, key -> new SeriesReleases());
+        releases.finished.add(Range.closedOpen(sequence, sequence + 1));
+        releases.lastUseNanos = nowNanos;
+        for (XalogClient client : transaction.clients()) {
+            StoreReleases store =
+                    releases.stores.computeIfAbsent(client, key -> new StoreReleases(client.getNode(), series));
+            store.usedEnd = Math.max(store.usedEnd, sequence + 1);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.xalog.client;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.xalog.client.Inquiry.Verdict;
+import io.xalog.client.MarkedTransaction.Voter;
+import io.xalog.v1.BranchFilter;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.InDoubtBranch;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.RecoverRequest;
+import io.xalog.v1.RecoverResponse;
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * Finishes the marked transactions that any JVM has left in doubt. Nothing here depends on the owner being dead, so
+ * there is no failure detector: a branch's age decides. It releases no outcome, and never blocks a thread.
+ */
+final class Resolver {
+    private static final int TAKEOVER_TIMEOUT_MILLIS = 2000;
+    /** A later scan finds the transactions beyond this limit again. */
+    private static final int MAX_RESOLUTION_COUNT = 10_000;
+    private static final System.Logger LOGGER = System.getLogger(Resolver.class.getName());
+
+    private final List<XalogClient> clients;
+    /** Each has whether the store has answered. Only {@link #startScans} uses the map. */
+    private final Map<XalogClient, CompletableFuture<Boolean>> latestScans = new HashMap<>();
+    private final Set<XalogXid> resolvingXids = ConcurrentHashMap.newKeySet();
+    private final Cache<String, Boolean> loggedMessages =
+            CacheBuilder.newBuilder().maximumSize(MAX_RESOLUTION_COUNT).build();
+
+    Resolver(List<XalogClient> clients) {
+        this.clients = clients;
+    }
+
+    /** A node gives its listing to only one of the resolvers that reach the same stores. */
+    static long computeGroup(LongStream storeKeys) {
+        return storeKeys.sum() | 1;
+    }
+
+    /** A store that does not answer delays only the transactions that use it. Calls must not overlap. */
+    void startScans() {
+        long group = computeGroup(latestScans.entrySet().stream()
+                .filter(scan -> scan.getValue().getNow(false))
+                .mapToLong(scan -> scan.getKey().findStoreKey().orElseThrow()));
+        BranchFilter.Builder filter = BranchFilter.newBuilder()
+                .setFormatId(TransactionIds.FORMAT_ID)
+                .setCoordinatorContextPrefix(MarkedTransaction.CONTEXT_PREFIX)
+                .setMinAgeMs(TAKEOVER_TIMEOUT_MILLIS)
+                .setResolverGroup(group);
+        RecoverRequest request = RecoverRequest.newBuilder().setFilter(filter).build();
+        for (XalogClient client : clients) {
+            latestScans.compute(client, (key, scan) -> scan != null && !scan.isDone() ? scan
+                    : scanStore(client, request).exceptionally(failure -> {
+                        logOnce(Level.WARNING, "the scan of " + client + " failed: " + failure);
+                        return false;
+                    }));
+        }
+    }
+
+    private CompletableFuture<Boolean> scanStore(XalogClient client, RecoverRequest request) {
+        Call call = client.getNode().startCall(MultiplexRequest.newBuilder().setRecover(request));
+        return call.getResponseAsync().thenCompose(response -> {
+            if (response.getError().getCode() == ErrorCode.ERROR_CODE_PERMISSION_DENIED) {
+                logOnce(Level.WARNING, "cannot scan " + client + ": " + response.getError().getMessage());
+            }
+            RecoverResponse page = response.getRecover();
+            page.getBranchesList().forEach(this::startResolution);
+            return page.getNextPageToken().isEmpty() ? CompletableFuture.completedFuture(response.hasRecover())
+                    : scanStore(client, request.toBuilder().setPageToken(page.getNextPageToken()).build());
+        });
+    }
+
+    private void startResolution(InDoubtBranch branch) {
+        XalogXid xid = new XalogXid(branch.getXid());
+        MarkedTransaction transaction = MarkedTransaction.parseContext(xid, branch.getCoordinatorContext());
+        if (transaction != null && resolvingXids.size() < MAX_RESOLUTION_COUNT && resolvingXids.add(xid)) {
+            transaction.findDecision(this::sendRequest)
+                    .thenAccept(inquiry -> applyVerdict(transaction, inquiry.getVerdict()))
+                    .whenComplete((result, failure) -> resolvingXids.remove(xid));
+        }
+    }
+
+    /** Sends a decision once. A branch that it misses is found by the next scan. */
+    private void applyVerdict(MarkedTransaction transaction, Verdict verdict) {
+        XalogXid xid = transaction.xid();
+        if (verdict == Verdict.OPERATOR) {
+            logOnce(Level.ERROR, "the evidence of the decision of transaction " + xid + " is lost; an operator must"
+                    + " decide its branches");
+        } else if (verdict == Verdict.COMMIT || verdict == Verdict.ROLLBACK) {
+            logOnce(Level.INFO, "finishing the abandoned transaction " + xid + " with a " + verdict);
+            MultiplexRequest decision = MarkedTransaction.buildDecision(xid, verdict == Verdict.COMMIT);
+            for (Voter voter : transaction.voters()) {
+                sendRequest(voter, decision)
+                        .thenAccept(response -> MarkedTransaction.logContraryOutcome(xid, response));
+            }
+        }
+    }
+
+    /** Of two clients with one store ID, either may reach a copy, whose missing vote would roll back a commit. */
+    CompletableFuture<MultiplexResponse> sendRequest(Voter voter, MultiplexRequest request) {
+        List<XalogClient> matches = clients.stream()
+                .filter(client -> client.findStoreKey().stream().anyMatch(key -> key == voter.storeKey()))
+                .toList();
+        return matches.size() == 1 ? matches.get(0).getNode().startCall(request.toBuilder()).getResponseAsync()
+                : CompletableFuture.completedFuture(MultiplexResponse.getDefaultInstance());
+    }
+
+    private void logOnce(Level level, String message) {
+        if (loggedMessages.asMap().putIfAbsent(message, true) == null) {
+            LOGGER.log(level, message);
+        }
+    }
+}

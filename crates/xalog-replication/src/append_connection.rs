@@ -1,5 +1,5 @@
 //! The connection that carries a node's appends: length-prefixed frames over TCP or TLS, on the port
-//! of the mirror's gRPC service.
+//! of the follower's gRPC service.
 //!
 //! An HTTP/2 connection belongs to one task, so every batch would have to wake its thread. Here the
 //! thread that writes the log also writes to the socket. See `journal/mirror.md`.
@@ -37,8 +37,8 @@ use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Role, Socket, TlsContext, accept_hand
 use crate::{
     error::{MirrorError, Result},
     grpc::{
-        ELECTION_RUNTIME, Frame, LOG_RUNTIME, MAX_MESSAGE_SIZE, decode_call, decode_reply, encode_call,
-        encode_reply,
+        ELECTION_RUNTIME, Frame, LOG_RUNTIME, MAX_CONTROL_SIZE, MAX_MESSAGE_SIZE, decode_call, decode_reply,
+        encode_call, encode_reply,
     },
     protocol::{Call, CallSender, Peer, Reply},
     tuning::{APPEND_BUFFER_SIZE, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT},
@@ -51,7 +51,7 @@ pub enum ConnectionKind {
 }
 
 impl ConnectionKind {
-    /// The node sends it before any TLS handshake, and the mirror after it. Neither HTTP/2 nor TLS starts
+    /// The node sends it before any TLS handshake, and the follower after it. Neither HTTP/2 nor TLS starts
     /// with its first byte.
     fn get_preface(self) -> &'static [u8; 16] {
         match self {
@@ -96,8 +96,12 @@ impl Decoder for FrameCodec {
 
 type Frames = Framed<Box<dyn Socket>, FrameCodec>;
 
-fn create_frames(socket: Box<dyn Socket>) -> Frames {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_SIZE).new_codec();
+fn create_frames(kind: ConnectionKind, socket: Box<dyn Socket>) -> Frames {
+    let max_length = match kind {
+        ConnectionKind::Appends => MAX_MESSAGE_SIZE,
+        ConnectionKind::Election => MAX_CONTROL_SIZE,
+    };
+    let codec = LengthDelimitedCodec::builder().max_frame_length(max_length).new_codec();
     Framed::with_capacity(socket, FrameCodec(codec), APPEND_BUFFER_SIZE)
 }
 
@@ -134,7 +138,7 @@ async fn connect_socket(
     let mut socket = connect_handshake(socket, address, tls.as_ref()).await?;
     read_preface(kind, &mut socket).await.map_err(|error| {
         io::Error::other(format!(
-            "{error}; does the mirror run an earlier version, or the node's certificate lack OU=xalog-peer?"
+            "{error}; does the follower run an earlier version, or the node's certificate lack OU=xalog-peer?"
         ))
     })?;
     Ok(socket)
@@ -186,7 +190,8 @@ pub(crate) async fn open_stream(
     options: &ClientOptions,
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
     let socket = timeout(options.connect_timeout, connect_socket(kind, address, options)).await;
-    let frames = create_frames(socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
+    let frames =
+        create_frames(kind, socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
     let sender =
         Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
     let receiver = sender.clone();
@@ -223,7 +228,7 @@ impl Peer for ElectionPeer {
     }
 }
 
-/// The mirror's end.
+/// The follower's end.
 #[derive(Clone)]
 pub struct AppendServer(pub Arc<dyn Peer>);
 
@@ -271,7 +276,7 @@ impl AppendServer {
         let (socket, caller) =
             timeout(HANDSHAKE_TIMEOUT, accept_socket(kind, TcpStream::from_std(socket)?, tls.as_ref()))
                 .await??;
-        let (mut sink, frames) = create_frames(socket).split();
+        let (mut sink, frames) = create_frames(kind, socket).split();
         let pending_count = Arc::new(AtomicUsize::new(0));
         let calls = frames.scan(pending_count.clone(), move |pending_count, frame| {
             let call = frame.ok().and_then(|frame| decode_call(frame, &caller).ok());

@@ -1,5 +1,5 @@
-//! Appends that are sent without waiting for the replies to earlier ones. While a mirror keeps up, the
-//! log's writer sends them. Otherwise the mirror's session does, from the queue or from the disk.
+//! Appends that are sent without waiting for the replies to earlier ones. While a follower keeps up, the
+//! log's writer sends them. Otherwise the follower's session does, from the queue or from the disk.
 //!
 //! Every append is an epoch round. One without batches, which writes nothing, is sent if a reply needs a
 //! round and no batch has provided it.
@@ -30,7 +30,7 @@ pub struct AppendSender {
     sent_round: u64,
     /// Where the next append starts.
     pub sent_tip: LogTip,
-    /// For the mirror's new segments.
+    /// For the follower's new segments.
     pub segment_size: u64,
 }
 
@@ -39,7 +39,7 @@ impl AppendSender {
         self.pending_calls.is_empty()
     }
 
-    /// The limits are the writer's, so only a mirror that is slower than another one reaches them first.
+    /// The limits are the writer's, so only a follower that is slower than another one reaches them first.
     pub fn is_full(&self) -> bool {
         self.pending_calls.len() >= MAX_UNCONFIRMED_BATCH_COUNT
             || self.pending_calls.iter().map(|call| call.data_length).sum::<usize>() >= MAX_UNCONFIRMED_BYTES
@@ -62,7 +62,7 @@ impl AppendSender {
         }
     }
 
-    /// Sends an empty append if a reply waits for a round that this mirror has not been sent. One at a
+    /// Sends an empty append if a reply waits for a round that this follower has not been sent. One at a
     /// time is in flight, so the reads of a round trip share the next. A stream that has not reached
     /// `log_tip` needs none, because it has batches to send.
     pub fn offer_empty_append(&mut self, log_tip: LogTip) {
@@ -76,7 +76,7 @@ impl AppendSender {
 }
 
 pub struct AppendStream {
-    /// Locked after the state of the mirror set.
+    /// Locked after the state of the follower set.
     pub sender: Arc<Mutex<AppendSender>>,
     replies: BoxStream<'static, Reply>,
     /// The round of the last call that the peer has accepted.

@@ -2,20 +2,17 @@
 
 use xalog_tls::{Caller, PermissionDenied, Role};
 
-use crate::protocol::Request;
+use crate::protocol::{ControlRequest, Request};
 
 /// The roles of which the sender of `request` needs one.
 pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
     match request {
-        Request::ListMirrors
-        | Request::AddMirror { .. }
-        | Request::DropMirror { .. }
-        | Request::TransferLeadership { .. }
-        | Request::ReplaceMember { .. }
-        | Request::ForceAdmission
-        | Request::HoldCommits { .. }
-        | Request::CheckTable { .. }
-        | Request::TakeCut => &[Role::Operator],
+        Request::Control(ControlRequest::Heartbeat(_) | ControlRequest::ReportLostRecords(())) => {
+            &[Role::Peer]
+        }
+        Request::Control(_) | Request::HoldCommits { .. } | Request::CheckTable { .. } | Request::TakeCut => {
+            &[Role::Operator]
+        }
         // Both a backup and a node that catches up read a snapshot.
         Request::OpenSnapshot | Request::ReadFile { .. } | Request::CloseSnapshot => {
             &[Role::Operator, Role::Peer]
@@ -29,8 +26,11 @@ pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<()
     caller.require_any_role(roles, "this replication request")?;
     match request {
         // One command polls the list, or reads thousands of chunks.
-        Request::ListMirrors => caller.log_repeated_operator_call("ListMirrors"),
+        Request::Control(ControlRequest::ListMembers(())) => caller.log_repeated_operator_call("ListMembers"),
         Request::ReadFile { .. } => caller.log_repeated_operator_call("ReadFile"),
+        Request::Control(request) if roles.contains(&Role::Operator) => {
+            caller.log_operator_call(&format!("{request:?}"))
+        }
         _ if roles.contains(&Role::Operator) => caller.log_operator_call(&format!("{request:?}")),
         _ => {}
     }

@@ -54,3 +54,24 @@ impl<T> Watched<T> {
         receiver.await.expect("`self` owns the sender");
     }
 }
+
+/// A channel that keeps only the latest value.
+impl<T: 'static> Watched<Option<T>> {
+    pub fn put_value(&self, value: T) {
+        self.modify(|slot| *slot = Some(value));
+    }
+
+    /// Cancelling it loses no value.
+    pub async fn take_value(&self) -> T {
+        self.take_value_if(|_| true).await
+    }
+
+    pub async fn take_value_if(&self, is_accepted: impl Fn(&T) -> bool + Copy + Send + 'static) -> T {
+        loop {
+            self.wait_until(move |slot| slot.as_ref().is_some_and(is_accepted)).await;
+            if let Some(value) = self.modify(move |slot| slot.take_if(|value| is_accepted(value))) {
+                return value;
+            }
+        }
+    }
+}

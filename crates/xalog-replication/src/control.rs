@@ -33,6 +33,7 @@ use self::{
     leader_health::LeaderTimeouts,
     peers::Peers,
 };
+use crate::tuning::STORE_RETRY_TICKS;
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -127,7 +128,7 @@ pub enum Event {
         log: Option<LogReport>,
     },
     /// The disk still has the previous state.
-    StoreFailed,
+    StoreFailed(StoredState),
     /// `log` is `None` after a failure.
     AdoptionEnded {
         epoch: u64,
@@ -279,8 +280,8 @@ impl Machine {
                     self.actions.push(Action::OpenEngine);
                 }
             }
-            Event::StoreFailed => {
-                (self.pending_state, self.store_delay_tick_count) = (None, crate::tuning::STORE_RETRY_TICKS);
+            Event::StoreFailed(state) if self.pending_state.as_ref() == Some(&state) => {
+                (self.pending_state, self.store_delay_tick_count) = (None, STORE_RETRY_TICKS);
                 self.abandon_election();
             }
             Event::AdoptionEnded { epoch, log } => self.finish_adoption(epoch, log),
@@ -290,7 +291,7 @@ impl Machine {
                 let error = self.run_command(command).err();
                 self.actions.extend(error.map(Action::RejectCommand));
             }
-            Event::LogObserved { .. } | Event::StateStored { .. } => {}
+            Event::LogObserved { .. } | Event::StateStored { .. } | Event::StoreFailed(_) => {}
         }
     }
 

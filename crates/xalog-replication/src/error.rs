@@ -19,7 +19,7 @@ pub enum MirrorError {
     /// The source of a copy holds a damaged file of this name.
     #[error("the source's {0} is damaged; see \"Corruption\" in docs/runbook.md")]
     DamagedFile(String),
-    /// A mirror takes no further batches until a snapshot has freed space.
+    /// A follower takes no further batches until a snapshot has freed space.
     #[error("{0}")]
     SnapshotNeeded(String),
     /// A snapshot fits only in place of the destination's copy. `token` is for `Request::DiscardCopy`.

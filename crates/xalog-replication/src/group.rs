@@ -1,18 +1,243 @@
-//! A group of three members that elect their leader. The leader runs a node whose mirrors are the two
-//! followers. `model/failover.pml` is the protocol, and the names in capitals are its rules.
+//! A member's process. It feeds the [`Machine`] with events, and carries out its actions.
 
-mod campaign;
+mod adoption;
 mod commands;
-mod election;
 mod heartbeats;
-mod member;
-mod readmission;
-mod replacement;
-mod space_transfer;
+mod lifecycle;
+mod startup;
 mod vm_generation;
 
-pub use election::{Heartbeat, LeaderHint, MemberReport, MemberRole};
-pub use member::GroupMember;
-pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
 
-pub const MEMBER_COUNT: usize = 3;
+use bytes::Bytes;
+use futures::{future::BoxFuture, stream::BoxStream};
+use parking_lot::Mutex;
+use tokio::{sync::SetOnce, time::timeout};
+pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
+use xalog_log::{LogError, SegmentId, StoreId};
+use xalog_platform::Environment;
+
+use crate::{
+    condition::Watched,
+    control::{Action, CommandError, Config, Event, Heartbeat, Machine, MemberReport, ReplicationPlan},
+    error::{MirrorError, Result, fail},
+    follower::Follower,
+    merged_calls::answer_merged_calls,
+    open_store::OpenStore,
+    protocol::{Call, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport},
+    transfer::TransferProgress,
+    tuning::STARTUP_WAIT_TIMEOUT,
+};
+
+#[derive(Clone, Default)]
+pub struct MemberOptions {
+    pub data_directory: PathBuf,
+    /// Any other store is refused.
+    pub expected_store_id: Option<StoreId>,
+    /// `None` if other members could not connect to it. A directory that has joined a group remembers its own.
+    pub own_address: Option<String>,
+    /// The other voters of a new group. They also keep an old image of a sole voter from serving alone.
+    pub peer_addresses: Vec<String>,
+    pub leader_priority: u32,
+}
+
+#[derive(Clone, Default)]
+enum Directory {
+    #[default]
+    Closed,
+    Following(Arc<Follower>),
+    Leading(Arc<OpenStore>),
+}
+
+pub struct GroupMember {
+    pub(crate) environment: Environment,
+    pub(crate) transport: Arc<dyn Transport>,
+    /// Of the latest file transfer that this member has started.
+    pub progress: TransferProgress,
+    options: MemberOptions,
+    process_id: u64,
+    machine: Watched<Machine>,
+    directory: Watched<Directory>,
+    /// The actions that no task has taken yet.
+    directory_action: Watched<Option<Action>>,
+    next_plan: Watched<Option<ReplicationPlan>>,
+    next_heartbeats: Mutex<BTreeMap<String, Watched<Option<Box<Heartbeat>>>>>,
+    transfer_lock: tokio::sync::Mutex<()>,
+    /// Those for whose damage this process has transferred its leadership.
+    unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
+    vm_generation: Option<VmGeneration>,
+    failure: SetOnce<MirrorError>,
+}
+
+impl GroupMember {
+    pub fn start(
+        environment: Environment,
+        transport: Arc<dyn Transport>,
+        options: MemberOptions,
+        vm_generation: Option<VmGeneration>,
+    ) -> Arc<Self> {
+        let config = Config {
+            process_id: environment.scheduler.generate_random(),
+            own_address: options.own_address.clone().unwrap_or_default(),
+            peer_addresses: options.peer_addresses.clone(),
+            leader_priority: options.leader_priority,
+        };
+        let member = Arc::new(Self {
+            environment,
+            transport,
+            progress: TransferProgress::default(),
+            options,
+            process_id: config.process_id,
+            machine: Watched::new(Machine::new(config)),
+            directory: Watched::new(Directory::Closed),
+            directory_action: Watched::new(None),
+            next_plan: Watched::new(None),
+            next_heartbeats: Mutex::default(),
+            transfer_lock: Default::default(),
+            unrepaired_segments: Mutex::default(),
+            vm_generation,
+            failure: SetOnce::new(),
+        });
+        member.transport.spawn_for_election(Box::pin(member.clone().run_ticks()));
+        member
+    }
+
+    fn report_event(self: &Arc<Self>, event: Event) {
+        self.machine.modify(|machine| self.run_step(machine, event)).expect("only a command fails");
+    }
+
+    /// Hands each action to its task while the machine is locked, so that none overtakes another.
+    fn run_step(self: &Arc<Self>, machine: &mut Machine, event: Event) -> Result<()> {
+        let mut result = Ok(());
+        for action in machine.step(event) {
+            match action {
+                Action::SendHeartbeat { address, heartbeat } => self.send_heartbeat(address, heartbeat),
+                Action::StoreState(_) | Action::AdoptLog { .. } | Action::OpenEngine => {
+                    self.directory_action.put_value(action)
+                }
+                Action::Replicate(plan) => self.next_plan.put_value(plan),
+                Action::TransferLeadership { address, reason } => {
+                    self.transport.spawn(Box::pin(self.clone().transfer_unless_busy(address, reason)))
+                }
+                Action::RejectCommand(CommandError::Refused(reason)) => {
+                    result = Err(MirrorError::Refused(reason))
+                }
+                Action::RejectCommand(CommandError::Unavailable(reason)) => {
+                    result = Err(MirrorError::Unreachable(reason))
+                }
+            }
+        }
+        result
+    }
+
+    /// Does nothing unless this member leads `epoch`.
+    fn step_down(self: &Arc<Self>, epoch: u64, reason: &'static str, successor_id: Option<u64>) {
+        let event = Event::StepDown { reason, successor_id };
+        self.machine.modify(|machine| machine.leads_epoch(epoch).then(|| self.run_step(machine, event)));
+    }
+
+    async fn wait_for_step_down(&self, epoch: u64) -> LogError {
+        self.machine.wait_until(move |machine| !machine.leads_epoch(epoch)).await;
+        let reason = self.machine.lock().get_step_down_reason();
+        LogError::Superseded(format!("this member no longer leads, because {reason}"))
+    }
+
+    pub fn get_report(&self) -> MemberReport {
+        self.machine.lock().create_report()
+    }
+
+    /// `None` for a leader, and for a single node, which has no other member to send a client to.
+    pub fn get_follower_report(&self) -> Option<MemberReport> {
+        let machine = self.machine.lock();
+        is_following(&machine).then(|| machine.create_report())
+    }
+
+    pub async fn wait_until_following(&self) {
+        self.machine.wait_until(is_following).await;
+    }
+
+    /// See [`Machine::is_standalone`].
+    pub fn is_standalone(&self) -> bool {
+        self.machine.lock().is_standalone()
+    }
+
+    /// See [`Machine::list_voter_addresses`].
+    pub fn list_voter_addresses(&self) -> Vec<String> {
+        self.machine.lock().list_voter_addresses()
+    }
+
+    /// See [`Machine::find_stop_objection`].
+    pub fn find_stop_objection(&self) -> Option<String> {
+        self.machine.lock().find_stop_objection()
+    }
+
+    /// A memory snapshot restores the admission, but not the later promises and records.
+    fn check_vm_generation(self: &Arc<Self>) -> Result<()> {
+        if !self.vm_generation.as_ref().is_some_and(VmGeneration::has_changed) {
+            return Ok(());
+        }
+        const REASON: &str = "its virtual machine was restored from a snapshot";
+        let error = MirrorError::Unreachable(format!("the member must restart, because {REASON}"));
+        let _ = self.failure.set(error.clone());
+        self.report_event(Event::StepDown { reason: REASON, successor_id: None });
+        Err(error)
+    }
+
+    /// The process must exit when this returns.
+    pub async fn wait_for_failure(&self) -> MirrorError {
+        self.failure.wait().await.clone()
+    }
+
+    async fn handle_call(self: &Arc<Self>, call: Call) -> Reply {
+        let response = match call.request {
+            Request::Control(ControlRequest::Heartbeat(heartbeat)) => self.machine.modify(|machine| {
+                self.run_step(machine, Event::HeartbeatReceived(*heartbeat))?;
+                Result::<_>::Ok(ControlResponse::Heartbeat(machine.create_heartbeat().into()))
+            })?,
+            Request::Control(request) => ControlResponse::Members(self.run_command(request).await?),
+            _ => return self.call_directory(call).await,
+        };
+        Ok((Response::Control(response), Bytes::new()))
+    }
+
+    async fn call_directory(&self, call: Call) -> Reply {
+        if matches!(call.request, Request::OpenSnapshot) {
+            let opening = self.directory.wait_until(|directory| !matches!(directory, Directory::Closed));
+            let _ = timeout(STARTUP_WAIT_TIMEOUT, opening).await;
+        }
+        let directory = self.directory.lock().clone();
+        match directory {
+            Directory::Closed => fail!(Unreachable, "the node is starting"),
+            Directory::Following(follower) => follower.answer_call(call).await,
+            Directory::Leading(store) => store.answer_call(call).await,
+        }
+    }
+
+    pub fn create_peer(self: &Arc<Self>) -> Arc<dyn Peer> {
+        Arc::new(MemberPeer(self.clone()))
+    }
+}
+
+fn is_following(machine: &Machine) -> bool {
+    !machine.is_leader() && !machine.is_standalone()
+}
+
+struct MemberPeer(Arc<GroupMember>);
+
+impl Peer for MemberPeer {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let member = self.0.clone();
+        Box::pin(async move {
+            let reply = member.handle_call(call).await;
+            member.check_vm_generation().and(reply.map_err(MirrorError::into_remote))
+        })
+    }
+
+    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
+        answer_merged_calls(self, calls)
+    }
+}

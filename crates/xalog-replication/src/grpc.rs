@@ -17,6 +17,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
+use prost::Message;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
@@ -34,7 +35,9 @@ use crate::{
     append_connection::{self, ConnectionKind, ElectionPeer},
     authorization::{authorize_request, get_permitted_roles},
     error::{MirrorError, Result},
-    protocol::{Call, CallSender, Peer, Reply, Response, Transport},
+    protocol::{
+        Call, CallSender, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport,
+    },
     tuning::MAX_FRAME_SIZE,
 };
 
@@ -44,11 +47,14 @@ mod generated {
 
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
 pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
+/// Of a request that carries no files or batches.
+pub const MAX_CONTROL_SIZE: usize = 64 << 10;
+pub const CALL_PATH: &str = "/xalog.replication.v1.Replication/Call";
 const VERSION_ADVICE: &str =
-    "a node, its mirrors and the commands that manage or copy them must run the same release";
+    "the members of a group and the commands that manage or copy them must run the same release";
 
 /// On a node, the sessions and their connections share this thread, so a confirmation never queues
-/// behind requests. On a mirror, it reads, syncs and confirms the appends.
+/// behind requests. On a follower, it reads, syncs and confirms the appends.
 pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
 
@@ -75,12 +81,48 @@ fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xal
     metadata_file::decode(&frame.header, Path::new("the message"))
 }
 
-pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
-    Frame { header: metadata_file::encode(&(epoch, request)).into(), data }
+/// The content of `Frame::control` in a call.
+#[derive(Message)]
+struct ControlCall {
+    #[prost(oneof = "ControlRequest", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10")]
+    request: Option<ControlRequest>,
 }
 
-/// Every call from another process passes through here, so none escapes the check of its role.
-pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status> {
+/// The same in a reply. One field is set.
+#[derive(Message)]
+struct ControlReply {
+    #[prost(oneof = "ControlResponse", tags = "1, 2")]
+    response: Option<ControlResponse>,
+    #[prost(string, optional, tag = 3)]
+    refusal: Option<String>,
+    #[prost(string, optional, tag = 4)]
+    unavailability: Option<String>,
+}
+
+fn encode_control(message: impl Message) -> Frame {
+    Frame { control: message.encode_to_vec().into(), ..Frame::default() }
+}
+
+fn encode_frame(header: &impl serde::Serialize, data: Bytes) -> Frame {
+    Frame { header: metadata_file::encode(header).into(), data, ..Frame::default() }
+}
+
+pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
+    match request {
+        Request::Control(request) => encode_control(ControlCall { request: Some(request) }),
+        request => encode_frame(&(epoch, request), data),
+    }
+}
+
+fn decode_request(frame: &Frame) -> Result<(u64, Request), Status> {
+    if !frame.control.is_empty() {
+        let call = ControlCall::decode(frame.control.clone())
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+        return Ok((
+            0,
+            Request::Control(call.request.ok_or_else(|| Status::invalid_argument("the request is unknown"))?),
+        ));
+    }
     // An earlier release cannot decode a reply, so its call must have no effect. It does print a status.
     if let Some(version) =
         metadata_file::peek_version(&frame.header).filter(|version| *version < FORMAT_VERSION)
@@ -89,25 +131,51 @@ pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status>
             "the caller has format version {version}, but the receiver has {FORMAT_VERSION}; {VERSION_ADVICE}"
         )));
     }
-    let (epoch, request) =
-        decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    decode_header(frame).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+/// Every call from another process passes through here, so none escapes the check of its role.
+pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status> {
+    let (epoch, request) = decode_request(&frame)?;
     authorize_request(caller, &request).map_err(|denial| Status::permission_denied(denial.0))?;
     Ok(Call { epoch, request, data: frame.data })
 }
 
 pub(crate) fn encode_reply(reply: Reply) -> Frame {
-    let (result, data) = match reply {
-        Ok((response, data)) => (Ok(response), data),
-        Err(error) => (Err(error.into_remote()), Bytes::new()),
-    };
-    Frame { header: metadata_file::encode(&result).into(), data }
+    let empty_reply = ControlReply::default();
+    match reply.map_err(MirrorError::into_remote) {
+        Ok((Response::Control(response), _)) => {
+            encode_control(ControlReply { response: Some(response), ..empty_reply })
+        }
+        Ok((response, data)) => encode_frame(&Result::<_>::Ok(response), data),
+        Err(MirrorError::Refused(reason)) => {
+            encode_control(ControlReply { refusal: Some(reason), ..empty_reply })
+        }
+        Err(MirrorError::Unreachable(reason)) => {
+            encode_control(ControlReply { unavailability: Some(reason), ..empty_reply })
+        }
+        Err(error) => encode_frame(&Result::<Response>::Err(error), Bytes::new()),
+    }
+}
+
+/// As a `LogError`, it would count as corruption of this process's store, and end the process for good.
+fn describe_undecodable_reply(error: impl std::fmt::Display) -> MirrorError {
+    MirrorError::Unreachable(format!("undecodable reply: {error}"))
 }
 
 pub(crate) fn decode_reply(frame: Frame) -> Reply {
-    // As a `LogError`, it would count as corruption of this process's store, and end the process for good.
-    let result = decode_header::<Result<Response>>(&frame)
-        .map_err(|error| MirrorError::Unreachable(format!("undecodable reply: {error}")))?;
-    Ok((result?, frame.data))
+    if frame.control.is_empty() {
+        return Ok((
+            decode_header::<Result<Response>>(&frame).map_err(describe_undecodable_reply)??,
+            frame.data,
+        ));
+    }
+    match ControlReply::decode(frame.control).map_err(describe_undecodable_reply)? {
+        ControlReply { response: Some(response), .. } => Ok((Response::Control(response), Bytes::new())),
+        ControlReply { refusal: Some(reason), .. } => Err(MirrorError::Refused(reason)),
+        ControlReply { unavailability: Some(reason), .. } => Err(MirrorError::Unreachable(reason)),
+        _ => Err(describe_undecodable_reply("the response is unknown")),
+    }
 }
 
 #[derive(Clone)]

@@ -6,17 +6,19 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
 use xalog_log::{LogError, LogTip, PinHolder};
 
 use crate::{
+    control::StoredState,
     error::{MirrorError, Result, fail},
-    mirror_set::MirrorSet,
-    protocol::{Call, Link, LocalPeer, Request, Response, run_blocking},
+    protocol::{Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
+    replicator::LeaderReplicator,
     snapshot::{Snapshot, StoreFiles},
-    state::ReplicaState,
+    state::{ReplicaState, Role},
     tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
 };
 
@@ -24,10 +26,8 @@ use crate::{
 pub struct OpenStore {
     pub engine: Engine,
     files: Arc<StoreFiles>,
-    /// As of the start of the incarnation.
-    pub state: ReplicaState,
-    /// Unset while this incarnation has had no mirror, and so pays nothing for one.
-    pub set: OnceLock<Weak<MirrorSet>>,
+    /// Unset while this incarnation has had no follower.
+    pub replicator: OnceLock<Weak<LeaderReplicator>>,
     /// The pins of running backups, with the times at which they expire.
     leases: Mutex<BTreeMap<u64, (StorePin, Instant)>>,
     /// Locked while the state file is written.
@@ -35,12 +35,11 @@ pub struct OpenStore {
 }
 
 impl OpenStore {
-    pub fn new(engine: Engine, files: StoreFiles, state: ReplicaState) -> Arc<Self> {
+    pub fn new(engine: Engine, files: StoreFiles) -> Arc<Self> {
         Arc::new(Self {
             engine,
             files: Arc::new(files),
-            state,
-            set: OnceLock::new(),
+            replicator: OnceLock::new(),
             leases: Mutex::default(),
             is_closed: Mutex::new(false),
         })
@@ -53,14 +52,10 @@ impl OpenStore {
         self.engine.get_log().get_tip()
     }
 
-    pub fn get_directory_id(&self) -> u64 {
-        self.state.id
-    }
-
     /// A write that is late must not replace a promise that this process has made since, as a follower.
     /// Any error except a full volume stops the engine.
-    pub async fn write_state(self: &Arc<Self>, state: ReplicaState) -> Result<()> {
-        let store = self.clone();
+    pub async fn write_state(self: &Arc<Self>, stored: StoredState) -> Result<()> {
+        let (store, state) = (self.clone(), ReplicaState { role: Role::Member, stored });
         let job = move || match *store.is_closed.lock() {
             true => Err(LogError::Closed.into()),
             false => Ok(state.write(store.engine.get_environment(), &store.files.data_directory)?),
@@ -72,9 +67,7 @@ impl OpenStore {
         {
             self.engine.get_log().fail_with(error.clone());
         }
-        result?;
-        self.engine.mark_replicated().await;
-        Ok(())
+        result
     }
 
     /// Reads the store's files. The caller pins them.
@@ -93,7 +86,7 @@ impl OpenStore {
                 };
                 Ok((Response::Done, chunk))
             }
-            _ => fail!(Refused, "this is a node, but the request is for a mirror"),
+            _ => fail!(Refused, "this is a node, but the request is for a follower"),
         };
         Link::new(LocalPeer::create(&self.files.environment, handler), 0)
     }
@@ -119,8 +112,8 @@ impl OpenStore {
         }
     }
 
-    /// A snapshot without an index would make a mirror delete its own, including its copy of the lost table.
-    pub async fn pin_snapshot_for_mirror(&self) -> Result<(StorePin, Snapshot)> {
+    /// A snapshot without an index would make a follower delete its own, including its copy of the lost table.
+    pub async fn pin_snapshot_for_follower(&self) -> Result<(StorePin, Snapshot)> {
         let (pin, mut snapshot) = self.pin_snapshot(PinHolder::Follower).await?;
         pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
         Ok((pin, snapshot))
@@ -128,11 +121,12 @@ impl OpenStore {
 
     /// A failover must not take back a record of the backup, and a replaced node must make none.
     async fn confirm_tip(&self, tip: LogTip) -> Result<()> {
-        let sequence = if self.set.get().is_some() { self.engine.request_batch() } else { tip.sequence };
+        let sequence =
+            if self.replicator.get().is_some() { self.engine.request_batch() } else { tip.sequence };
         Ok(self.engine.get_log().wait_until_durable(sequence).await?)
     }
 
-    pub async fn open_lease(self: &Arc<Self>) -> Result<Response> {
+    async fn open_lease(self: &Arc<Self>) -> Result<Response> {
         let (pin, snapshot) = self.pin_snapshot(PinHolder::Backup).await?;
         self.confirm_tip(snapshot.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
@@ -163,15 +157,11 @@ impl OpenStore {
         Ok(action(pin))
     }
 
-    pub fn close_lease(&self, lease: u64) {
-        self.leases.lock().remove(&lease);
-    }
-
-    pub fn renew_lease(&self, lease: u64) -> Result<()> {
+    fn renew_lease(&self, lease: u64) -> Result<()> {
         self.with_pin(lease, |_| ())
     }
 
-    pub fn hold_commits(&self, lease: u64, timeout: Duration) -> Result<()> {
+    fn hold_commits(&self, lease: u64, timeout: Duration) -> Result<()> {
         if timeout > MAX_HOLD_TIMEOUT {
             fail!(
                 Refused,
@@ -182,7 +172,7 @@ impl OpenStore {
     }
 
     /// The pin keeps every later head segment, so only the tip is read under the hold, without any I/O.
-    pub async fn take_cut(&self, lease: u64) -> Result<Response> {
+    async fn take_cut(&self, lease: u64) -> Result<Response> {
         let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
         let (identity, tip) = (self.engine.get_log().get_identity(), self.engine.get_log().get_tip());
         let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
@@ -197,7 +187,28 @@ impl OpenStore {
         Ok(Response::Cut { snapshot, hold_duration })
     }
 
-    pub fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
-        self.set.get()?.upgrade()
+    /// `None` also after the engine has stopped.
+    pub fn get_replicator(&self) -> Option<Arc<LeaderReplicator>> {
+        self.replicator.get()?.upgrade()
+    }
+
+    /// The epoch of a backup's call is its lease.
+    pub async fn answer_call(self: Arc<Self>, Call { epoch: lease, request, .. }: Call) -> Reply {
+        match request {
+            Request::OpenSnapshot => return Ok((self.open_lease().await?, Bytes::new())),
+            Request::TakeCut => return Ok((self.take_cut(lease).await?, Bytes::new())),
+            Request::HoldCommits { timeout } => self.hold_commits(lease, timeout)?,
+            Request::CheckTable { name } => self.engine.check_table(name).await,
+            Request::CloseSnapshot => drop(self.leases.lock().remove(&lease)),
+            request @ Request::ReadFile { .. } => {
+                self.renew_lease(lease)?;
+                let data = self.connect().call(request).await;
+                // Only an unexpired lease proves that the file was not recycled or deleted during the read.
+                self.renew_lease(lease)?;
+                return Ok((Response::Done, data?));
+            }
+            _ => fail!(Refused, "this member leads, but the request is for a follower"),
+        }
+        Ok((Response::Done, Bytes::new()))
     }
 }

@@ -7,42 +7,64 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 use xalog_engine::mirroring::MirrorReserve;
-use xalog_log::{Identity, Incarnation, Location, LogError, LogTip, StoreId};
+use xalog_log::{Identity, Location, LogError, LogTip};
 use xalog_platform::Environment;
 
 use crate::{
+    control::{Heartbeat, MemberList},
     error::{MirrorError, Result},
-    group::Heartbeat,
 };
 pub use crate::{
     snapshot::{FileEntry, Snapshot},
     space_report::SpaceReport,
-    state::{Member, Membership, MembershipVersion},
 };
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Replacement {
+    #[prost(string, tag = 1)]
+    pub old_address: String,
+    #[prost(string, tag = 2)]
+    pub new_address: String,
+}
+
+/// Each string is an address. The response to all but the first is [`ControlResponse::Members`].
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum ControlRequest {
+    #[prost(message, tag = 1)]
+    Heartbeat(Box<Heartbeat>),
+    /// See [`crate::control::Event::RecordsLost`].
+    #[prost(message, tag = 2)]
+    ReportLostRecords(()),
+    #[prost(message, tag = 3)]
+    ListMembers(()),
+    #[prost(string, tag = 4)]
+    AddVoter(String),
+    #[prost(string, tag = 5)]
+    AddLearner(String),
+    #[prost(message, tag = 6)]
+    ReplaceMember(Replacement),
+    #[prost(string, tag = 7)]
+    RemoveMember(String),
+    /// An empty address lets the leader choose.
+    #[prost(string, tag = 8)]
+    TransferLeadership(String),
+    #[prost(string, tag = 9)]
+    ForceRemoval(String),
+    #[prost(message, tag = 10)]
+    ForceAdmission(()),
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum ControlResponse {
+    #[prost(message, tag = 1)]
+    Heartbeat(Box<Heartbeat>),
+    #[prost(message, tag = 2)]
+    Members(MemberList),
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     GetStatus,
-    /// Makes a mirror promise to refuse earlier epochs, and store the membership.
-    Promise {
-        store_id: StoreId,
-        /// A new epoch is refused if the mirror has stored a later membership than this one.
-        base_version: MembershipVersion,
-        membership: Membership,
-        /// The mirror loses its admission unless it has reached this tip. So a late copy of the
-        /// request does not undo a later `Admit`.
-        required_tip: Option<LogTip>,
-        /// A new epoch is refused unless this is the mirror's promise. So a late request does not replace a
-        /// promise that its sender has not seen.
-        previous_epoch: u64,
-    },
-    /// Tells a mirror that, once it has reached `tip`, it lacks nothing that depends on it.
-    Admit {
-        tip: LogTip,
-        /// A group's member must still be the process, with the membership, for which the witness was asked.
-        process_id: Option<u64>,
-        version: MembershipVersion,
-    },
     /// The data is batches of one segment. The response has the tip after them, or a later one if
     /// they were synced together with the next calls of their stream. Without data, it only confirms the epoch.
     Append {
@@ -77,18 +99,10 @@ pub enum Request {
     },
     Install {
         snapshot: Box<Snapshot>,
-        /// The [`ReplicaStatus::start_id`] from the sender's handshake. `None` within one process.
-        start_id: Option<u64>,
+        /// Of the only process that may install it. `None` within one process.
+        process_id: Option<u64>,
     },
-    ListMirrors,
-    AddMirror {
-        address: String,
-    },
-    DropMirror {
-        address: String,
-        accepts_split_brain_risk: bool,
-    },
-    /// The mirror sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
+    /// The follower sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
     ReserveSpace(MirrorReserve),
     /// Follows [`MirrorError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
     DiscardCopy {
@@ -100,115 +114,44 @@ pub enum Request {
     },
     /// Extends the lease's snapshot to the current tip, and ends the hold. Fails if that has ended already.
     TakeCut,
-    Heartbeat(Box<Heartbeat>),
-    /// A candidate's `Promise`, which only a member grants, and only once for each epoch counter.
-    Vote {
-        store_id: StoreId,
-        membership: Membership,
-    },
-    TransferLeadership {
-        address: Option<String>,
-    },
-    ReplaceMember {
-        old_address: String,
-        new_address: String,
-    },
-    /// The operator states that a follower's disk has lost nothing.
-    ForceAdmission,
-    /// `GetStatus`, for which a damaged copy first finds its `reached_tip`. It may have lost its own `salt`.
-    InspectCopy {
-        salt: Option<u64>,
-    },
     /// Is answered once the requests that were running have ended, so a stalled disk differs from a slow network.
     WaitForWrites,
     /// A backup has received this table damaged. The node checks its own file, and repairs it.
     CheckTable {
         name: String,
     },
+    /// Protobuf, so that members of different releases understand it.
+    #[serde(skip)]
+    Control(ControlRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
     /// With or without data.
     Done,
-    Status(Box<ReplicaStatus>),
+    Status(ReplicaStatus),
     Tip(LogTip),
     Snapshot {
         snapshot: Box<Snapshot>,
         lease: u64,
     },
     MissingFiles(Vec<FileEntry>),
-    Mirrors(Vec<MirrorSummary>),
     Space(SpaceReport),
     Cut {
         snapshot: Box<Snapshot>,
         hold_duration: Duration,
     },
-    Heartbeat(Box<Heartbeat>),
+    #[serde(skip)]
+    Control(ControlResponse),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    pub id: u64,
-    pub store_id: Option<StoreId>,
-    pub promised_epoch: u64,
-    pub membership: Membership,
-    pub is_admitted: bool,
+    pub process_id: u64,
     /// `None` if the copy is empty or damaged.
     pub tip: Option<LogTip>,
-    /// The tip, or that after the last intact batch of a damaged copy. Its disk is not older than that batch.
+    /// The tip, or the last one before this process found damage.
     pub reached_tip: Option<LogTip>,
-    /// See [`Identity::salt`].
-    pub salt: Option<u64>,
-    /// A node that had all of the copy's records has begun to replace it with a snapshot.
-    pub is_discarded: bool,
-    pub incarnations: Vec<Incarnation>,
-    /// `None` if the copy has no readable manifest.
-    pub timeline_id: Option<u64>,
-    /// Random for each start of a group's member. `None` from a mirror, which never leads.
-    pub process_id: Option<u64>,
-    /// Random for each start of a member or a mirror. Its disk cannot be rolled back while this stays the same.
-    pub start_id: u64,
-}
-
-impl ReplicaStatus {
-    /// The epochs and logs of two timelines are not comparable, so this precedes every such comparison.
-    pub fn find_timeline_conflict(&self, own_id: u64) -> Option<String> {
-        let other_id = self.timeline_id.filter(|other_id| *other_id != own_id)?;
-        Some(format!(
-            "is on timeline {other_id:016x}, not {own_id:016x}; {}",
-            crate::history::CONFLICT_ADVICE
-        ))
-    }
-
-    pub fn has_joined(&self) -> bool {
-        self.membership.contains_id(self.id)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MirrorPhase {
-    /// The node cannot start without hearing from it.
-    Awaited,
-    Unreachable,
-    CatchingUp,
-    /// Its confirmation makes a record durable.
-    Counting,
-    /// It stays listed until another mirror has all that it had.
-    Dropping,
-    /// The leader of a group.
-    Leading,
-    /// The node is starting, and no mirror is awaited so far.
-    Starting,
-}
-
-/// What a node knows of one mirror.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MirrorSummary {
-    pub address: String,
-    pub phase: MirrorPhase,
-    pub lag_record_count: u64,
-    pub last_error: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -313,23 +256,22 @@ impl Link {
         Ok(self.send(request, Bytes::new()).await?.1)
     }
 
-    /// For `GetStatus`, `InspectCopy` and `Promise`.
-    pub async fn call_for_status(&self, request: Request) -> Result<ReplicaStatus> {
-        expect_response!(self.send(request, Bytes::new()), Response::Status(status) => *status)
+    pub async fn fetch_status(&self) -> Result<ReplicaStatus> {
+        expect_response!(self.send(Request::GetStatus, Bytes::new()), Response::Status(status) => status)
     }
 
-    /// For `ListMirrors` and the operator's changes.
-    pub async fn call_for_mirrors(&self, request: Request) -> Result<Vec<MirrorSummary>> {
-        expect_response!(self.send(request, Bytes::new()), Response::Mirrors(mirrors) => mirrors)
+    pub async fn run_command(&self, request: ControlRequest) -> Result<MemberList> {
+        let reply = self.send(Request::Control(request), Bytes::new());
+        expect_response!(reply, Response::Control(ControlResponse::Members(list)) => list)
     }
 
     pub async fn append_batches(&self, previous: LogTip, segment_size: u64, data: Bytes) -> Result<LogTip> {
         expect_response!(self.send(Request::Append { previous, segment_size }, data), Response::Tip(tip) => tip)
     }
 
-    pub async fn exchange_heartbeats(&self, heartbeat: Heartbeat) -> Result<Heartbeat> {
-        let reply = self.send(Request::Heartbeat(Box::new(heartbeat)), Bytes::new());
-        expect_response!(reply, Response::Heartbeat(heartbeat) => *heartbeat)
+    pub async fn exchange_heartbeats(&self, heartbeat: Box<Heartbeat>) -> Result<Heartbeat> {
+        let reply = self.send(Request::Control(ControlRequest::Heartbeat(heartbeat)), Bytes::new());
+        expect_response!(reply, Response::Control(ControlResponse::Heartbeat(heartbeat)) => *heartbeat)
     }
 
     pub async fn reserve_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {

@@ -1,9 +1,6 @@
-//! Replaces the damaged batches and index tables of a running node with a mirror's.
+//! Replaces the damaged batches and index tables of a running leader with a follower's.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -21,14 +18,13 @@ use xalog_platform::file_system::ReadMode;
 use crate::{
     error::{MirrorError, Result, fail},
     exhaustion::retry_while_exhausted,
-    mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
-    set_state::SetState,
+    replicator::{LeaderReplicator, RepairRequest, ReplicatorState},
     snapshot::{MAX_CHUNK_SIZE, find_readable_header},
     tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
-/// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
+/// A follower may still have a sealed segment of the same number from an earlier leader. Without a header
 /// that names this segment's incarnation, only equal bytes after the header identify the batch.
 fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool, LogError> {
     if let Some(header) = find_readable_header(&mut directory.open_reader(batch.location.segment)?)? {
@@ -45,7 +41,7 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
     }
 }
 
-/// A mirror that this node has not matched may have a discarded tail. An incarnation writes each location once,
+/// A follower that this leader has not matched may have a discarded tail. An incarnation writes each location once,
 /// so a batch with records of this log's history is this log's.
 fn is_of_own_history(log: &Log, batch: &Batch<'_>) -> Result<bool, LogError> {
     let (tip, manifest) = (batch.compute_tip(), log.get_manifest());
@@ -82,14 +78,14 @@ fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool
     log.overwrite_batch(&batch).map(|()| true)
 }
 
-impl MirrorSet {
+impl LeaderReplicator {
     pub async fn supply_table_copies(self: Arc<Self>) {
         self.engine.supply_table_copies(|table| self.restore_table(table)).await;
     }
 
-    /// The engine verifies each copy, so any mirror may supply it.
+    /// The engine verifies each copy, so any follower may supply it.
     async fn restore_table(&self, table: TableSummary) {
-        let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
+        let addresses: Vec<String> = self.state.lock().followers.keys().cloned().collect();
         for address in addresses {
             match self.copy_table(&address, &table).await {
                 Ok(()) => return tracing::warn!(table.file_name, address, "restored a damaged index table"),
@@ -118,12 +114,10 @@ impl MirrorSet {
         while let Some((segment, responder)) = requests.recv().await {
             let result = retry_while_exhausted(|| self.repair_segment(segment)).await;
             if let Err(error) = &result {
-                tracing::error!(%segment, %error, "cannot repair a segment from a mirror");
+                tracing::error!(%segment, %error, "cannot repair a segment from a follower");
             }
-            if let Err(MirrorError::Unreachable(_)) = result
-                && let Some(member) = self.node.group_member.get().and_then(Weak::upgrade)
-            {
-                member.transfer_for_damage(segment).await;
+            if let Err(MirrorError::Unreachable(_)) = result {
+                self.member.transfer_for_damage(segment).await;
             }
             // The requests that queued during a repair report the same damage.
             let is_repaired =
@@ -152,7 +146,7 @@ impl MirrorSet {
         loop {
             let directory = log.get_directory().clone();
             let job = move || Ok(directory.find_segment_damage(segment, offset, tip)?);
-            match run_blocking(&self.node.environment, job).await? {
+            match run_blocking(&self.member.environment, job).await? {
                 None => return Ok(batch_count),
                 Some(same) if same == offset && batch_count > 0 => {
                     fail!(Refused, "offset {offset} stays damaged")
@@ -164,13 +158,13 @@ impl MirrorSet {
         }
     }
 
-    /// Returns the batch and whether the mirror is matched, or `None` if it refuses or is silent without a session.
+    /// Returns the batch and whether the follower is matched, or `None` if it refuses or is silent without a session.
     /// During a session a failed call shows neither.
     async fn fetch_batch(&self, address: &str, location: Location) -> Option<(Bytes, bool)> {
         let (link, own_address) = (self.connect(address).ok()?, address.to_owned());
-        // Only a mirror that this node has matched has the same head segments.
-        let is_unmatched = move |state: &SetState| {
-            state.mirrors.get(&own_address).is_none_or(|mirror| mirror.confirmed_tip.is_none())
+        // Only a follower that this leader has matched has the same head segments.
+        let is_unmatched = move |state: &ReplicatorState| {
+            state.followers.get(&own_address).is_none_or(|follower| follower.confirmed_tip.is_none())
         };
         let request_batch = async {
             loop {
@@ -187,29 +181,29 @@ impl MirrorSet {
             () = self.state.wait_until(is_unmatched) => {}
             bytes = request_batch => return Some((bytes?, true)),
         }
-        // Matching the mirror may need the damaged batch.
+        // Matching the follower may need the damaged batch.
         let reply = timeout(HEARTBEAT_TIMEOUT, link.call(Request::ReadBatch { location })).await;
         Some((reply.ok()?.ok()?, false))
     }
 
     async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
-        let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
+        let addresses: Vec<String> = self.state.lock().followers.keys().cloned().collect();
         // All are asked at once, so that a stalled one delays nothing.
         let fetch_batch = |address| async move { (address, self.fetch_batch(address, location).await) };
         let mut replies: FuturesUnordered<_> =
             addresses.iter().map(String::as_str).map(fetch_batch).collect();
         while let Some((address, reply)) = replies.next().await {
-            let (Some((bytes, is_matched)), set) = (reply, self.clone()) else { continue };
-            let job = move || Ok(overwrite_batch(set.engine.get_log(), location, &bytes, is_matched)?);
-            if run_blocking(&self.node.environment, job).await? {
+            let (Some((bytes, is_matched)), replicator) = (reply, self.clone()) else { continue };
+            let job = move || Ok(overwrite_batch(replicator.engine.get_log(), location, &bytes, is_matched)?);
+            if run_blocking(&self.member.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
                 return Ok(());
             }
         }
         fail!(
             Unreachable,
-            "no mirror has supplied the batch at offset {}; if the mirrors count, move the segment out of log/ \
-             and restart the node",
+            "no follower has supplied the batch at offset {}; if the followers count, move the segment out of log/ \
+             and restart the leader",
             location.offset
         )
     }

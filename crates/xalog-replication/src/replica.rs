@@ -1,4 +1,4 @@
-//! A data directory that no engine has open: a mirror, a backup, or a node that is catching up.
+//! A data directory that no engine has open: a follower, a backup, or a node that is catching up.
 
 mod damage;
 mod space;
@@ -261,8 +261,8 @@ impl Replica {
             },
             Request::ReadBatch { location } => match self.get_damage() {
                 // The node cannot send the segment that repairs this copy until it has repaired its own. It checks
-                // the batch against its history, as it does for any mirror without a session.
-                Some(error) => self.create_scanner(None).read_batch_bytes(location)?.ok_or(error)?,
+                // the batch against its history, as it does for any follower without a session.
+                Some(error) => self.create_scanner().read_batch_bytes(location)?.ok_or(error)?,
                 None => {
                     let end = Location { offset: u32::MAX, ..location };
                     self.require_log()?.0.read_batches(location, end, 1)?.into()
@@ -296,7 +296,7 @@ impl Replica {
                 self.report_installation();
                 Bytes::new()
             }
-            _ => fail!(Refused, "this is a mirror, but the request is for a node"),
+            _ => fail!(Refused, "this is a follower, but the request is for a node"),
         };
         Ok((Response::Done, data))
     }

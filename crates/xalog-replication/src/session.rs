@@ -1,4 +1,4 @@
-//! The node's side of the protocol with one mirror. A session lasts until a call fails.
+//! The leader's side of the protocol with one follower. A session lasts until a call fails.
 
 mod snapshots;
 
@@ -13,97 +13,119 @@ use xalog_log::{LogError, LogTip, PinHolder, SegmentId, SegmentPin};
 use crate::{
     append_stream::{AppendSender, AppendStream},
     error::{MirrorError, Result, fail},
-    mirror_set::MirrorSet,
-    protocol::{Link, Request, concatenate_batches, run_blocking},
-    set_state::{MirrorState, SetState},
+    protocol::{ControlRequest, Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
+    replicator::{FollowerState, LeaderReplicator, ReplicatorState},
     snapshot::MAX_CHUNK_SIZE,
-    state::Membership,
     tuning::{
         CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
         SESSION_RETRY_DELAY, extend_timeout,
     },
 };
 
-impl MirrorSet {
-    /// Returns when the mirror is dropped or this node is superseded.
-    pub async fn run_sessions(self: Arc<Self>, address: String) {
-        let session = Session { set: &self, address: &address };
-        let is_dropped = |_: &SetState, mirror: &MirrorState| mirror.dropped_at.is_some();
+impl LeaderReplicator {
+    /// Returns when the follower at `address` has another task, or is no longer a member.
+    pub async fn run_sessions(self: Arc<Self>, address: String, process_id: u64, task_number: u64) {
+        let session = Session { replicator: &self, address: &address, process_id, task_number };
         tokio::select! {
             biased;
-            () = session.wait_until(is_dropped) => session.update(|mirror| mirror.confirmed_tip = None),
-            reason = session.repeat_until_superseded() => {
-                let message = format!("another node has replaced this one: mirror {address}: {reason}");
-                self.engine.get_log().fail_with(LogError::Superseded(message));
-            }
+            () = session.wait_until(|_| false) => {}
+            never = session.run_repeatedly() => match never {},
         }
     }
 }
 
-/// Returns once a mirror whose last confirmation was `tip` no longer answers as it did then.
-async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) -> Result<Infallible> {
+/// Returns once a follower whose last confirmation was `tip` no longer answers as it did then.
+async fn watch_follower(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) -> Result<Infallible> {
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
-        let Ok(status) = timeout(HEARTBEAT_TIMEOUT, link.call_for_status(Request::GetStatus)).await else {
+        let Ok(status) = timeout(HEARTBEAT_TIMEOUT, link.fetch_status()).await else {
             fail!(Unreachable, "it did not answer a heartbeat within {HEARTBEAT_TIMEOUT:?}")
         };
-        let status = status?;
-        if status.promised_epoch != link.epoch || (status.tip != Some(tip) && sender.lock().is_idle()) {
-            fail!(
-                Unreachable,
-                "it has promised epoch {} and tip {:?}; expected epoch {} and tip {tip:?}",
-                status.promised_epoch,
-                status.tip,
-                link.epoch
-            );
+        let found_tip = status?.tip;
+        if found_tip != Some(tip) && sender.lock().is_idle() {
+            fail!(Unreachable, "it has tip {found_tip:?}; expected {tip:?}");
         }
     }
 }
 
 struct Session<'a> {
-    set: &'a MirrorSet,
+    replicator: &'a LeaderReplicator,
     address: &'a str,
+    process_id: u64,
+    task_number: u64,
+}
+
+impl ReplicatorState {
+    fn find_follower(&self, address: &str, task_number: u64) -> Option<&FollowerState> {
+        self.followers.get(address).filter(|follower| follower.task_number == task_number)
+    }
 }
 
 impl Session<'_> {
-    fn update(&self, change: impl FnOnce(&mut MirrorState)) {
-        self.set.update_mirror(self.address, change);
+    /// Has no effect once this task is ending.
+    fn change_follower(&self, state: &mut ReplicatorState, change: impl FnOnce(&mut FollowerState)) {
+        if let Some(follower) =
+            state.followers.get_mut(self.address).filter(|follower| follower.task_number == self.task_number)
+        {
+            self.replicator.change_follower(follower, change);
+        }
+        state.trim_queue();
     }
 
-    fn inspect<T: Default>(&self, read: impl FnOnce(&MirrorState) -> T) -> T {
-        self.set.state.lock().mirrors.get(self.address).map(read).unwrap_or_default()
+    fn update(&self, change: impl FnOnce(&mut FollowerState)) {
+        self.replicator.state.modify(|state| self.change_follower(state, change));
     }
 
-    /// Also returns if the mirror is no longer listed, in which case the session is ending.
-    async fn wait_until(&self, condition: impl Fn(&SetState, &MirrorState) -> bool + Send + 'static) {
-        let address = self.address.to_owned();
-        self.set
+    fn inspect<T: Default>(&self, read: impl FnOnce(&FollowerState) -> T) -> T {
+        self.replicator
             .state
-            .wait_until(move |state| {
-                state.mirrors.get(&address).is_none_or(|mirror| condition(state, mirror))
-            })
+            .lock()
+            .find_follower(self.address, self.task_number)
+            .map(read)
+            .unwrap_or_default()
+    }
+
+    /// Also returns once this task is ending.
+    async fn wait_until(&self, condition: impl Fn(&FollowerState) -> bool + Send + 'static) {
+        let (address, task_number) = (self.address.to_owned(), self.task_number);
+        self.replicator
+            .state
+            .wait_until(move |state| state.find_follower(&address, task_number).is_none_or(&condition))
             .await;
     }
 
     async fn wait_for_confirmation(&self, tip: LogTip) {
-        self.wait_until(move |_, mirror| mirror.confirmed_tip >= Some(tip)).await;
+        self.wait_until(move |follower| follower.confirmed_tip >= Some(tip)).await;
     }
 
-    async fn repeat_until_superseded(&self) -> String {
+    /// Fails unless `link` leads to the process whose admission the plan knows.
+    async fn fetch_status(&self, link: &Link) -> Result<ReplicaStatus> {
+        let status = link.fetch_status().await?;
+        if status.process_id == self.process_id { Ok(status) } else { Err(MirrorError::HandshakeNeeded) }
+    }
+
+    async fn run_handshake(&self, link: &Link) -> Result<ReplicaStatus> {
+        let status = self.fetch_status(link).await?;
+        // Only a memory snapshot takes the log of a process back.
+        if status.reached_tip < self.inspect(|follower| follower.highest_tip) {
+            link.run_command(ControlRequest::ReportLostRecords(())).await?;
+        }
+        self.update(|follower| (follower.highest_tip, follower.session_error) = (status.reached_tip, None));
+        Ok(status)
+    }
+
+    async fn run_repeatedly(&self) -> Infallible {
         let (mut last_message, mut needs_snapshot) = (None, false);
         loop {
             let Err(error) = self.run(needs_snapshot).await;
             needs_snapshot = matches!(error, MirrorError::SnapshotNeeded(_));
-            if matches!(error, MirrorError::Superseded(_)) && self.inspect(|mirror| mirror.is_ready) {
-                return error.to_string();
-            }
             let message = Some(error.to_string());
             // An error that repeats is logged again only after a session that streamed batches.
-            if message != last_message || self.inspect(|mirror| mirror.confirmed_tip.is_some()) {
+            if message != last_message || self.inspect(|follower| follower.confirmed_tip.is_some()) {
                 last_message.clone_from(&message);
-                tracing::warn!(address = self.address, %error, "cannot use a mirror");
+                tracing::warn!(address = self.address, %error, "cannot use a follower");
             }
-            self.update(|mirror| (mirror.session_error, mirror.confirmed_tip) = (message, None));
+            self.update(|follower| (follower.session_error, follower.confirmed_tip) = (message, None));
             self.recover_from(&error).await;
         }
     }
@@ -117,7 +139,8 @@ impl Session<'_> {
             }
             _ => None,
         };
-        match name.and_then(SegmentId::from_file_name).zip(self.set.engine.get_log().get_replicator()) {
+        match name.and_then(SegmentId::from_file_name).zip(self.replicator.engine.get_log().get_replicator())
+        {
             Some((segment, replicator)) if !replicator.repair_segment(segment).await => {
                 sleep(CHECKPOINT_INTERVAL).await
             }
@@ -126,29 +149,30 @@ impl Session<'_> {
     }
 
     async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
-        let (set, link) = (self.set, self.set.connect(self.address)?);
-        let status = self.report_if_slow("handshake", set.obtain_promise(self.address, &link)).await?;
-        // Taken first, so that every batch after the mirror's tip stays until it is sent.
-        let pin = SegmentPin::new(set.engine.get_log().get_directory(), PinHolder::Follower);
-        let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
+        let (replicator, link) = (self.replicator, self.replicator.connect(self.address)?);
+        let status = self.report_if_slow("handshake", self.run_handshake(&link)).await?;
+        // Taken first, so that every batch after the follower's tip stays until it is sent.
+        let pin = SegmentPin::new(replicator.engine.get_log().get_directory(), PinHolder::Follower);
+        let (directory, own_tip) =
+            (replicator.engine.get_log().get_directory().clone(), replicator.get_sent_tip());
         let is_near = move |tip: &LogTip| {
             !needs_snapshot
                 && tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
                     >= own_tip.next_batch.segment.get_number()
         };
-        // A snapshot is right for any mirror, so an unreadable header only costs time.
+        // A snapshot is right for any follower, so an unreadable header only costs time.
         let is_prefix = move |tip: &LogTip| directory.verify_prefix(*tip, own_tip).unwrap_or(false);
         let job = move || Ok(status.tip.filter(is_near).filter(is_prefix));
-        let (tip, pin) = match run_blocking(&set.node.environment, job).await?.zip(Some(pin)) {
+        let (tip, pin) = match run_blocking(&replicator.member.environment, job).await?.zip(Some(pin)) {
             Some(tip_and_pin) => {
                 self.report_if_slow("space report", self.refresh_space_report(&link)).await;
-                self.update(|mirror| mirror.session_error = None);
+                self.update(|follower| follower.session_error = None);
                 tip_and_pin
             }
             None => {
-                // The cleaner does not wait for a mirror that may need a copy of the whole store.
-                self.update(|mirror| {
-                    mirror.cleaning_budget = mirror.cleaning_budget.filter(|_| needs_snapshot)
+                // The cleaner does not wait for a follower that may need a copy of the whole store.
+                self.update(|follower| {
+                    follower.cleaning_budget = follower.cleaning_budget.filter(|_| needs_snapshot)
                 });
                 tokio::select! {
                     biased;
@@ -160,7 +184,6 @@ impl Session<'_> {
         tokio::select! {
             biased;
             result = self.stream_batches(&link, tip, pin) => result,
-            result = self.publish_membership(&link) => result,
             result = self.send_checkpoints(&link) => result,
         }
     }
@@ -173,19 +196,19 @@ impl Session<'_> {
             return result;
         }
         let error = format!("its {step_name} has not finished within {HEARTBEAT_TIMEOUT:?}");
-        tracing::warn!(address = self.address, error, "still waiting for a mirror");
-        self.update(|mirror| mirror.session_error = Some(error));
+        tracing::warn!(address = self.address, error, "still waiting for a follower");
+        self.update(|follower| follower.session_error = Some(error));
         step.await
     }
 
-    /// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.
+    /// Returns once a follower that receives a snapshot has stalled. The snapshot's pin would fill the leader's volume.
     async fn watch_writes(&self, link: &Link) -> Result<Infallible> {
         let write_timeout =
-            extend_timeout(HEARTBEAT_TIMEOUT, self.inspect(|mirror| mirror.write_timeout_count));
+            extend_timeout(HEARTBEAT_TIMEOUT, self.inspect(|follower| follower.write_timeout_count));
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let Ok(result) = timeout(write_timeout, link.call(Request::WaitForWrites)).await else {
-                self.update(|mirror| mirror.write_timeout_count += 1);
+                self.update(|follower| follower.write_timeout_count += 1);
                 fail!(Unreachable, "it has not finished a write within {write_timeout:?}")
             };
             result?;
@@ -194,36 +217,34 @@ impl Session<'_> {
 
     /// Receives the confirmations, and sends the batches that the writer could not send itself.
     async fn stream_batches(&self, link: &Link, tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
-        let (set, log) = (self.set, self.set.engine.get_log());
+        let (replicator, log) = (self.replicator, self.replicator.engine.get_log());
         let mut stream =
             AppendStream::open(link, tip, log.get_target_segment_size(), log.get_epoch_rounds().clone())
                 .await?;
-        // `APPEND_ADMISSION` and `READ_ADMISSION`: the stream must lead to the process whose admission is known.
-        if let process_id @ Some(_) = self.inspect(|mirror| mirror.process_id)
-            && link.call_for_status(Request::GetStatus).await?.process_id != process_id
-        {
-            fail!(Unreachable, "it has restarted");
-        }
+        // `APPEND_ADMISSION` and `READ_ADMISSION`: the process answers before and after, so the stream leads to it.
+        self.fetch_status(link).await?;
         let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
-        self.update(|mirror| (mirror.sender, mirror.write_timeout_count) = (Arc::downgrade(&sender), 0));
+        self.update(|follower| {
+            (follower.sender, follower.write_timeout_count) = (Arc::downgrade(&sender), 0)
+        });
         loop {
             let is_near = self.record_confirmation(confirmed_tip, &stream);
             // The follower may be past the files of an expired pin, and then continues under a new one.
             pin.take_if(|pin| is_near || pin.check_expiry().is_err());
             sender.lock().segment_size = log.get_target_segment_size();
             let weak_sender = Arc::downgrade(&sender);
-            let has_unsent_batch = move |state: &SetState| {
+            let has_unsent_batch = move |state: &ReplicatorState| {
                 let can_send = |sender: &AppendSender| state.sent_tip > sender.sent_tip && !sender.is_full();
                 weak_sender.upgrade().is_some_and(|sender| can_send(&sender.lock()))
             };
             tokio::select! {
                 biased;
-                () = set.state.wait_until(has_unsent_batch) => {}
+                () = replicator.state.wait_until(has_unsent_batch) => {}
                 tip = stream.receive_tip() => {
                     confirmed_tip = tip?;
                     continue;
                 }
-                error = watch_mirror(link, &sender, confirmed_tip) => return error,
+                error = watch_follower(link, &sender, confirmed_tip) => return error,
             }
             let sent_tip = sender.lock().sent_tip;
             if let Some((batches, tip)) = self.take_queued_batches(sent_tip) {
@@ -235,26 +256,20 @@ impl Session<'_> {
             let job = move || {
                 Ok(directory.read_batches_and_tip(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?)
             };
-            let (batches, tip) = run_blocking(&set.node.environment, job).await?;
+            let (batches, tip) = run_blocking(&replicator.member.environment, job).await?;
             sender.lock().send_batches(batches.into(), tip.unwrap_or(sent_tip));
         }
     }
 
     /// Returns whether the queue has all batches after `tip`.
     fn record_confirmation(&self, tip: LogTip, stream: &AppendStream) -> bool {
-        self.set.state.modify(|state| {
+        self.replicator.state.modify(|state| {
             let is_near = state.has_batches_after(tip);
-            if let Some(mirror) = state.mirrors.get_mut(self.address) {
-                self.set.apply_mirror_change(mirror, |mirror| mirror.confirmed_tip = Some(tip));
-                mirror.highest_tip = Some(tip);
-                mirror.confirmed_round = stream.confirmed_round;
-                mirror.is_ready |= is_near;
-                if mirror.is_admitted {
-                    state.confirmed_sequence = state.confirmed_sequence.max(tip.sequence);
-                }
-            }
+            self.change_follower(state, |follower| {
+                (follower.confirmed_tip, follower.highest_tip) = (Some(tip), Some(tip));
+                follower.confirmed_round = stream.confirmed_round;
+            });
             stream.sender.lock().offer_empty_append(state.sent_tip);
-            state.trim_queue();
             is_near
         })
     }
@@ -262,7 +277,7 @@ impl Session<'_> {
     /// Returns the batches after `tip` that are in one segment, and the tip after them. Returns `None`
     /// if the first has left the queue. It is then synced on the disk.
     fn take_queued_batches(&self, tip: LogTip) -> Option<(Bytes, LogTip)> {
-        let state = self.set.state.lock();
+        let state = self.replicator.state.lock();
         let index =
             state.queue.binary_search_by_key(&tip.next_batch, |(queued, _)| queued.last_batch).ok()?;
         let same_segment = state
@@ -272,54 +287,5 @@ impl Session<'_> {
         let (tips, batches): (Vec<LogTip>, Vec<Bytes>) = same_segment.cloned().unzip();
         drop(state);
         Some((concatenate_batches(batches), *tips.last()?))
-    }
-
-    /// Sends each new membership, and admits the mirror once every member lists it and it has caught up.
-    async fn publish_membership(&self, link: &Link) -> Result<Infallible> {
-        loop {
-            self.wait_until(|state, mirror| {
-                mirror.stored_version < state.membership.version
-                    || (!mirror.is_admitted && state.is_known_to_all(mirror))
-            })
-            .await;
-            let membership = self.set.state.lock().membership.clone();
-            if self.inspect(|mirror| mirror.stored_version < membership.version)
-                || (membership.has_elections && !self.confirm_with_witness(&membership).await)
-            {
-                // The reply also shows an admission that the operator has forced.
-                let (request, version) =
-                    self.set.create_promise_request(self.address, link.epoch, true).await;
-                let status = link.call_for_status(request).await?;
-                if self.inspect(|mirror| (mirror.id, mirror.start_id) != (status.id, status.start_id)) {
-                    fail!(Unreachable, "it was replaced");
-                }
-                self.update(|mirror| {
-                    (mirror.stored_version, mirror.is_admitted) = (version, status.is_admitted);
-                    mirror.has_joined = status.has_joined();
-                });
-            } else {
-                let (tip, process_id) = (self.set.get_tip(), self.inspect(|mirror| mirror.process_id));
-                self.wait_for_confirmation(tip).await;
-                self.update(|mirror| mirror.filled_id = Some(mirror.id));
-                self.wait_until(|state, mirror| !state.new_member_ids.contains(&mirror.id)).await;
-                link.call(Request::Admit { tip, process_id, version: membership.version }).await?;
-                self.update(|mirror| mirror.is_admitted = true);
-                tracing::info!(address = self.address, "a mirror has caught up");
-            }
-        }
-    }
-
-    /// Returns false, after a delay, unless the third member of the group confirms this leader.
-    async fn confirm_with_witness(&self, membership: &Membership) -> bool {
-        let version = membership.version;
-        let is_published =
-            move |state: &SetState| state.list_members().all(|(_, mirror)| mirror.stored_version >= version);
-        let _ = timeout(SESSION_RETRY_DELAY, self.set.state.wait_until(is_published)).await;
-        let error = self.set.ask_witness(self.address, membership).await.err();
-        self.update(|mirror| mirror.witness_error = error.as_ref().map(ToString::to_string));
-        if error.is_some() {
-            sleep(SESSION_RETRY_DELAY).await;
-        }
-        error.is_none()
     }
 }

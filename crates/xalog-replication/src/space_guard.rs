@@ -1,8 +1,8 @@
-//! Keeps a mirror from filling its volume with batches while its snapshots are late.
+//! Keeps a follower from filling its volume with batches while its snapshots are late.
 //!
-//! Only a snapshot frees a mirror's space, and it first needs room for the cleaner's output. So batches
+//! Only a snapshot frees a follower's space, and it first needs room for the cleaner's output. So batches
 //! may take half of the space that the last snapshot left, and then the node must send the next, at full speed.
-//! That applies only to a store's only mirror. With another, the node would go on meanwhile, and the snapshot
+//! That applies only to a follower that every commit needs. Otherwise the leader would go on meanwhile, and the snapshot
 //! might then fit only if this copy were discarded.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -41,12 +41,12 @@ impl SpaceGuard {
     }
 
     /// [`Replica::execute`], unless `request` opens a head segment that must wait for a snapshot.
-    pub fn execute(&self, replica: &Replica, request: Request, data: Bytes, is_only_mirror: bool) -> Reply {
+    pub fn execute(&self, replica: &Replica, request: Request, data: Bytes, is_required: bool) -> Reply {
         let mut snapshot_head = None;
         match &request {
             Request::Append { previous, .. } if previous.next_batch.offset == 0 && !data.is_empty() => {
                 self.check_inodes(replica)?;
-                if is_only_mirror {
+                if is_required {
                     self.check_space(replica, previous.next_batch.segment)?;
                 }
             }

@@ -1,22 +1,22 @@
-//! The node's rules for its mirrors' space: how far the cleaner may be ahead of them, and which of them
+//! The leader's rules for its followers' space: how far the cleaner may be ahead of them, and which of them
 //! may discard its copy. `journal/mirror-space.md` has the reasons.
 
 use std::{sync::Arc, time::Duration};
 
 use xalog_engine::RESERVED_INODE_COUNT;
-use xalog_log::{LogTip, Manifest, ReplicaSpace, SegmentId};
+use xalog_log::{Manifest, ReplicaSpace, SegmentId};
 
 use crate::{
-    set_state::{MirrorState, SetState},
+    replicator::{FollowerState, ReplicatorState},
     space_report::SpaceReport,
     tuning::FREE_BYTES_PER_OUTPUT_BYTE,
 };
 
-/// Even a full node waits this long for a snapshot. A mirror that it leaves behind usually has to discard its copy, and
+/// Even a full leader waits this long for a snapshot. A follower that it leaves behind usually has to discard its copy, and
 /// the store tolerates no failure until that is whole again.
 pub const SLOW_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How much the cleaner may write after the last snapshot that a mirror installed. The mirror must
+/// How much the cleaner may write after the last snapshot that a follower installed. The follower must
 /// stage all of it before the next snapshot frees anything.
 #[derive(Clone, Copy)]
 pub struct CleaningBudget {
@@ -32,7 +32,7 @@ impl CleaningBudget {
         }
     }
 
-    /// False while the mirror has all output, however small the limit, so cleaning always continues.
+    /// False while the follower has all output, however small the limit, so cleaning always continues.
     pub fn is_exceeded(&self, manifest: &Manifest) -> bool {
         let later_segments = manifest.segments.range(self.first_unsent_segment..);
         let unsent_segments = later_segments.filter(|(segment, _)| !segment.is_head());
@@ -40,16 +40,16 @@ impl CleaningBudget {
     }
 }
 
-/// A copy of what the node knows, so that an estimate holds no lock that the writer needs.
-pub struct MirrorSpace {
+/// A copy of what the leader knows, so that an estimate holds no lock that the writer needs.
+pub struct FollowerSpace {
     report: Arc<SpaceReport>,
     has_snapshot_failed: bool,
     /// It keeps up with the batches.
     is_current: bool,
 }
 
-impl MirrorSpace {
-    /// A mirror that has used a share of its reserved inodes ranks like one that has used as much of its reserved bytes.
+impl FollowerSpace {
+    /// A follower that has used a share of its reserved inodes ranks like one that has used as much of its reserved bytes.
     fn compute_rank(&self, space: &ReplicaSpace) -> impl Ord + use<> {
         let max_bytes = match space.usable_inode_count {
             count @ ..RESERVED_INODE_COUNT => self.report.reserve_length * count / RESERVED_INODE_COUNT,
@@ -59,36 +59,43 @@ impl MirrorSpace {
     }
 }
 
-/// The space of the mirror with the most, because one confirmation suffices. The store also waits for each current
-/// mirror that lacks only a snapshot, which would otherwise fill up and have to discard its copy.
-pub fn estimate_least_space(
-    mirrors: &[MirrorSpace],
-    manifest: &Manifest,
-    index_bytes: u64,
-) -> Option<ReplicaSpace> {
-    let spaces = Vec::from_iter(
-        mirrors
-            .iter()
-            .map(|mirror| mirror.report.estimate_space(manifest, index_bytes, mirror.has_snapshot_failed)),
-    );
-    let pairs = || mirrors.iter().zip(&spaces);
-    let mut limit = *pairs().max_by_key(|(mirror, space)| mirror.compute_rank(space))?.1;
-    let pairs_with_inodes = pairs().filter(|(_, space)| space.eventual_inode_count >= RESERVED_INODE_COUNT);
-    let largest_bytes = pairs_with_inodes.clone().map(|(_, space)| space.eventual_bytes).max().unwrap_or(0);
-    for (mirror, space) in pairs_with_inodes {
-        // A smaller or a filled volume must not make the store refuse what another mirror can take.
-        let reserve_length = mirror.report.reserve_length;
-        let has_equal_space =
-            space.eventual_bytes >= largest_bytes.saturating_sub(reserve_length).max(reserve_length);
-        if mirror.is_current && !space.has_snapshot_failed && has_equal_space {
-            limit.usable_bytes = limit.usable_bytes.min(space.usable_bytes);
-            limit.eventual_bytes = limit.eventual_bytes.max(space.eventual_bytes);
-        }
-    }
-    Some(limit)
+pub struct VoterSpaces {
+    followers: Vec<FollowerSpace>,
+    /// The followers of a write quorum.
+    required_count: usize,
 }
 
-impl MirrorState {
+impl VoterSpaces {
+    /// The space of the fullest follower in the write quorum with the most. The store also waits for each current
+    /// follower that lacks only a file transfer, which would otherwise fill up and have to discard its copy.
+    pub fn estimate_least_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
+        let Self { followers, required_count } = self;
+        let spaces = Vec::from_iter(followers.iter().map(|follower| {
+            follower.report.estimate_space(manifest, index_bytes, follower.has_snapshot_failed)
+        }));
+        let pairs = || followers.iter().zip(&spaces);
+        let mut ranking = Vec::from_iter(pairs());
+        ranking.sort_by_key(|(follower, space)| follower.compute_rank(space));
+        let mut limit = *ranking.get(ranking.len().saturating_sub(*required_count))?.1;
+        let pairs_with_inodes =
+            pairs().filter(|(_, space)| space.eventual_inode_count >= RESERVED_INODE_COUNT);
+        let largest_bytes =
+            pairs_with_inodes.clone().map(|(_, space)| space.eventual_bytes).max().unwrap_or(0);
+        for (follower, space) in pairs_with_inodes {
+            // A smaller or a filled volume must not make the store refuse what another follower can take.
+            let reserve_length = follower.report.reserve_length;
+            let has_equal_space =
+                space.eventual_bytes >= largest_bytes.saturating_sub(reserve_length).max(reserve_length);
+            if follower.is_current && !space.has_snapshot_failed && has_equal_space {
+                limit.usable_bytes = limit.usable_bytes.min(space.usable_bytes);
+                limit.eventual_bytes = limit.eventual_bytes.max(space.eventual_bytes);
+            }
+        }
+        Some(limit)
+    }
+}
+
+impl FollowerState {
     pub fn has_cleaning_budget(&self, manifest: &Manifest) -> bool {
         self.cleaning_budget.is_some_and(|budget| !budget.is_exceeded(manifest))
     }
@@ -96,88 +103,76 @@ impl MirrorState {
     /// Whether a snapshot is going to renew its budget soon. A first copy of the store takes too long.
     fn is_following_cleaner(&self) -> bool {
         (self.confirmed_tip.is_some() || self.cleaning_budget.is_some())
-            && self.dropped_at.is_none()
+            && self.process_id.is_some()
             && self.session_error.is_none()
             && self.checkpoint_error.is_none()
     }
 }
 
-impl SetState {
-    /// Of the mirrors on which the store depends. One that is down counts only while all are, because its space
-    /// takes no batch.
-    pub fn list_mirror_spaces(&self) -> Vec<MirrorSpace> {
-        let list_admitted =
-            || self.list_members().map(|(_, mirror)| mirror).filter(|mirror| mirror.is_admitted);
-        let are_all_down = list_admitted().all(|mirror| mirror.confirmed_tip.is_none());
-        let describe_mirror = |mirror: &MirrorState| {
-            Some(MirrorSpace {
-                report: mirror.space_report.clone()?,
-                has_snapshot_failed: mirror.checkpoint_error.is_some(),
-                is_current: mirror.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip)),
+impl ReplicatorState {
+    /// Of the followers on which the store depends. One that is down counts only while the others are no write quorum,
+    /// because its space takes no batch.
+    pub fn list_voter_spaces(&self) -> VoterSpaces {
+        let has_quorum = self.is_write_quorum(FollowerState::can_confirm);
+        let describe_follower = |follower: &FollowerState| {
+            Some(FollowerSpace {
+                report: follower.space_report.clone()?,
+                has_snapshot_failed: follower.checkpoint_error.is_some(),
+                is_current: self.is_current(follower),
             })
         };
-        let mirrors = list_admitted().filter(|mirror| are_all_down || mirror.confirmed_tip.is_some());
-        mirrors.filter_map(describe_mirror).collect()
+        let followers = self.list_voters().filter(|follower| follower.can_confirm() || !has_quorum);
+        VoterSpaces {
+            followers: followers.filter_map(describe_follower).collect(),
+            required_count: self.plan.membership.voters.write_quorum.saturating_sub(1) as usize,
+        }
     }
 
-    /// The reports of all members, or `None` unless each of them counts and keeps up with batches and snapshots.
+    fn is_current(&self, follower: &FollowerState) -> bool {
+        follower.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
+    }
+
+    /// The reports of the other voters. `None` unless they are a write quorum, and each keeps up with batches and files.
     pub fn list_current_reports(&self) -> Option<Vec<Arc<SpaceReport>>> {
-        let is_current = |mirror: &MirrorState| {
-            self.is_counting(mirror)
-                && mirror.is_following_cleaner()
-                && mirror.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
+        let keeps_up = |follower: &FollowerState| {
+            follower.is_counting && follower.is_following_cleaner() && self.is_current(follower)
         };
-        self.list_members()
-            .map(|(_, mirror)| mirror.space_report.clone().filter(|_| is_current(mirror)))
-            .collect()
+        let reports =
+            self.list_voters().map(|follower| follower.space_report.clone().filter(|_| keeps_up(follower)));
+        reports.collect::<Option<_>>().filter(|_| self.plan.can_spare_leader())
     }
 
-    /// Whether the queue has every batch that a mirror at `tip` lacks.
-    pub fn has_batches_after(&self, tip: LogTip) -> bool {
-        tip >= self.sent_tip
-            || self.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch)
-    }
-
-    /// The cleaner waits for every mirror that follows it. It leaves a failed mirror behind only while
-    /// another member keeps up, so one complete copy can always be updated without being discarded.
+    /// The cleaner waits for every follower that follows it. It leaves a failed one behind only while a write quorum
+    /// keeps up, so that quorum's copies can always be updated without being discarded.
     pub fn permits_cleaning(&self, manifest: &Manifest) -> bool {
-        let mut members = self.list_members().peekable();
-        let mut following_mirrors = self.mirrors.values().filter(|mirror| mirror.is_following_cleaner());
-        (members.peek().is_none() || members.any(|(_, mirror)| mirror.has_cleaning_budget(manifest)))
-            && following_mirrors.all(|mirror| mirror.has_cleaning_budget(manifest))
+        let has_budget = |follower: &FollowerState| follower.has_cleaning_budget(manifest);
+        self.is_write_quorum(has_budget)
+            && self.followers.values().filter(|follower| follower.is_following_cleaner()).all(has_budget)
     }
 
-    /// Whether the cleaner could go on without the mirror at `address`.
+    /// Whether the cleaner could go on without the follower at `address`.
     pub fn does_other_keep_up(&self, address: &str, manifest: &Manifest) -> bool {
-        self.list_members().any(|(other_address, other)| {
-            other_address != address
-                && self.is_counting(other)
-                && other.confirmed_tip.is_some()
+        let id = self.followers.get(address).map(|follower| follower.id);
+        self.is_write_quorum(|other| {
+            Some(other.id) != id
+                && other.can_confirm()
                 && other.checkpoint_error.is_none()
                 && other.has_cleaning_budget(manifest)
         })
     }
 
-    /// False if the mirror at `address` may be the only one that has every acknowledged record. Another
-    /// mirror may have lost its disk unnoticed, so it must have answered `epoch_round`.
+    /// False unless a write quorum has every acknowledged record without the follower at `address`. Another follower may
+    /// have lost its disk unnoticed, so it must have answered `epoch_round`.
     pub fn permits_discard(&self, address: &str, epoch_round: u64) -> bool {
-        let Some(mirror) = self.mirrors.get(address) else { return false };
-        let supersedes_mirror = |other: &MirrorState| match other.dropped_at {
-            // The store cannot go on until this mirror has what only the dropped one had.
-            Some(tip) => other.is_ready && Some(tip.sequence) > mirror.highest_tip.map(|tip| tip.sequence),
-            None => {
-                other.is_admitted
-                    && other.confirmed_tip >= mirror.highest_tip
-                    && other.confirmed_round >= epoch_round
-            }
+        let Some(follower) = self.followers.get(address) else { return false };
+        let supersedes_follower = |other: &FollowerState| {
+            other.id != follower.id
+                && other.can_confirm()
+                && other.confirmed_tip >= follower.highest_tip
+                && other.confirmed_round >= epoch_round
         };
-        let lacks_confirmed_records =
-            mirror.highest_tip.is_none_or(|tip| tip.sequence < self.confirmed_sequence);
-        !mirror.is_admitted
-            || lacks_confirmed_records
-            || self
-                .mirrors
-                .iter()
-                .any(|(other_address, other)| other_address != address && supersedes_mirror(other))
+        !follower.is_counting
+            || follower.highest_tip < self.durable_tip
+            || self.is_write_quorum(supersedes_follower)
     }
 }

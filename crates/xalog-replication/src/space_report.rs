@@ -1,4 +1,4 @@
-//! A mirror's free space together with the files that it had then, from which the node estimates that space
+//! A follower's free space together with the files that it had then, from which the node estimates that space
 //! as the store changes.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ pub struct SpaceReport {
     /// What the node has asked for.
     pub reserve_length: u64,
     pub table_bytes: u64,
-    /// The mirror's own lengths, which differ from the node's for head segments.
+    /// The follower's own lengths, which differ from the node's for head segments.
     pub segments: BTreeMap<SegmentId, u32>,
     /// The head segment of the next batch. It and later ones grow to the node's lengths.
     pub open_head_number: u64,
@@ -39,7 +39,7 @@ impl SpaceReport {
         index_bytes: u64,
         has_snapshot_failed: bool,
     ) -> ReplicaSpace {
-        // A mirror deletes its old tables first if the new ones do not fit beside them.
+        // A follower deletes its old tables first if the new ones do not fit beside them.
         let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
         let (mut head_length, mut later_head_count, mut missing_count) = (0, 0, 0);
         for (segment, &length) in &manifest.segments {
@@ -63,10 +63,10 @@ impl SpaceReport {
                     u64::from(segment.is_head() && segment.get_number() >= self.open_head_number);
             }
         }
-        // These head segments were written and removed since the report. The mirror has received them as batches.
+        // These head segments were written and removed since the report. The follower has received them as batches.
         let unlisted_count =
             manifest.next_head_number.saturating_sub(self.open_head_number + later_head_count);
-        // The mirror does not know of the outputs that it lacks, so its own spare segments may take their room.
+        // The follower does not know of the outputs that it lacks, so its own spare segments may take their room.
         let lacks_output = manifest
             .segments
             .keys()

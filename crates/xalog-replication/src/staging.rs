@@ -50,7 +50,7 @@ pub struct Staging {
     pub files: Arc<StoreFiles>,
     /// Set by an owner that checks the received segments itself.
     pub accepts_damaged_segments: AtomicBool,
-    /// Set by a starting node. Any other receiver refuses a damaged segment, so that its sender repairs it.
+    /// Set while the winner of an election adopts a log. Any other receiver refuses a damaged segment, so that its sender repairs it.
     pub repairs_received_segments: AtomicBool,
     /// The bytes that this process has written to each unfinished file.
     partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,

@@ -1,165 +1,137 @@
 //! The file `log/replica`: what a directory is, and what it has promised.
+//!
+//! Nothing else shows that a store is replicated, and no other directory knows this one's promise. So the file has a
+//! copy, which is written with it, before anyone learns of the new state.
 
-mod files;
+mod format;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use serde::{Deserialize, Serialize};
-use xalog_log::StoreId;
+use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME, ownership::REPLICA_COPY_FILE_NAME};
+use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::Environment;
 
-use crate::tuning::MAX_FORMER_MEMBER_COUNT;
+use crate::control::{Membership, StoredState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
+    /// A sole voter that has had no other member since its creation or its last accepted loss.
     Node,
-    Mirror,
-    /// A mirror that has not served yet. Another mirror may have records that it lacks.
-    Promoted,
-    Backup,
-    /// A copy of a backup. It serves after it has caught up from mirrors, or its loss is accepted.
-    Restored,
-    /// Of a group with elections, whether it leads or follows.
     Member,
+    Backup,
+    /// A copy of a backup. It serves after it has caught up from its group, or its loss is accepted.
+    Restored,
+    /// A node with mirrors, or a mirror, of format 3 or earlier. It has made no promise to a group yet.
+    Mirrored,
 }
 
 impl Role {
     pub fn describe(self) -> &'static str {
         match self {
-            Self::Node | Self::Promoted => "a node's store",
-            Self::Mirror => "a mirror",
+            Self::Node => "a node's store",
+            Self::Member | Self::Mirrored => "a member of a group",
             Self::Backup => "a backup",
-            Self::Member => "a member of a group",
             Self::Restored => "a restored backup",
         }
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub address: String,
-    /// Recognizes the mirror at another address.
-    pub id: u64,
-}
-
-/// The epoch of the node that chose the members, and the count of its earlier choices.
-pub type MembershipVersion = (u64, u64);
-
-/// A mirror that has left the membership, and may not know it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerMember {
-    pub member: Member,
-    /// The first version without it. A mirror that has a later one has been told, or added again.
-    pub removal_version: MembershipVersion,
-}
-
-/// The mirrors that may hold the only other copy of an acknowledged record.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    pub version: MembershipVersion,
-    /// Sorted by address.
-    pub members: Vec<Member>,
-    /// These are the three members of a group, its leader included.
-    pub has_elections: bool,
-    /// Oldest first. Every member has them, so that a successor goes on telling them.
-    pub former_members: Vec<FormerMember>,
-}
-
-/// The file has no field for `has_elections`, which follows from the role. `former_members` come later.
-mod stored_membership {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use super::Membership;
-
-    pub fn serialize<S: Serializer>(membership: &Membership, serializer: S) -> Result<S::Ok, S::Error> {
-        (membership.version, &membership.members).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Membership, D::Error> {
-        let (version, members) = Deserialize::deserialize(deserializer)?;
-        Ok(Membership { version, members, ..Membership::default() })
-    }
-}
-
-impl Membership {
-    /// Records the members and former members of `previous` that this membership does not list.
-    pub fn record_former_members(&mut self, previous: &Self) {
-        let removal_version = self.version;
-        let removed =
-            previous.members.iter().map(|member| FormerMember { member: member.clone(), removal_version });
-        let mut former_members: Vec<_> = previous.former_members.iter().cloned().chain(removed).collect();
-        former_members.retain(|FormerMember { member, .. }| {
-            !self.contains_id(member.id) && !self.contains_address(&member.address)
-        });
-        former_members.drain(..former_members.len().saturating_sub(MAX_FORMER_MEMBER_COUNT));
-        self.former_members = former_members;
-    }
-
-    pub fn find_id(&self, address: &str) -> Option<u64> {
-        self.members.iter().find(|member| member.address == address).map(|member| member.id)
-    }
-
-    pub fn contains_id(&self, id: u64) -> bool {
-        self.members.iter().any(|member| member.id == id)
-    }
-
-    pub fn contains_address(&self, address: &str) -> bool {
-        self.members.iter().any(|member| member.address == address)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ReplicaState {
     pub role: Role,
-    pub id: u64,
-    /// Of a mirror: set by the first node that obtains its promise.
-    pub store_id: Option<StoreId>,
-    pub promised_epoch: u64,
-    #[serde(with = "stored_membership")]
-    pub membership: Membership,
-    /// Of a mirror: every member has listed it, and it has caught up since it last lost anything.
-    /// A group's member ignores the stored value, which an old disk would restore.
-    pub is_admitted: bool,
-    /// Of a node: members that the operator has dropped, and that it no longer waits for.
-    pub dropped_addresses: Vec<String>,
-    /// Of a node: the epochs that it chose while it had every acknowledged record, and that a mirror may
-    /// still hold as its promise. In the file they follow the former members.
-    #[serde(skip)]
-    pub own_epochs: Vec<u64>,
-    /// Of a node: members that it has listed but never admitted. A member leaves this list before it counts,
-    /// and must from then on show the batches that were confirmed. In the file they follow `own_epochs`.
-    #[serde(skip)]
-    pub new_member_ids: Vec<u64>,
+    pub stored: StoredState,
+}
+
+fn get_path(data_directory: &Path, name: &str) -> PathBuf {
+    data_directory.join(LOG_DIRECTORY_NAME).join(name)
+}
+
+fn sync_log_directory(environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
+    let path = data_directory.join(LOG_DIRECTORY_NAME);
+    // A name has changed, so even ENOSPC must not read as "no effect".
+    environment.file_system.sync_directory(&path).map_err(io::Error::other).with_path(IoAction::Sync, &path)
+}
+
+fn delete_durably(environment: &Environment, data_directory: &Path, name: &str) -> Result<(), LogError> {
+    let path = get_path(data_directory, name);
+    match environment.file_system.remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(io::Error::other).with_path(IoAction::Delete, &path)?,
+    }
+    sync_log_directory(environment, data_directory)
 }
 
 impl ReplicaState {
+    /// With a new ID. Only [`Role::Node`] has a membership.
     pub fn new(environment: &Environment, role: Role) -> Self {
-        Self {
-            role,
-            id: environment.scheduler.generate_random(),
-            store_id: None,
-            promised_epoch: 0,
-            membership: Membership::default(),
-            is_admitted: false,
-            dropped_addresses: Vec::new(),
-            own_epochs: Vec::new(),
-            new_member_ids: Vec::new(),
+        let id = environment.scheduler.generate_random();
+        let membership =
+            if role == Role::Node { Membership::from_sole_voter(id) } else { Membership::default() };
+        Self { role, stored: StoredState { id, membership, ..StoredState::default() } }
+    }
+
+    fn read_file(environment: &Environment, path: &Path) -> Result<Option<Self>, LogError> {
+        metadata_file::read_bytes(&*environment.file_system, path)?
+            .map(|bytes| Self::decode(&bytes, path))
+            .transpose()
+    }
+
+    /// `None` for an empty directory, and for a store that has never had another member.
+    pub fn read(environment: &Environment, data_directory: &Path) -> Result<Option<Self>, LogError> {
+        let read_copy = || Self::read_file(environment, &get_path(data_directory, REPLICA_COPY_FILE_NAME));
+        Ok(match Self::read_file(environment, &get_path(data_directory, REPLICA_FILE_NAME)) {
+            Ok(None) => read_copy()?,
+            Err(error @ (LogError::Corrupted { .. } | LogError::Io { .. }))
+                if !error.is_resource_exhausted() =>
+            {
+                Some(read_copy()?.ok_or(error)?)
+            }
+            result => result?,
+        })
+    }
+
+    /// An error for which [`LogError::is_storage_full`] holds leaves the old state.
+    pub fn write(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
+        let (file_system, log_directory) =
+            (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
+        file_system.create_directory(&log_directory).with_path(IoAction::Create, &log_directory)?;
+        let replace_file = |name| {
+            metadata_file::replace_without_directory_sync(
+                file_system,
+                &get_path(data_directory, name),
+                &self.encode(),
+            )
+        };
+        replace_file(REPLICA_FILE_NAME)?;
+        match replace_file(REPLICA_COPY_FILE_NAME) {
+            // An outdated copy would be worse than none.
+            Err(error) if error.is_storage_full() => {
+                delete_durably(environment, data_directory, REPLICA_COPY_FILE_NAME)?
+            }
+            result => result?,
         }
+        // One sync for both names, because each vote waits for this.
+        sync_log_directory(environment, data_directory)
     }
 
-    /// Returns [`Self::new_member_ids`] after a change of the membership from `previous` to `planned`.
-    pub fn list_new_member_ids(&self, planned: &Membership, previous: &Membership) -> Vec<u64> {
-        let is_new = |id: &u64| self.new_member_ids.contains(id) || !previous.contains_id(*id);
-        // A group's members know their own admission.
-        planned
-            .members
-            .iter()
-            .map(|member| member.id)
-            .filter(|id| !planned.has_elections && is_new(id))
-            .collect()
-    }
-
-    /// The addresses of the members that the operator has not dropped.
-    pub fn list_remaining_addresses(&self) -> Vec<String> {
-        let addresses = self.membership.members.iter().map(|member| member.address.clone());
-        addresses.filter(|address| !self.dropped_addresses.contains(address)).collect()
+    /// Rewrites both files unless they are equal to this state, which [`Self::read`] has returned. The caller
+    /// holds the directory's lock.
+    pub fn repair_files(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
+        let read_file = |name| Self::read_file(environment, &get_path(data_directory, name)).ok().flatten();
+        let [state, copy] = [REPLICA_FILE_NAME, REPLICA_COPY_FILE_NAME].map(read_file);
+        if state.is_some() && state == copy {
+            return Ok(());
+        }
+        match self.write(environment, data_directory) {
+            Err(error) if error.is_storage_full() && state.is_some() => {
+                delete_durably(environment, data_directory, REPLICA_COPY_FILE_NAME)
+            }
+            Err(error) if error.is_storage_full() => Ok(()),
+            result => result,
+        }
     }
 }

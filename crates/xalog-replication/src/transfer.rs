@@ -49,7 +49,7 @@ pub struct Transfer {
     min_chunk_size: u32,
     is_urgent: AtomicBool,
     /// Of the only process that may install the snapshot. See [`Request::Install`].
-    pub destination_start_id: Option<u64>,
+    pub destination_process_id: Option<u64>,
 }
 
 impl Transfer {
@@ -59,7 +59,7 @@ impl Transfer {
             links,
             min_chunk_size: pace.min_chunk_size,
             is_urgent: AtomicBool::new(false),
-            destination_start_id: None,
+            destination_process_id: None,
         })
     }
 
@@ -74,7 +74,8 @@ impl Transfer {
     }
 
     pub async fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
-        let request = Request::Install { snapshot: Box::new(snapshot), start_id: self.destination_start_id };
+        let request =
+            Request::Install { snapshot: Box::new(snapshot), process_id: self.destination_process_id };
         self.links[0].1.call(request).await.map(drop)
     }
 

@@ -1,4 +1,4 @@
-//! The tuning constants of mirrors, groups and backups.
+//! The tuning constants of groups and backups.
 
 use std::{ops::Mul, time::Duration};
 
@@ -14,38 +14,24 @@ pub fn extend_timeout<T: Mul<u32>>(timeout: T, failure_count: u32) -> T::Output 
 
 // Startup
 
-/// Between attempts to obtain the promise of every mirror.
-pub const STARTUP_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A mirror that starts together with its node causes no warning.
-pub const FIRST_STARTUP_WARNING_DELAY: Duration = Duration::from_millis(500);
-pub const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a backup or a new mirror waits for a node that is starting.
+/// How long a backup waits for a node that is starting.
 pub const STARTUP_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
-pub const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 // Sessions
 
-/// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
+/// The usual time between two checkpoints that a follower gets. Its promotion replays about this much.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
+/// A node that gets no confirmation learns this soon that a follower is gone, has lost data, or follows another node.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A mirror answers a heartbeat only between appends, so this also limits one sync.
+/// A follower answers a heartbeat only between appends, so this also limits one sync.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
-/// A mirror that lags further is sent batches from the disk.
+/// A follower that lags further is sent batches from the disk.
 pub const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 /// Before a session starts again, or repeats one of its steps.
 pub const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// After a failed write of the state file.
-pub const MEMBERSHIP_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Between attempts to tell a dropped mirror of its removal.
-pub const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A startup without mirrors waits this long for a former one, which may be gone for good.
-pub const FORMER_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
-pub const MAX_FORMER_MEMBER_COUNT: usize = 8;
-/// A mirror's scrub waits for the repair of its copy, which it then reads on.
+/// A follower's scrub waits for the repair of its copy, which it then reads on.
 pub const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 // Connections
@@ -61,10 +47,10 @@ pub const MAX_FRAME_SIZE: u32 = 1 << 20;
 
 // Snapshots and backups
 
-/// Chunks grow beyond their minimum size to keep a transfer at about this many, so a mirror whose
+/// Chunks grow beyond their minimum size to keep a transfer at about this many, so a follower whose
 /// checkpoint falls behind gets more bandwidth.
 pub const TARGET_CHUNK_COUNT: u64 = 512;
-/// The cleaner's output may take one byte in this many of a mirror's free space. An only mirror's batches may take half
+/// The cleaner's output may take one byte in this many of a follower's free space. An only follower's batches may take half
 /// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
 pub const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
 /// A backup that reads nothing for this long loses its snapshot.
@@ -79,12 +65,9 @@ pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 // Groups
 
-/// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].
-pub const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that answers nothing for this long is replaced.
 pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Writes depend on the retained follower alone for at most this long. The next attempt waits as long.
-pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+pub const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// For each of the successor's session, its catch-up while the leader still serves, and its election.
 pub const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.

@@ -6,7 +6,7 @@ use tokio::{
     net::TcpStream,
     time::{Instant, timeout_at},
 };
-use xalog_replication::{AppendServer, ConnectionKind};
+use xalog_replication::{AppendServer, ConnectionKind, group::GroupMember};
 use xalog_tls::{HANDSHAKE_TIMEOUT, TlsContext, accept_handshake, warn_of_rejection};
 
 use crate::{
@@ -22,8 +22,7 @@ const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
 #[derive(Clone)]
 pub(crate) struct Acceptor {
     pub tls: Option<TlsContext>,
-    /// Set if this process accepts the appends of a node.
-    pub append_server: Option<AppendServer>,
+    pub member: Arc<GroupMember>,
     pub reply_pool: Arc<ReplyPool>,
 }
 
@@ -45,9 +44,11 @@ impl Acceptor {
             if self.tls.is_none() && first_byte[0] == TLS_HANDSHAKE_RECORD_TYPE {
                 warn_of_rejection(address, "the client uses TLS, but the server has no --tls-certificate");
             }
-            if let Some(server) = &self.append_server
-                && let Some(kind) = ConnectionKind::from_first_byte(first_byte[0])
+            // A single node must not buffer a message of the size that a follower accepts.
+            if let Some(kind) = ConnectionKind::from_first_byte(first_byte[0])
+                && (matches!(kind, ConnectionKind::Election) || !self.member.is_standalone())
             {
+                let server = AppendServer(self.member.create_peer());
                 return server.accept_connection(kind, socket, self.tls.clone(), guard).map(|()| None);
             }
             let (socket, caller) = accept_handshake(socket, self.tls.as_ref()).await?;

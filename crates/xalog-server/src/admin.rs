@@ -20,6 +20,7 @@ impl AdminService {
         let Snapshot { state, engine_status, metrics } = Snapshot::collect(&self.0).await;
         Response::new(NodeStatus {
             timeline: engine_status.as_ref().map(|status| status.timeline.clone()),
+            stop_objection: self.0.member.find_stop_objection().unwrap_or_default(),
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             point: engine_status.as_ref().map(|status| HistoryPoint {

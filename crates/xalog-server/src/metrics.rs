@@ -44,8 +44,7 @@ impl Snapshot {
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
             unsent_response_bytes = node.pools.replies.memory.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
-        metrics.extend(crate::group::list_node_metrics(&node.mirroring));
-        metrics.extend(node.member.iter().flat_map(|member| crate::group::list_member_metrics(member)));
+        metrics.extend(crate::group::list_member_metrics(&node.member));
         let mut engine_status = None;
         match phase {
             Phase::Recovering(progress) => metrics.extend(list_metrics! {

@@ -143,7 +143,7 @@ struct MultiplexStream {
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
     presence_monitor: PresenceMonitor,
-    member: Option<Arc<GroupMember>>,
+    member: Arc<GroupMember>,
 }
 
 impl MultiplexStream {
@@ -257,7 +257,7 @@ impl MultiplexStream {
         }
         let HeldReply { header, mut reply, .. } =
             self.held_replies.pop_front_if(|_| durable_at <= self.durable_sequence)?;
-        add_member_addresses(self.member.as_deref(), &mut reply.response);
+        add_member_addresses(&self.member, &mut reply.response);
         self.recorder.record_response(header.call, header.arrival_time, &reply.response);
         Some(MultiplexResponse {
             request_id: header.request_id,

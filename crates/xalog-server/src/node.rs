@@ -9,17 +9,13 @@ use std::{
     },
 };
 
-use futures::future::OptionFuture;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Engine, Environment, LOG_DIRECTORY_NAME, RecoveryProgress, check_expected_store_id};
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
-use xalog_replication::{
-    MirroredNode,
-    group::{GroupMember, MemberReport, MemberRole},
-};
+use xalog_replication::{control::MemberReport, group::GroupMember};
 use xalog_tls::TlsContext;
 
 use crate::{
@@ -83,8 +79,7 @@ pub(crate) struct ServerState {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
     pub request_limits: RequestLimits,
-    pub mirroring: Arc<MirroredNode>,
-    pub member: Option<Arc<GroupMember>>,
+    pub member: Arc<GroupMember>,
     pub sessions: Arc<SessionRegistry>,
     pub request_metrics: RequestMetrics,
     pub tls: Option<TlsContext>,
@@ -94,13 +89,11 @@ impl ServerState {
     pub fn new(
         data_directory: &Path,
         request_limits: RequestLimits,
-        mirroring: Arc<MirroredNode>,
-        member: Option<Arc<GroupMember>>,
+        member: Arc<GroupMember>,
         tls: Option<TlsContext>,
     ) -> Self {
         Self {
             log_directory: data_directory.join(LOG_DIRECTORY_NAME),
-            mirroring,
             member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
@@ -113,10 +106,8 @@ impl ServerState {
 
     /// Asks the member itself, because a stalled sync may block the thread that closes a deposed engine.
     pub fn get_phase(&self) -> Phase {
-        match (self.phase.borrow().clone(), self.member.as_deref().map(GroupMember::get_report)) {
-            (_, Some(report)) if report.role != MemberRole::Leader => Phase::Following(report),
-            (phase, _) => phase,
-        }
+        let phase = self.phase.borrow().clone();
+        self.member.get_follower_report().map_or(phase, Phase::Following)
     }
 
     pub async fn get_state(&self, phase: &Phase) -> NodeState {
@@ -132,9 +123,7 @@ impl ServerState {
                 {
                     Response::Error(error) if error.code() == ErrorCode::StaleStore => NodeState::Stale,
                     Response::Error(_) => NodeState::Stopping,
-                    _ if self.member.as_deref().is_some_and(GroupMember::is_leader_without_quorum) => {
-                        NodeState::Blocked
-                    }
+                    _ if self.member.is_leader_without_quorum() => NodeState::Blocked,
                     _ if engine.is_stalled.load(Relaxed) => NodeState::Blocked,
                     _ => NodeState::Serving,
                 }
@@ -171,7 +160,7 @@ impl ServerState {
             let mut receiver = self.phase.subscribe();
             tokio::select! {
                 _ = timeout(RECOVERY_WAIT, receiver.wait_for(|phase| !matches!(phase, Phase::Recovering(_)))) => {}
-                Some(()) = OptionFuture::from(self.member.as_deref().map(GroupMember::wait_until_not_leader)) => {}
+                () = self.member.wait_until_following() => {}
             }
         }
         let phase = self.get_phase();

@@ -30,7 +30,10 @@ use crate::{
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) -> std::io::Result<()> {
-    let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/health", get(get_health))
+        .route("/health/safe-to-stop", get(check_safe_to_stop));
     axum::serve(BoundedListener::new(listener, METRICS_DESCRIPTOR_DIVISOR), router.with_state(node)).await
 }
 
@@ -42,6 +45,13 @@ async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
         StatusCode::SERVICE_UNAVAILABLE
     };
     (code, format!("{state:?}\n").to_lowercase())
+}
+
+async fn check_safe_to_stop(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
+    match node.member.find_stop_objection() {
+        None => (StatusCode::OK, "safe to stop\n".into()),
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
 }
 
 async fn get_metrics(State(node): State<Arc<ServerState>>) -> impl IntoResponse {

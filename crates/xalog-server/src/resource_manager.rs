@@ -53,7 +53,7 @@ impl ResourceManagerService {
         let stopping = || convert_to_status(create_stopping_error());
         let mut reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
         drop(reservation);
-        add_member_addresses(self.node.member.as_deref(), &mut reply.response);
+        add_member_addresses(&self.node.member, &mut reply.response);
         let mut extensions = Extensions::new();
         if let Some(reservation) = reply_budget.reserve_reply(reply.response.encoded_len()) {
             extensions.insert(UnaryReservation(reply_budget, Arc::new(reservation)));

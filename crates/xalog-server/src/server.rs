@@ -2,15 +2,20 @@
 
 use std::{convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
-use axum::{middleware, routing::any};
-use futures::{FutureExt, future::OptionFuture};
+use axum::{
+    extract::{Request, State},
+    middleware,
+    response::IntoResponse,
+    routing::any,
+};
+use futures::FutureExt;
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::JoinHandle,
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use tonic::service::Routes;
+use tonic::{codegen::Service, service::Routes};
 use tonic_health::pb::health_server::HealthServer;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
@@ -18,9 +23,9 @@ use xalog_proto::{
     MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
 use xalog_replication::{
-    AppendServer, MirrorError, MirroredNode,
-    group::{GroupMember, VmGeneration},
-    grpc::{GrpcTransport, create_service},
+    MirrorError,
+    group::{GroupMember, MemberOptions, VmGeneration},
+    grpc::{CALL_PATH, GrpcTransport, MAX_CONTROL_SIZE, create_service},
 };
 use xalog_tls::TlsContext;
 
@@ -28,7 +33,6 @@ use crate::{
     acceptor::Acceptor,
     admin::AdminService,
     authorization::AuthorizationLayer,
-    group::check_no_mirrors,
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
@@ -40,8 +44,8 @@ use crate::{
     transport::{Router, ServerBuilder, start_transport},
     tuning::{
         CLOSE_TIMEOUT, CONNECTION_WINDOW_SIZE, DRAIN_TIMEOUT, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
-        LISTEN_BACKLOG, MAX_CONTROL_SIZE, MAX_FRAME_SIZE, MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL,
-        PROGRESS_INTERVAL, STREAM_WINDOW_SIZE,
+        LISTEN_BACKLOG, MAX_FRAME_SIZE, MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL, PROGRESS_INTERVAL,
+        STREAM_WINDOW_SIZE,
     },
 };
 
@@ -55,19 +59,19 @@ pub struct ServerOptions {
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
     pub tls: Option<TlsContext>,
-    /// Any other store is refused. Without it, an empty directory is not filled from a mirror.
+    /// Any other store is refused.
     pub expected_store_id: Option<StoreId>,
-    /// In addition to the mirrors that the store remembers.
-    pub mirror_addresses: Vec<String>,
-    pub mirror_transport: GrpcTransport,
+    pub peer_transport: GrpcTransport,
     pub group: GroupOptions,
 }
 
 #[derive(Default)]
 pub struct GroupOptions {
-    /// Makes this node and its two mirrors a group, in which the others reach it at this address. A
-    /// directory that has joined a group needs neither.
+    /// At which the other members reach this one, if that is not the address on which it listens.
     pub own_address: Option<String>,
+    /// See [`MemberOptions::peer_addresses`].
+    pub peer_addresses: Vec<String>,
+    pub leader_priority: u32,
     /// The VMClock device, which shows that a memory snapshot was restored.
     pub vm_clock_path: Option<PathBuf>,
 }
@@ -78,8 +82,8 @@ pub enum ServerError {
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot open the store")]
     Open(#[source] MirrorError),
-    #[error("the mirror failed")]
-    MirrorFailed(#[source] MirrorError),
+    #[error("the member failed")]
+    MemberFailed(#[source] MirrorError),
     #[error("the node failed")]
     Failed(#[source] Failure),
 }
@@ -106,6 +110,15 @@ pub(crate) fn configure_server() -> ServerBuilder {
         .layer(AuthorizationLayer)
 }
 
+/// A single node must not buffer a message of the size that a follower accepts.
+async fn serve_replication(State(member): State<Arc<GroupMember>>, request: Request) -> impl IntoResponse {
+    let mut service = create_service(member.create_peer());
+    if member.is_standalone() {
+        service = service.max_decoding_message_size(MAX_CONTROL_SIZE);
+    }
+    service.call(request).await
+}
+
 fn build_router(node: &Arc<ServerState>) -> Router {
     let mut builder = configure_server()
         .http2_keepalive_interval(Some(PING_INTERVAL))
@@ -121,14 +134,11 @@ fn build_router(node: &Arc<ServerState>) -> Router {
     let routes = routes
         .layer(middleware::map_response(attach_reservation))
         .route_layer(middleware::from_fn_with_state(node.request_limits.clone(), receive_unary_request))
-        .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()));
+        .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()))
+        .route(CALL_PATH, any(serve_replication).with_state(node.member.clone()));
     builder
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
-        .add_service(match &node.member {
-            Some(member) => create_service(member.create_peer()),
-            None => create_service(node.mirroring.create_peer()).max_decoding_message_size(MAX_CONTROL_SIZE),
-        })
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))
@@ -144,11 +154,8 @@ impl Recovery {
     fn start(node: &ServerState, options: &ServerOptions) -> Self {
         let progress = Arc::<RecoveryProgress>::default();
         node.phase.send_replace(Phase::Recovering(progress.clone()));
-        let (mirroring, options, shared) = (node.mirroring.clone(), options.engine.clone(), progress.clone());
-        let task = match node.member.clone() {
-            Some(member) => tokio::spawn(async move { member.open_engine(options, shared).await }),
-            None => tokio::spawn(async move { mirroring.open_engine(options, shared).await }),
-        };
+        let (member, options, shared) = (node.member.clone(), options.engine.clone(), progress.clone());
+        let task = tokio::spawn(async move { member.open_engine(options, shared).await });
         Self { progress, task }
     }
 
@@ -166,10 +173,10 @@ impl Recovery {
                 match node.get_state(&node.get_phase()).await {
                     NodeState::Following => {}
                     NodeState::Joining => {
-                        tracing::info!("catching up, or waiting for the other members; see `xalog mirrors`")
+                        tracing::info!("catching up, or waiting for the other members; see `xalog members`")
                     }
-                    NodeState::Electing => tracing::warn!("the group has no leader; see `xalog mirrors`"),
-                    _ => tracing::info!("replaying the log, or waiting for a mirror"),
+                    NodeState::Electing => tracing::warn!("the group has no leader; see `xalog members`"),
+                    _ => tracing::info!("replaying the log, or waiting for a quorum"),
                 }
             }
         }
@@ -183,59 +190,50 @@ pub async fn run_server(
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
-    let (transport, addresses) =
-        (Arc::new(options.mirror_transport.clone()), options.mirror_addresses.clone());
-    let mirroring = MirroredNode::new(
+    let (listener, address) = bind_listener(options.listen_address)?;
+    let GroupOptions { own_address, peer_addresses, leader_priority, vm_clock_path } = &options.group;
+    let member_options = MemberOptions {
+        data_directory: options.data_directory.clone(),
+        expected_store_id: options.expected_store_id,
+        own_address: own_address
+            .clone()
+            .or_else(|| (!address.ip().is_unspecified()).then(|| address.to_string())),
+        peer_addresses: peer_addresses.clone(),
+        leader_priority: *leader_priority,
+    };
+    let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
+    let member = GroupMember::start(
         Environment::from_os(),
-        transport,
-        &options.data_directory,
-        addresses,
-        options.expected_store_id,
+        Arc::new(options.peer_transport.clone()),
+        member_options,
+        vm_generation,
     );
-    let GroupOptions { own_address, vm_clock_path } = &options.group;
-    let is_member = own_address.is_some() || mirroring.is_group_member().map_err(ServerError::Open)?;
-    if !is_member {
-        check_no_mirrors(&options.data_directory).map_err(ServerError::Open)?;
-    }
-    let member = is_member.then(|| {
-        let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
-        GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
-    });
     let request_limits = RequestLimits::new(options.engine.limits.max_branch_operation_count);
     let node = Arc::new(ServerState::new(
         &options.data_directory,
         request_limits,
-        mirroring,
         member.clone(),
         options.tls.clone(),
     ));
     let router = build_router(&node);
-    let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
         tracing::info!(%address, "serving /metrics and /health");
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
     let drain_token = CancellationToken::new();
-    let acceptor = Acceptor {
-        tls: options.tls.clone(),
-        append_server: member.as_ref().map(|member| AppendServer(member.create_peer())),
-        reply_pool: node.pools.replies.clone(),
-    };
+    let acceptor =
+        Acceptor { tls: options.tls.clone(), member: member.clone(), reply_pool: node.pools.replies.clone() };
     let transport = start_transport(&router, listener, acceptor, options.thread_count, drain_token.clone());
     let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
     let shutdown = async {
         shutdown.await;
-        if let Some(member) = &member {
-            member.prepare_shutdown().await;
-        }
+        member.prepare_shutdown().await;
     };
     let result = tokio::select! {
         biased;
         () = shutdown => Ok(()),
-        Some(error) = OptionFuture::from(member.as_deref().map(GroupMember::wait_for_failure)) => {
-            Err(ServerError::MirrorFailed(error))
-        }
+        error = member.wait_for_failure() => Err(ServerError::MemberFailed(error)),
         Err(error) = run_engine(&node, &options, || on_listening(address)) => Err(error),
     };
     let phase = node.phase.send_replace(Phase::Stopping);
@@ -278,9 +276,7 @@ async fn run_engine(
             Failure::IndexDamaged(reason) => {
                 tracing::error!(reason, "the index is damaged; reopening the store to rebuild it")
             }
-            Failure::Storage(LogError::Superseded(reason))
-                if node.member.as_deref().is_some_and(GroupMember::has_elections) =>
-            {
+            Failure::Storage(LogError::Superseded(reason)) => {
                 tracing::warn!(reason, "becoming a follower")
             }
             failure => return Err(ServerError::Failed(failure)),

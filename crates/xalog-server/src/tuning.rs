@@ -70,9 +70,6 @@ pub const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 
 // Replication
 
-/// Replication requests to a node carry no data.
-pub const MAX_CONTROL_SIZE: usize = 64 << 10;
-
 // Monitoring and shutdown
 
 /// Bounds a listing of branches whose request sets no limit.

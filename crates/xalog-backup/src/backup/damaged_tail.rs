@@ -45,7 +45,7 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, Str
     };
     let find_tip = |start: Option<LogPosition>| -> Result<_> {
         let Some(start) = start else { return Ok(None) };
-        let tip = replica.create_scanner(None).find_tip_before_damage(start.batch)?;
+        let tip = replica.create_scanner().find_tip_before_damage(start.batch)?;
         Ok(tip.filter(|tip| tip.sequence >= start.sequence).map(|tip| (start.batch.segment, tip)))
     };
     let mut checkpoint_position =

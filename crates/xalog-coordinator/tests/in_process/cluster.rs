@@ -166,8 +166,7 @@ impl Node {
             tls: None,
             expected_store_id: None,
             group: Default::default(),
-            mirror_addresses: Vec::new(),
-            mirror_transport: xalog_replication::grpc::GrpcTransport(Default::default()),
+            peer_transport: xalog_replication::grpc::GrpcTransport(Default::default()),
         };
         let ((address_sender, address), (shutdown, shutdown_receiver)) =
             (oneshot::channel(), oneshot::channel());

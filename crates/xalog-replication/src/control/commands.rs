@@ -151,6 +151,9 @@ impl Machine {
         let Some(member) = planned.members.iter_mut().find(|member| member.address == address) else {
             return Ok(planned);
         };
+        if !self.can_change_to(&self.stored.membership.voters) {
+            reject!(Unavailable, "too few voters count for any change; see `xalog members`");
+        }
         member.set_kind(MemberKind::Leaving);
         member.replaced_address = None;
         if self.stored.membership.is_voter(member.id)
@@ -189,7 +192,7 @@ impl Machine {
         if removed.id == id || self.peers.find_responsive(removed).is_some() || self.find_leader().is_some() {
             reject!(Unavailable, "{address} or a leader still answers, so the removal needs no force");
         }
-        if !membership.is_voter(id) || membership.is_write_quorum(|other_id| other_id != id) {
+        if membership.can_spare(id) {
             reject!(
                 Refused,
                 "the other voters may have acknowledged records without this member; see `xalog accept-data-loss`"

@@ -35,6 +35,10 @@ impl ReplicationPlan {
             && self.membership.is_write_quorum(|id| id == self.leader_id || has_confirmed(id))
     }
 
+    pub fn can_spare_leader(&self) -> bool {
+        self.membership.can_spare(self.leader_id)
+    }
+
     pub fn needs_followers(&self) -> bool {
         !self.is_write_quorum(|_| false)
     }

@@ -1,5 +1,7 @@
 //! Who belongs to a group, and which of them are a quorum.
 
+use std::fmt;
+
 use prost::{Enumeration, Message};
 
 /// The models cover no more.
@@ -112,6 +114,11 @@ impl Membership {
         self.holds_on_each_side(|side| side.count_voters(&has_confirmed) >= side.write_quorum)
     }
 
+    /// Whether the other voters are a write quorum.
+    pub fn can_spare(&self, id: u64) -> bool {
+        self.is_write_quorum(|other_id| other_id != id)
+    }
+
     /// `VOTER_ADMISSION`: a voter that is not admitted may have lost promises and records. Only one has, so one
     /// further vote makes up for it. A voter without a log is that one.
     pub(super) fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
@@ -160,6 +167,14 @@ impl Membership {
 
     pub fn find_by_address(&self, address: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.address == address)
+    }
+}
+
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe_member =
+            |member: &Member| format!("{} ({:?})", member.address, self.get_voting_role(member));
+        formatter.write_str(&Vec::from_iter(self.members.iter().map(describe_member)).join(", "))
     }
 }
 

@@ -74,10 +74,15 @@ pub struct MemberList {
 }
 
 impl Membership {
-    fn get_voting_role(&self, member: &Member) -> VotingRole {
+    pub(super) fn get_voting_role(&self, member: &Member) -> VotingRole {
         match member.kind() {
-            MemberKind::Voter if self.is_stable_voter(member.id) => VotingRole::Voter,
-            MemberKind::Voter if !self.voters.ids.contains(&member.id) => VotingRole::Demoted,
+            // A change shows only once it has ended.
+            MemberKind::Voter
+                if self.old_voters.as_ref().unwrap_or(&self.voters).ids.contains(&member.id) =>
+            {
+                VotingRole::Voter
+            }
+            MemberKind::Voter if !self.is_voter(member.id) => VotingRole::Demoted,
             MemberKind::Voter | MemberKind::Joining => VotingRole::Joining,
             MemberKind::Learner => VotingRole::Learner,
             MemberKind::Leaving => VotingRole::Leaving,

@@ -1,107 +1,141 @@
-//! The operator's requests to a member.
+//! The operator's requests to a member, and transfers of the leadership.
 
-use tokio::time::timeout;
+use std::sync::Arc;
+
+use tokio::time::{sleep, timeout};
 use xalog_log::SegmentId;
 
-use super::member::GroupMember;
+use super::{Directory, GroupMember, heartbeats::exchange_heartbeats};
 use crate::{
-    error::{Result, fail},
-    mirror_set::MirrorSet,
-    protocol::{MirrorPhase, MirrorSummary, Request, run_blocking},
-    set_state::{MirrorState, SetState},
-    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT},
+    control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor},
+    error::{MirrorError, Result, fail},
+    protocol::{ControlRequest, Replacement},
+    replicator::LeaderReplicator,
+    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, SUCCESSOR_POLL_INTERVAL},
 };
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
 struct StepDownGuard<'a> {
-    member: &'a GroupMember,
+    member: &'a Arc<GroupMember>,
+    epoch: u64,
     successor_id: u64,
 }
 
 impl Drop for StepDownGuard<'_> {
     fn drop(&mut self) {
-        self.member.election.modify(|election| election.transfer_leadership(self.successor_id));
+        self.member.step_down(self.epoch, "it transfers the leadership", Some(self.successor_id));
     }
 }
 
 impl GroupMember {
-    pub(super) async fn run_command(&self, request: Request) -> Result<Vec<MirrorSummary>> {
-        match request {
-            Request::TransferLeadership { address } => self.transfer_leadership(address.as_deref()).await?,
-            Request::ReplaceMember { old_address, new_address } => {
-                self.require_leadership()?.start_replacement(&old_address, &new_address).await?;
+    pub(super) async fn run_command(self: &Arc<Self>, request: ControlRequest) -> Result<MemberList> {
+        let is_learner = matches!(request, ControlRequest::AddLearner(_));
+        let event = match request {
+            ControlRequest::Heartbeat(_) | ControlRequest::ListMembers(()) => return Ok(self.list_members()),
+            ControlRequest::TransferLeadership(address) => {
+                self.transfer_leadership(Some(&*address).filter(|address| !address.is_empty())).await?;
+                return Ok(self.list_members());
             }
-            Request::ForceAdmission => {
-                let Some(follower) = self.get_follower() else {
-                    fail!(Refused, "this member leads or is starting")
-                };
-                run_blocking(&self.node.environment, move || follower.force_admission()).await?;
+            ControlRequest::ReportLostRecords(()) => Event::RecordsLost,
+            ControlRequest::AddVoter(address) | ControlRequest::AddLearner(address) => {
+                Event::Command(Command::AddMember {
+                    directory: self.inspect_directory(&address).await?,
+                    address,
+                    is_learner,
+                })
             }
-            // An empty list would mean a store without mirrors.
-            _ if self.list_members().is_empty() && !self.election.lock().is_leader() => {
-                fail!(Unreachable, "this member is starting or has not joined its group; ask another member")
+            ControlRequest::ReplaceMember(Replacement { old_address, new_address }) => {
+                let directory = self.inspect_directory(&new_address).await?;
+                Event::Command(Command::ReplaceMember { old_address, new_address, directory })
             }
-            // A node that is becoming a group has no members yet.
-            _ if self.list_members().is_empty() => return Ok(self.node.list_startup_mirrors()),
-            _ => {}
-        }
+            ControlRequest::RemoveMember(address) => Event::Command(Command::RemoveMember { address }),
+            ControlRequest::ForceRemoval(address) => Event::Command(Command::ForceRemoval {
+                address,
+                new_id: self.environment.scheduler.generate_random(),
+            }),
+            ControlRequest::ForceAdmission(()) => Event::Command(Command::ForceAdmission),
+        };
+        self.machine.modify(|machine| self.run_step(machine, event))?;
         Ok(self.list_members())
     }
 
-    /// A leader adds what its sessions know, and the directories that are to become members.
-    pub fn list_members(&self) -> Vec<MirrorSummary> {
-        let mut members = self.election.lock().list_members();
-        if self.election.lock().is_leader() {
-            let mut sessions = self.node.list_mirrors();
-            for session in sessions.iter_mut().filter(|session| session.phase == MirrorPhase::Counting) {
-                let member = members.iter().find(|member| member.address == session.address);
-                if member.is_some_and(|member| member.phase == MirrorPhase::CatchingUp) {
-                    session.phase = MirrorPhase::CatchingUp;
-                }
+    async fn inspect_directory(&self, address: &str) -> Result<Heartbeat> {
+        let heartbeat = self.machine.lock().create_heartbeat().into();
+        let result = exchange_heartbeats(self.transport.connect_for_election(address), heartbeat).await;
+        result.map_err(|error| {
+            MirrorError::Refused(format!(
+                "{address} must run `xalog serve --peer` on an empty directory: {error}"
+            ))
+        })
+    }
+
+    /// A leader adds what its sessions know.
+    pub fn list_members(&self) -> MemberList {
+        let mut list = self.machine.lock().list_members();
+        let Some(replicator) = self.get_replicator().filter(|_| list.is_from_leader) else { return list };
+        let state = replicator.state.lock();
+        for member in list.members.iter_mut().filter(|member| member.phase() != MemberPhase::Unreachable) {
+            let Some(follower) = state.followers.get(&member.address) else { continue };
+            if follower.confirmed_tip.is_none() {
+                member.set_phase(if follower.session_error.is_some() {
+                    MemberPhase::Unreachable
+                } else {
+                    MemberPhase::CatchingUp
+                });
             }
-            members.splice(0..0, sessions);
-            members.sort_by(|left, right| left.address.cmp(&right.address));
-            members.dedup_by(|right, left| left.address == right.address);
+            member.lag_record_count =
+                state.sent_tip.sequence.saturating_sub(follower.highest_tip.map_or(0, |tip| tip.sequence));
+            member.last_error = follower
+                .session_error
+                .clone()
+                .or(follower.checkpoint_error.clone())
+                .or(member.last_error.take());
         }
+        list
+    }
+
+    /// The other members, if this one leads.
+    pub fn list_followers(&self) -> Vec<MemberSummary> {
+        let MemberList { members, is_from_leader } = self.list_members();
         members
+            .into_iter()
+            .filter(|member| is_from_leader && member.phase() != MemberPhase::Leading)
+            .collect()
     }
 
-    /// True if this member leads a group, and no follower can confirm a batch or a read.
+    fn get_replicator(&self) -> Option<Arc<LeaderReplicator>> {
+        let Directory::Leading(store) = &*self.directory.lock() else { return None };
+        store.get_replicator()
+    }
+
+    /// True if this member leads, and too few followers can confirm a batch or a read.
     pub fn is_leader_without_quorum(&self) -> bool {
-        self.require_leadership().is_ok_and(|set| set.state.lock().get_confirmed_tip().is_none())
+        self.get_replicator().is_some_and(|replicator| replicator.state.lock().get_confirmed_tip().is_none())
     }
 
-    fn require_leadership(&self) -> Result<std::sync::Arc<MirrorSet>> {
-        let is_leader = self.election.lock().is_leader();
-        match self.node.get_mirror_set().filter(|_| is_leader) {
-            Some(set) if self.has_elections() => Ok(set),
-            Some(_) => fail!(Refused, "the group forms once exactly two peers count; see `xalog mirrors`"),
-            None => fail!(Unreachable, "this member does not lead its group"),
-        }
-    }
-
-    /// A leader hands over if it can, so that its group does not wait for the election timeout.
-    pub async fn prepare_shutdown(&self) {
-        if self.require_leadership().is_ok()
+    /// A leader hands over if the others can go on without it, so that they do not wait for the election timeout.
+    pub async fn prepare_shutdown(self: &Arc<Self>) {
+        if self.get_replicator().is_some_and(|replicator| replicator.state.lock().plan.can_spare_leader())
             && let Err(error) = self.transfer_leadership(None).await
         {
             tracing::warn!(%error, "stopping without a successor");
         }
     }
 
+    pub(super) async fn transfer_unless_busy(self: Arc<Self>, address: Option<String>, reason: &'static str) {
+        let Ok(_guard) = self.transfer_lock.try_lock() else { return };
+        tracing::warn!("transferring the leadership, because {reason}");
+        if let Err(error) = self.transfer_leadership(address.as_deref()).await {
+            tracing::warn!(%error, "cannot transfer the leadership");
+        }
+    }
+
     /// Follows a failed repair. The followers may have the records of `segment` in other files, because they have cleaned
-    /// it, or have not received it from the cleaner yet. A successor's snapshot then replaces it here. Every copy may be
-    /// damaged, so a process tries this once for each segment.
-    pub(crate) async fn transfer_for_damage(&self, segment: SegmentId) {
-        // As a follower, this member loses its admission to the damage, so the other two must be a quorum.
-        let has_both_followers = |state: &SetState| {
-            state
-                .list_members()
-                .all(|(_, mirror)| state.is_counting(mirror) && mirror.confirmed_tip.is_some())
-        };
-        if !self.require_leadership().is_ok_and(|set| has_both_followers(&set.state.lock()))
-            || !self.unrepaired_segments.lock().insert(segment)
-        {
+    /// it, or have not received it from the cleaner yet. A successor's file transfer then replaces it here. Every copy may
+    /// be damaged, so a process tries this once for each segment.
+    pub(crate) async fn transfer_for_damage(self: &Arc<Self>, segment: SegmentId) {
+        // As a follower, this member loses its admission to the damage, so the others must be a quorum.
+        if self.find_stop_objection().is_some() || !self.unrepaired_segments.lock().insert(segment) {
             return;
         }
         tracing::warn!(%segment, "transferring the leadership, because no follower has supplied a damaged batch");
@@ -111,62 +145,82 @@ impl GroupMember {
         }
     }
 
-    /// Steps down in favor of the follower at `address`, or of the one with the latest log. The followers
-    /// then hold an ordinary election, without its timeout.
-    pub(super) async fn transfer_leadership(&self, address: Option<&str>) -> Result<()> {
-        let set = self.require_leadership()?;
-        if address.is_some_and(|address| {
-            set.state.lock().membership.find_id(address) == Some(set.store.get_directory_id())
-        }) {
-            return Ok(());
-        }
-        if let Some(address) = address
-            && !set.state.lock().membership.contains_address(address)
-        {
-            fail!(Refused, "{address:?} is not a member of this group; see `xalog mirrors`");
-        }
-        let required_address = address.map(str::to_owned);
-        let find_successor = move |state: &SetState| {
-            let is_eligible = |(address, mirror): &(&String, &MirrorState)| {
-                required_address.as_ref().is_none_or(|required| required == *address)
-                    && state.is_counting(mirror)
-            };
-            let followers = state.list_members().filter(is_eligible);
-            followers.filter_map(|(_, mirror)| Some((mirror.confirmed_tip?, mirror.id))).max()
+    /// Returns the preferred successor of those that have confirmed the current tip, once there is one.
+    async fn wait_for_successor(
+        &self,
+        replicator: &LeaderReplicator,
+        address: Option<&str>,
+    ) -> Result<Successor> {
+        let tip = replicator.get_sent_tip();
+        let find_successor = async {
+            loop {
+                let mut successors = self.machine.lock().list_successors();
+                let get_tip = |successor: &Successor| {
+                    replicator.state.lock().followers.get(&successor.address)?.confirmed_tip
+                };
+                successors.retain(|successor| {
+                    address.is_none_or(|address| address == successor.address)
+                        && get_tip(successor) >= Some(tip)
+                });
+                match successors
+                    .into_iter()
+                    .max_by_key(|successor| (successor.leader_priority, get_tip(successor)))
+                {
+                    Some(successor) => return successor,
+                    None => sleep(SUCCESSOR_POLL_INTERVAL).await,
+                }
+            }
         };
-        // A follower reports `following` from a new leader's first heartbeat, which may precede its session.
-        // The session may need an installation, so this wait precedes `installation_lock`.
-        let find = find_successor.clone();
-        let has_successor = move |state: &SetState| find(state).is_some();
         tokio::select! {
             biased;
-            error = self.wait_for_step_down() => fail!(Unreachable, "{error}"),
-            _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.state.wait_until(has_successor)) => {}
+            error = self.wait_for_step_down(tip.incarnation) => fail!(Unreachable, "{error}"),
+            successor = find_successor => return Ok(successor),
+            () = sleep(LEADERSHIP_TRANSFER_TIMEOUT) => {}
         }
-        let installation_guard = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.installation_lock.write()).await;
-        let (tip, find) = (set.get_tip(), find_successor.clone());
-        let is_settled = move |state: &SetState| find(state).is_none_or(|(confirmed, _)| confirmed >= tip);
-        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.state.wait_until(is_settled)).await;
-        let Some((_, id)) = find_successor(&set.state.lock()).filter(|(confirmed, _)| *confirmed >= tip)
-        else {
-            let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
-            fail!(Refused, "{subject} an admitted follower that keeps up; see `xalog mirrors`")
+        let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
+        fail!(Refused, "{subject} an admitted follower that keeps up and votes; see `xalog members`")
+    }
+
+    /// Steps down in favor of the voter at `address`, or of the preferred one. The voters then hold an ordinary
+    /// election, without its timeout.
+    async fn transfer_leadership(self: &Arc<Self>, address: Option<&str>) -> Result<()> {
+        let MemberList { members, is_from_leader } = self.list_members();
+        let find_phase =
+            |address| members.iter().find(|member| member.address == address).map(MemberSummary::phase);
+        let replicator = match (address.map(|address| (address, find_phase(address))), self.get_replicator())
+        {
+            _ if !is_from_leader => fail!(Unreachable, "this member does not lead its group"),
+            (Some((_, Some(MemberPhase::Leading))), _) => return Ok(()),
+            (Some((address, None)), _) => {
+                fail!(Refused, "{address:?} is not a member of this group; see `xalog members`")
+            }
+            (_, None) if members.len() == 1 => fail!(Refused, "this store has no other member"),
+            (_, None) => fail!(Unreachable, "this member has not opened its store yet"),
+            (_, Some(replicator)) => replicator,
         };
-        let readiness = self
-            .election
-            .wait_until(move |election| !election.is_leader() || election.is_successor_ready(id));
-        let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, readiness).await;
-        // A batch that the successor lacked would be a diverged tail here, which only a snapshot replaces.
-        let step_down_guard = StepDownGuard { member: self, successor_id: id };
+        // A successor's session may need an installation, so this wait precedes `installation_lock`.
+        self.wait_for_successor(&replicator, address).await?;
+        let installation_guard =
+            timeout(LEADERSHIP_TRANSFER_TIMEOUT, replicator.installation_lock.write()).await;
+        let Successor { address, id: successor_id, .. } =
+            self.wait_for_successor(&replicator, address).await?;
+        // A batch that the successor lacked would be a diverged tail here, which only a file transfer replaces.
+        let log = replicator.engine.get_log();
+        let step_down_guard = StepDownGuard { member: self, epoch: log.get_incarnation(), successor_id };
         let drain_log = async {
-            let tip = Some(set.engine.get_log().stop_writing().await);
-            let has_tip = move |mirror: &MirrorState| mirror.id == id && mirror.confirmed_tip >= tip;
-            set.state.wait_until(move |state| state.mirrors.values().any(has_tip)).await;
+            let tip = Some(log.stop_writing().await);
+            replicator
+                .state
+                .wait_until(move |state| {
+                    state.followers.get(&address).is_none_or(|follower| follower.confirmed_tip >= tip)
+                })
+                .await;
         };
         let _ = timeout(DRAIN_TIMEOUT, drain_log).await;
         drop((step_down_guard, installation_guard));
-        drop(set);
-        let election = self.election.wait_until(|election| election.find_leader().is_some());
+        drop(replicator);
+        let election =
+            self.machine.wait_until(|machine| machine.is_leader() || machine.find_leader().is_some());
         let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, election).await;
         Ok(())
     }

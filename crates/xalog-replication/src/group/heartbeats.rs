@@ -1,60 +1,58 @@
-//! Feeds an [`Election`] with ticks and heartbeats. These tasks have a thread and connections of their
-//! own. They use no disk, write no message, and share no mutex with the log.
+//! Ticks and heartbeats. These tasks have a thread and connections of their own. They use no disk, write no message,
+//! and share no mutex with the log.
 
-use std::convert::Infallible;
+use std::sync::Arc;
 
-use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{MEMBER_COUNT, election::Election, member::GroupMember};
+use super::GroupMember;
 use crate::{
-    protocol::Link,
-    state::Member,
+    condition::Watched,
+    control::{Event, Heartbeat},
+    error::{Result, fail},
+    protocol::{Link, Peer},
     tuning::{MEMBER_HEARTBEAT_TIMEOUT, TICK_INTERVAL},
 };
 
+pub(super) async fn exchange_heartbeats(
+    peer: Result<Arc<dyn Peer>>,
+    heartbeat: Box<Heartbeat>,
+) -> Result<Heartbeat> {
+    let link = Link::new(peer?, 0);
+    let Ok(reply) = timeout(MEMBER_HEARTBEAT_TIMEOUT, link.exchange_heartbeats(heartbeat)).await else {
+        fail!(Unreachable, "it did not answer within {MEMBER_HEARTBEAT_TIMEOUT:?}")
+    };
+    reply
+}
+
 impl GroupMember {
-    pub(super) async fn run_heartbeats(&self) {
-        let run_ticks = async {
-            while self.check_vm_generation().is_ok() {
-                sleep(TICK_INTERVAL).await;
-                self.election.modify(Election::advance_tick);
-            }
+    pub(super) async fn run_ticks(self: Arc<Self>) {
+        while self.check_vm_generation().is_ok() {
+            sleep(TICK_INTERVAL).await;
+            self.report_event(Event::Tick);
+        }
+    }
+
+    /// One call to each address is in progress at a time. A heartbeat replaces one that still waits.
+    pub(super) fn send_heartbeat(self: &Arc<Self>, address: String, heartbeat: Box<Heartbeat>) {
+        let start_sender = |address: &String| {
+            let next_heartbeat = Watched::new(None);
+            self.transport.spawn_for_election(Box::pin(
+                self.clone().run_sender(address.clone(), next_heartbeat.clone()),
+            ));
+            next_heartbeat
         };
-        tokio::select! {
-            biased;
-            _ = join_all((0..MEMBER_COUNT).map(|index| self.follow_peer(index))) => {}
-            () = run_ticks => {}
-        }
+        self.next_heartbeats.lock().entry(address).or_insert_with_key(start_sender).put_value(heartbeat);
     }
 
-    /// Sends heartbeats to whichever member has `index` among the peers.
-    async fn follow_peer(&self, index: usize) -> Infallible {
-        loop {
-            let peer = self.election.lock().list_peers().nth(index).cloned();
-            let known_peer = peer.clone();
-            let has_changed =
-                move |election: &Election| election.list_peers().nth(index) != known_peer.as_ref();
-            tokio::select! {
-                biased;
-                () = self.election.wait_until(has_changed) => {}
-                Some(never) = self.send_heartbeats(peer) => return never,
-            }
+    /// Ends once the machine sends nothing more to `address`.
+    async fn run_sender(self: Arc<Self>, address: String, next_heartbeat: Watched<Option<Box<Heartbeat>>>) {
+        let peer = self.transport.connect_for_election(&address);
+        while let Ok(heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
+            let serial_number = heartbeat.serial_number;
+            let reply = exchange_heartbeats(peer.clone(), heartbeat).await.ok();
+            self.report_event(Event::HeartbeatAnswered { address: address.clone(), serial_number, reply });
         }
-    }
-
-    /// Returns `None` if there is no peer with a valid address.
-    async fn send_heartbeats(&self, peer: Option<Member>) -> Option<Infallible> {
-        let Member { address, id } = peer?;
-        let link = Link::new(self.node.transport.connect_for_election(&address).ok()?, 0);
-        loop {
-            let (heartbeat, sent_state) =
-                self.election.modify(|election| (election.create_heartbeat(), election.get_urgent_state()));
-            let reply = timeout(MEMBER_HEARTBEAT_TIMEOUT, link.exchange_heartbeats(heartbeat)).await;
-            let reply = reply.ok().and_then(Result::ok);
-            self.election.modify(|election| election.receive_reply(id, reply.as_ref()));
-            let has_changed = move |election: &Election| election.get_urgent_state() != sent_state;
-            let _ = timeout(TICK_INTERVAL, self.election.wait_until(has_changed)).await;
-        }
+        self.next_heartbeats.lock().remove(&address);
     }
 }

@@ -39,7 +39,7 @@ pub(super) fn split_message<M: Message>(mut message: M, encode_message: fn(M) ->
     let checkpoint = checkpoint.unwrap_or_default();
     let chunks = checkpoint
         .chunks(chunk_size)
-        .map(|chunk| Frame { header: Bytes::new(), data: checkpoint.slice_ref(chunk) });
+        .map(|chunk| Frame { data: checkpoint.slice_ref(chunk), ..Frame::default() });
     chunks.chain([encode_message(message)]).collect()
 }
 

@@ -14,7 +14,7 @@ use xalog_log::{
 use super::{Content, Replica};
 use crate::{
     error::Result,
-    snapshot::{MAX_CHUNK_SIZE, StoreFiles, catch_file_damage},
+    snapshot::{StoreFiles, catch_file_damage},
 };
 
 pub(super) struct Damage {
@@ -137,13 +137,6 @@ impl LogScanner<'_> {
         Ok(batch.map(|batch| Bytes::copy_from_slice(batch.bytes)))
     }
 
-    /// The tip after the last intact batch. A part of a batch may be from before its confirmation.
-    pub fn find_last_intact_tip(&self) -> Result<Option<LogTip>, LogError> {
-        self.find_in_reverse(|reader, offset, _| {
-            Ok(self.read_intact_batch(reader, offset)?.map(|batch| batch.compute_tip()))
-        })
-    }
-
     /// The tip after the consecutive intact batches that start at `location`.
     pub fn find_tip_before_damage(&self, mut location: Location) -> Result<Option<LogTip>, LogError> {
         let mut tip = None::<LogTip>;
@@ -160,11 +153,6 @@ impl LogScanner<'_> {
         Ok(tip)
     }
 
-    /// The last batch that has records.
-    pub fn find_last_record_header(&self) -> Result<Option<BatchHeader>, LogError> {
-        self.find_in_reverse(|_, _, header| Ok((header.body_length > 0).then_some(header)))
-    }
-
     /// Finds the last batch of a node's copy whose predecessors were certainly confirmed: the marker
     /// of an idle log, or the first of as many batches as can be unconfirmed at a time.
     pub fn find_last_settled_header(&self) -> Result<Option<BatchHeader>, LogError> {
@@ -177,62 +165,13 @@ impl LogScanner<'_> {
             Ok(idle_marker.or((batch_count == MAX_UNCONFIRMED_BATCH_COUNT).then_some(header)))
         })
     }
-
-    /// Returns intact batches of one segment that continue `tip` in its incarnation.
-    pub fn read_batches_after(&self, mut tip: LogTip) -> Result<Bytes, LogError> {
-        let (Location { segment, .. }, mut bytes) = (tip.next_batch, Vec::new());
-        let mut reader = self.open_segment(segment)?;
-        while let Some(reader) = &mut reader
-            && tip.next_batch.segment == segment
-            && bytes.len() < MAX_CHUNK_SIZE as usize
-            && let Some(batch) = self.read_intact_batch(reader, tip.next_batch.offset)?
-            && (batch.header.incarnation, batch.header.first_sequence) == (tip.incarnation, tip.sequence + 1)
-        {
-            bytes.extend_from_slice(batch.bytes);
-            tip = batch.compute_tip();
-        }
-        Ok(bytes.into())
-    }
 }
 
 impl Replica {
-    /// `store_salt` is from another copy, in case this one has lost its identity.
-    pub fn create_scanner(&self, store_salt: Option<u64>) -> LogScanner<'_> {
+    pub fn create_scanner(&self) -> LogScanner<'_> {
         let content = self.content.lock();
-        let salt = content.get_identity().map(|identity| identity.salt).or(store_salt);
+        let salt = content.get_identity().map(|identity| identity.salt);
         LogScanner { files: &self.files, salt, is_damaged: matches!(*content, Content::Damaged(_)) }
-    }
-
-    /// Lets [`Self::get_reached_tip`] answer for a copy that was damaged when it was opened.
-    pub fn scan_damaged_copy(&self, store_salt: Option<u64>) -> Result<()> {
-        let is_unscanned =
-            || matches!(*self.content.lock(), Content::Damaged(Damage { reached_tip: None, .. }));
-        if is_unscanned() {
-            let _guard = self.removed_segments.lock();
-            let tip = self.create_scanner(store_salt).find_last_intact_tip()?;
-            if let Content::Damaged(damage) = &mut *self.content.lock() {
-                damage.reached_tip = damage.reached_tip.or(tip);
-            }
-        }
-        Ok(())
-    }
-
-    /// Reports a segment that is shorter than its listed length as damage. Opening the log finds that only in the
-    /// segments that it replays.
-    pub fn check_segment_lengths(&self) -> Result<()> {
-        let Some((directory, _)) = self.get_log() else { return Ok(()) };
-        for (&segment, &listed_length) in &directory.get_manifest().segments {
-            let path = directory.get_segment_path(segment);
-            let length = self.files.get_length(&path)?;
-            if length < listed_length.into() {
-                let reason = format!("file has {length} bytes, but the manifest lists {listed_length}");
-                let error = LogError::from_corruption(&path, length, reason);
-                tracing::error!(%error, "the store is damaged; trying to repair it from a mirror");
-                self.report_damage(error);
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// [`Self::check_segment`] while the copy awaits its repair, which then replaces this segment too if necessary.
@@ -240,7 +179,7 @@ impl Replica {
         let _guard = self.removed_segments.lock();
         let (Some(_), Some(tip)) = (self.get_damage(), self.get_reached_tip()) else { return Ok(false) };
         let end_offset = if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX };
-        let reader = self.create_scanner(None).open_segment(segment)?;
+        let reader = self.create_scanner().open_segment(segment)?;
         let result =
             reader.map(|mut reader| catch_file_damage(reader.find_damage(0, end_offset))).transpose()?;
         let is_intact = matches!(result, Some(Some(None)));

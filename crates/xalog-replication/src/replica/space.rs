@@ -173,7 +173,7 @@ impl Replica {
     /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,
     /// whoever serves the copy has to rebuild the index.
     fn delete_obsolete_tables(&self, snapshot: &SnapshotFiles<'_>, missing_bytes: u64) -> Result<bool> {
-        // A node waits for its mirror, whereas a backup must stay whole until its successor is complete.
+        // A node waits for its follower, whereas a backup must stay whole until its successor is complete.
         let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
         let kept_names = snapshot.list_kept_names();
         let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
@@ -182,7 +182,7 @@ impl Replica {
         {
             return Ok(false);
         }
-        // The simulation accepts a missing table only on a mirror that has reached this point.
+        // The simulation accepts a missing table only on a follower that has reached this point.
         drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
         self.close_standby_files();
         self.staging.delete_files(|_, name| is_obsolete_table(name))?;

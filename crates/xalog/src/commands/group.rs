@@ -8,47 +8,59 @@ use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::{Instant, sleep};
 use xalog_replication::{
     MirrorError,
-    protocol::{MirrorPhase, MirrorSummary, Request},
+    control::{MemberList, MemberPhase, MemberSummary, VotingRole},
+    protocol::{ControlRequest, Replacement},
 };
 
-use super::members::{FailureTimer, NodeLink, find_leader, list_mirrors, parse_member_address};
+use super::members::{
+    FailureTimer, NodeLink, find_leader, list_members, parse_member_address, require_one_address,
+};
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The other members wait only one candidate delay for a successor that is starved of CPU time.
 const MAX_TRANSFER_ATTEMPT_COUNT: usize = 2;
 
+/// Repeats `attempt` for up to `--timeout` while a member cannot be reached, or is not ready for the request.
+async fn retry_while_unavailable<T>(
+    connection: &ConnectionArguments,
+    attempt: impl AsyncFn() -> Result<T>,
+) -> Result<T> {
+    let deadline = Instant::now() + connection.timeout;
+    loop {
+        match attempt().await {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(MirrorError::Unreachable(_)))
+                    && Instant::now() < deadline =>
+            {
+                sleep(POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Sends `request` to the leader, once a member of `--endpoint` knows one that answers. Returns the
 /// leader's address and its list of members.
 async fn call_leader(
     connection: &ConnectionArguments,
-    request: Request,
-) -> Result<(String, Vec<MirrorSummary>)> {
-    let deadline = Instant::now() + connection.timeout;
-    loop {
-        let members = list_mirrors(connection, &connection.endpoint).await?;
-        let error = match find_leader(&members) {
-            None if members.is_empty() => {
-                let message = format!("{} is not a member of a group", connection.endpoint);
-                return Err(ExitStatus::Refused.with_message(message));
-            }
-            None => ExitStatus::Retryable
-                .with_message("the group has no leader, or the store is not a group; see `xalog mirrors`"),
-            Some(address) => match NodeLink::connect_to(connection, address)?.call(request.clone()).await {
-                Err(error) if matches!(error.downcast_ref(), Some(MirrorError::Unreachable(_))) => error,
-                result => return Ok((address.into(), result?)),
-            },
+    request: ControlRequest,
+) -> Result<(String, MemberList)> {
+    let attempt = async || {
+        let (address, list) = list_members(connection).await?;
+        let Some(leader) = find_leader(&list).filter(|_| list.is_from_leader) else {
+            return Err(
+                MirrorError::Unreachable("the group has no leader; see `xalog members`".into()).into()
+            );
         };
-        if Instant::now() >= deadline {
-            return Err(error);
-        }
-        sleep(POLL_INTERVAL).await;
-    }
+        Ok((leader.into(), NodeLink::connect_to(connection, &address)?.call(request.clone()).await?))
+    };
+    retry_while_unavailable(connection, attempt).await
 }
 
 /// Returns the address of the new leader.
 async fn transfer_leadership(connection: &ConnectionArguments, address: Option<String>) -> Result<String> {
-    let request = Request::TransferLeadership { address: address.clone() };
+    let request = ControlRequest::TransferLeadership(address.clone().unwrap_or_default());
     let mut leader = String::new();
     for attempt_index in 0..MAX_TRANSFER_ATTEMPT_COUNT {
         let (old_leader, members) = match call_leader(connection, request.clone()).await {
@@ -63,7 +75,7 @@ async fn transfer_leadership(connection: &ConnectionArguments, address: Option<S
         };
         leader = match find_leader(&members) {
             Some(leader) => leader.into(),
-            None => call_leader(connection, Request::ListMirrors).await?.0,
+            None => call_leader(connection, ControlRequest::ListMembers(())).await?.0,
         };
         if address.as_ref().map_or(leader != old_leader, |address| *address == leader) {
             return Ok(leader);
@@ -77,7 +89,7 @@ async fn transfer_leadership(connection: &ConnectionArguments, address: Option<S
 /// --endpoint is any member. SIGTERM makes a leader do the same before it exits.
 #[derive(Args)]
 pub struct TransferArguments {
-    /// As `xalog mirrors` prints it [default: the follower with the latest log]
+    /// As `xalog members` prints it [default: a voter with the highest priority]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_member_address)]
     to: Option<String>,
     #[command(flatten)]
@@ -89,14 +101,123 @@ pub async fn run_transfer(TransferArguments { to, connection }: TransferArgument
     Ok(print_line(format_args!("{leader} is the leader"))?)
 }
 
+fn find_member<'a>(list: &'a MemberList, address: Option<&str>) -> Option<&'a MemberSummary> {
+    list.members.iter().find(|member| Some(&*member.address) == address)
+}
+
+/// Sends `request`, and waits until `old_address` is not listed and `new_address` keeps up.
+async fn change_members(
+    connection: &ConnectionArguments,
+    request: ControlRequest,
+    old_address: Option<&str>,
+    new_address: Option<&str>,
+) -> Result<()> {
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let (mut failure_timer, mut is_stored) = (FailureTimer::new(connection.timeout), false);
+    loop {
+        let next_request = if is_stored { ControlRequest::ListMembers(()) } else { request.clone() };
+        let (_, list) = call_leader(connection, next_request).await?;
+        let (old_member, new_member) = (find_member(&list, old_address), find_member(&list, new_address));
+        // A leader may fail before another member has learned of the request.
+        is_stored = match request {
+            ControlRequest::RemoveMember(_) => {
+                old_member.is_none_or(|member| member.role() == VotingRole::Leaving)
+            }
+            ControlRequest::AddVoter(_) => {
+                new_member.is_some_and(|member| member.role() != VotingRole::Learner)
+            }
+            _ => new_member.is_some(),
+        };
+        let is_behind = |member: &MemberSummary| {
+            matches!(member.phase(), MemberPhase::Unreachable | MemberPhase::CatchingUp)
+        };
+        if is_stored && old_member.is_none() && !new_member.is_some_and(is_behind) {
+            return Ok(());
+        }
+        if let Some(MemberSummary { address, lag_record_count, last_error, .. }) = new_member.or(old_member) {
+            spinner.set_message(format!("waiting for {address}, which is {lag_record_count} records behind"));
+            if let Some(reason) = last_error
+                && failure_timer.record_error()
+            {
+                let message =
+                    format!("the change has not ended yet, but the leader keeps trying; {address}: {reason}");
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Add a member to a group or a single node, and wait until it has caught up
+///
+/// --endpoint is any member. The store keeps serving. Afterwards add a voter's address to every other voter's
+/// --peer, for its next start: a disk from the time of a single node would otherwise serve alone.
+#[derive(Args)]
+pub struct AddArguments {
+    /// Where `xalog serve --peer` runs on an empty directory, or a learner that is to vote
+    #[arg(value_name = "HOST:PORT", value_parser = parse_member_address)]
+    address: String,
+    /// It copies the log, but never votes or leads, and no commit waits for it
+    #[arg(long)]
+    learner: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_add(AddArguments { address, learner, connection }: AddArguments) -> Result<()> {
+    let (request, role) = match learner {
+        true => (ControlRequest::AddLearner(address.clone()), "learner"),
+        false => (ControlRequest::AddVoter(address.clone()), "voter"),
+    };
+    change_members(&connection, request, None, Some(&address)).await?;
+    Ok(print_line(format_args!("{address} is a {role} and has caught up"))?)
+}
+
+/// Remove a member from a group
+///
+/// --endpoint is any member. Afterwards stop the removed one, empty its directory, and take its address out of --peer.
+#[derive(Args)]
+pub struct RemoveArguments {
+    /// As `xalog members` prints it; it may be down
+    #[arg(value_name = "HOST:PORT", value_parser = parse_member_address)]
+    address: String,
+    /// If the group cannot go on without it, make the member at --endpoint the only voter. Confirms that the removed
+    /// member is gone for good, and that the survivor's disk was not rolled back. Otherwise acknowledged commits may be lost
+    #[arg(long)]
+    accept_split_brain_risk: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_remove(
+    RemoveArguments { address, accept_split_brain_risk, connection }: RemoveArguments,
+) -> Result<()> {
+    let request = ControlRequest::RemoveMember(address.clone());
+    if accept_split_brain_risk {
+        let survivor = NodeLink::connect_to(
+            &connection,
+            require_one_address(&connection, "--accept-split-brain-risk")?,
+        )?;
+        let attempt = async || match list_members(&connection).await? {
+            (leader, list) if list.is_from_leader => {
+                NodeLink::connect_to(&connection, &leader)?.call(request.clone()).await
+            }
+            _ => survivor.call(ControlRequest::ForceRemoval(address.clone())).await,
+        };
+        retry_while_unavailable(&connection, attempt).await?;
+    }
+    change_members(&connection, request, Some(&address), None).await?;
+    Ok(print_line(format_args!("{address} is not a member"))?)
+}
+
 /// Replace a member of a group, and wait until the new one counts
 ///
-/// --endpoint is any other member. The group keeps serving, and the old member counts until the new one
+/// --endpoint is any member. The group keeps serving, and the old member counts until the new one
 /// has caught up. Afterwards stop the old member, and empty its directory. An empty directory at a
 /// member's own address needs no command.
 #[derive(Args)]
 pub struct ReplaceArguments {
-    /// As `xalog mirrors` prints it; it may be down
+    /// As `xalog members` prints it; it may be down
     #[arg(value_name = "OLD_HOST:PORT", value_parser = parse_member_address)]
     old_address: String,
     /// Where `xalog serve --peer` runs on an empty directory
@@ -108,43 +229,20 @@ pub struct ReplaceArguments {
 
 pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
-    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let (mut failure_timer, mut is_requested) = (FailureTimer::new(connection.timeout), false);
-    loop {
-        let (leader, members) = call_leader(&connection, Request::ListMirrors).await?;
-        let find_member = |address: &str| members.iter().find(|member| member.address == address);
-        match (find_member(&old_address), find_member(&new_address)) {
-            (None, Some(MirrorSummary { phase: MirrorPhase::Counting | MirrorPhase::Leading, .. })) => break,
-            _ if leader == old_address => drop(transfer_leadership(&connection, None).await?),
-            (old_member, Some(new_member)) if is_requested || old_member.is_none() => {
-                spinner.set_message(format!("catching up; {} records behind", new_member.lag_record_count));
-            }
-            // A new leader does not know of a replacement that had not finished.
-            _ => {
-                let (old_address, new_address) = (old_address.clone(), new_address.clone());
-                call_leader(&connection, Request::ReplaceMember { old_address, new_address }).await?;
-                is_requested = true;
-            }
-        }
-        let mut required_members = members.iter().filter(|member| member.address != old_address);
-        if let Some((address, reason)) =
-            required_members.find_map(|member| Some((&member.address, member.last_error.as_ref()?)))
-            && failure_timer.record_error()
-        {
-            let message =
-                format!("{new_address} cannot count yet, but the leader keeps trying; {address}: {reason}");
-            return Err(ExitStatus::Retryable.with_message(message));
-        }
-        spinner.tick();
-        sleep(POLL_INTERVAL).await;
-    }
-    spinner.finish_and_clear();
+    let replacement = Replacement { old_address: old_address.clone(), new_address: new_address.clone() };
+    change_members(
+        &connection,
+        ControlRequest::ReplaceMember(replacement),
+        Some(&old_address),
+        Some(&new_address),
+    )
+    .await?;
     Ok(print_line(format_args!("{new_address} is a member and counts; {old_address} is not a member"))?)
 }
 
 /// Let the restarted member at --endpoint count, although another member is gone for good
 ///
-/// A member cannot tell whether its disk was rolled back, so it normally waits for both others.
+/// A member cannot tell whether its disk was rolled back, so it normally waits for the other voters.
 #[derive(Args)]
 pub struct AdmitArguments {
     /// Confirms that this member's disk was not rolled back or restored. Otherwise acknowledged commits
@@ -156,6 +254,7 @@ pub struct AdmitArguments {
 }
 
 pub async fn run_admit(AdmitArguments { connection, .. }: AdmitArguments) -> Result<()> {
-    NodeLink::connect(&connection)?.call(Request::ForceAdmission).await?;
+    let address = require_one_address(&connection, "admit-member")?;
+    NodeLink::connect_to(&connection, address)?.call(ControlRequest::ForceAdmission(())).await?;
     Ok(print_line(format_args!("admitted {}", connection.endpoint))?)
 }

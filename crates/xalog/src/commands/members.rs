@@ -1,6 +1,6 @@
 //! Listing the members of a group, and what the commands that change them share.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -10,8 +10,9 @@ use tokio::time::{Instant, timeout};
 use xalog_client::{AdminClient, ClientOptions};
 use xalog_replication::{
     MirrorError,
+    control::{MemberList, MemberPhase},
     grpc::GrpcTransport,
-    protocol::{Link, MirrorPhase, MirrorSummary, Request, Transport},
+    protocol::{ControlRequest, Link, Transport},
 };
 
 use crate::{
@@ -22,6 +23,8 @@ use crate::{
 
 /// With a shorter timeout, the interval between two polls or two sessions would pass for a recovery.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(1);
+/// After the answer of a member that does not lead. A dead machine must not delay the result by the whole `--timeout`.
+const LEADER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Keeps the host's name, which the store records and a TLS certificate must match.
 pub fn parse_member_address(text: &str) -> Result<String, String> {
@@ -34,7 +37,7 @@ pub fn parse_member_address(text: &str) -> Result<String, String> {
 
 pub(super) struct NodeLink {
     link: Link,
-    pub endpoint: String,
+    endpoint: String,
     timeout: Duration,
     /// Set with `--store-id`. An address may be another store's even if the endpoint's others are not.
     pinned_client: Option<AdminClient>,
@@ -49,11 +52,7 @@ impl NodeLink {
         Ok(Self { link, endpoint: endpoint.into(), timeout: connection.timeout, pinned_client })
     }
 
-    pub fn connect(connection: &ConnectionArguments) -> Result<Self> {
-        Self::connect_to(connection, &connection.endpoint)
-    }
-
-    pub async fn call(&self, request: Request) -> Result<Vec<MirrorSummary>> {
+    pub async fn call(&self, request: ControlRequest) -> Result<MemberList> {
         let Self { link, endpoint, timeout: limit, pinned_client } = self;
         // The replication service has no store ID of its own.
         if let Some(client) = pinned_client {
@@ -62,7 +61,7 @@ impl NodeLink {
                 false => anyhow::Error::from(error),
             })?;
         }
-        let result = timeout(*limit, link.call_for_mirrors(request)).await;
+        let result = timeout(*limit, link.run_command(request)).await;
         let result = result.map_err(|_| {
             ExitStatus::OutcomeUnknown.with_message(format!("{endpoint} did not answer within {limit:?}"))
         })?;
@@ -78,42 +77,61 @@ pub async fn check_store_id(connection: &ConnectionArguments) -> Result<()> {
     Ok(())
 }
 
-fn format_phase(phase: MirrorPhase) -> &'static str {
+/// For a command that concerns one member.
+pub(super) fn require_one_address<'a>(connection: &'a ConnectionArguments, flag: &str) -> Result<&'a str> {
+    let endpoint = &connection.endpoint;
+    if xalog_client::split_endpoint(endpoint).count() > 1 {
+        let message = format!("--endpoint is {endpoint}, but {flag} needs the address of one member");
+        return Err(ExitStatus::InvalidArgument.with_message(message));
+    }
+    Ok(endpoint)
+}
+
+fn format_phase(phase: MemberPhase) -> &'static str {
     match phase {
-        MirrorPhase::Awaited => "awaited",
-        MirrorPhase::Unreachable => "unreachable",
-        MirrorPhase::CatchingUp => "catching_up",
-        MirrorPhase::Counting => "counting",
-        MirrorPhase::Dropping => "dropping",
-        MirrorPhase::Leading => "leading",
-        MirrorPhase::Starting => "starting",
+        MemberPhase::Unreachable => "unreachable",
+        MemberPhase::CatchingUp => "catching_up",
+        MemberPhase::Following => "following",
+        MemberPhase::Counting => "counting",
+        MemberPhase::Leading => "leading",
     }
 }
 
-/// Asks every address of `endpoint`, and returns the first list that has entries. A joining member may fail.
-pub(super) async fn list_mirrors(
-    connection: &ConnectionArguments,
-    endpoint: &str,
-) -> Result<Vec<MirrorSummary>> {
-    let ask_node =
-        async |address: &str| NodeLink::connect_to(connection, address)?.call(Request::ListMirrors).await;
-    let mut answers = FuturesUnordered::from_iter(xalog_client::split_endpoint(endpoint).map(ask_node));
-    let mut fallback = None;
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Ok(mirrors) if !mirrors.is_empty() => return Ok(mirrors),
-            Err(_) if fallback.is_some() => {}
-            answer => fallback = Some(answer),
+pub(super) fn find_leader(list: &MemberList) -> Option<&str> {
+    list.members.iter().find(|member| member.phase() == MemberPhase::Leading).map(|member| &*member.address)
+}
+
+/// Asks every address of `--endpoint`, and the leaders that they name. Returns the leader's address and list, or another
+/// member's if no leader answers.
+pub(super) async fn list_members(connection: &ConnectionArguments) -> Result<(String, MemberList)> {
+    let ask_member = async |address: String| {
+        let list = NodeLink::connect_to(connection, &address)?.call(ControlRequest::ListMembers(())).await?;
+        anyhow::Ok((address, list))
+    };
+    let mut addresses =
+        BTreeSet::from_iter(xalog_client::split_endpoint(&connection.endpoint).map(String::from));
+    let mut answers = FuturesUnordered::from_iter(addresses.iter().cloned().map(ask_member));
+    let (mut lists, mut errors) = (Vec::new(), Vec::new());
+    loop {
+        let answer_timeout = if lists.is_empty() { Duration::MAX } else { LEADER_ANSWER_TIMEOUT };
+        match timeout(answer_timeout, answers.next()).await.ok().flatten() {
+            None => break,
+            Some(Err(error)) => errors.push(error),
+            Some(Ok((address, list))) if list.is_from_leader => return Ok((address, list)),
+            Some(Ok((address, list))) => {
+                let new_leader =
+                    find_leader(&list).map(String::from).filter(|leader| addresses.insert(leader.clone()));
+                answers.extend(new_leader.map(ask_member));
+                lists.push((address, list));
+            }
         }
     }
-    fallback.expect("split_endpoint returns at least one address")
+    lists.into_iter().max_by_key(|(_, list)| list.members.len()).ok_or_else(|| errors.swap_remove(0))
 }
 
-pub(super) fn find_leader(members: &[MirrorSummary]) -> Option<&str> {
-    members.iter().find(|member| member.phase == MirrorPhase::Leading).map(|member| &*member.address)
-}
-
-/// List the members of a group
+/// List the members of a group, as its leader sees them
+///
+/// If no leader answers, it prints another member's view, and the exit status is 5.
 #[derive(Args)]
 pub struct ListArguments {
     /// Print one JSON object for each member
@@ -124,30 +142,32 @@ pub struct ListArguments {
 }
 
 pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
+    let (source_address, MemberList { members, is_from_leader }) = list_members(&connection).await?;
     let mut rows = Vec::new();
-    let mut mirrors = list_mirrors(&connection, &connection.endpoint).await?;
-    // Only the leader knows why a member does not count.
-    if let Some(leader) = find_leader(&mirrors)
-        && let Ok(members) = list_mirrors(&connection, leader).await
-    {
-        mirrors = members;
-    }
-    for mirror in mirrors {
-        let MirrorSummary { address, phase, lag_record_count, last_error } = mirror;
-        let state = format_phase(phase);
+    for member in members {
+        let (role, state) = (format!("{:?}", member.role()).to_lowercase(), format_phase(member.phase()));
+        let (address, lag_record_count, error) = (member.address, member.lag_record_count, member.last_error);
         if json {
             print_line(
-                json!({ "address": address, "state": state, "lag_records": lag_record_count, "error": last_error }),
+                json!({ "address": address, "role": role, "state": state, "lag_records": lag_record_count, "error": error }),
             )?;
         }
-        let error = escape_bytes(last_error.unwrap_or_default().as_bytes());
-        rows.push([address, state.into(), lag_record_count.to_string(), error]);
+        let [address, error] = [address, error.unwrap_or_default()].map(|text| escape_bytes(text.as_bytes()));
+        rows.push([address, state.into(), lag_record_count.to_string(), role, error]);
     }
-    match (json, rows.is_empty()) {
-        (true, _) => Ok(()),
-        (false, true) => Ok(print_line("no mirrors")?),
-        (false, false) => Ok(print_table(["MIRROR", "STATE", "LAG", "ERROR"], &rows)?),
+    if !json && !rows.is_empty() {
+        print_table(["MEMBER", "STATE", "LAG", "ROLE", "ERROR"], &rows)?;
     }
+    let message = match (is_from_leader, rows.is_empty()) {
+        (true, _) => return Ok(()),
+        (false, true) => {
+            format!("{source_address} is starting or has not joined its group; ask another member")
+        }
+        (false, false) => {
+            format!("no leader answers, so this is the view of {source_address}, which may be cut off")
+        }
+    };
+    Err(ExitStatus::Retryable.with_message(message))
 }
 
 /// Limits the wait for a copy that keeps failing, but not for a large one. A failed session starts again at once, and its

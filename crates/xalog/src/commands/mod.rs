@@ -55,7 +55,10 @@ pub enum Command {
     /// Clean the log now, which frees the space of overwritten and deleted rows
     Clean(maintenance::CleanArguments),
     Resolve(resolve::Arguments),
-    Mirrors(members::ListArguments),
+    #[command(alias = "mirrors")]
+    Members(members::ListArguments),
+    AddMember(group::AddArguments),
+    RemoveMember(group::RemoveArguments),
     TransferLeadership(group::TransferArguments),
     ReplaceMember(group::ReplaceArguments),
     AdmitMember(group::AdmitArguments),
@@ -93,7 +96,9 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
-            Self::Mirrors(arguments) => block_on(members::run_list(arguments)),
+            Self::Members(arguments) => block_on(members::run_list(arguments)),
+            Self::AddMember(arguments) => block_on(group::run_add(arguments)),
+            Self::RemoveMember(arguments) => block_on(group::run_remove(arguments)),
             Self::TransferLeadership(arguments) => block_on(group::run_transfer(arguments)),
             Self::ReplaceMember(arguments) => block_on(group::run_replace(arguments)),
             Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),

@@ -5,10 +5,7 @@ use clap::Args;
 use xalog_client::{ClientOptions, Role};
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
-use xalog_replication::{
-    group::{MEMBER_COUNT, VM_CLOCK_PATH},
-    grpc::GrpcTransport,
-};
+use xalog_replication::{control::MAX_VOTER_COUNT, group::VM_CLOCK_PATH, grpc::GrpcTransport};
 use xalog_server::{GroupOptions, ServerOptions, run_server};
 
 use super::{
@@ -40,15 +37,17 @@ pub struct Arguments {
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
     listen: ListenAddress,
-    /// Another member of a group of three that elects its leader; pass both. Run `xalog init` on one member
-    /// only. The group remembers its members until `xalog replace-member`
+    /// The other voters of a group that elects its leader; pass all of them, at most four. Run `xalog init` on one
+    /// member only. The group remembers its members; see `xalog add-member`
     #[arg(long = "peer", env = "XALOG_PEER", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(value_parser = parse_member_address)]
     peers: Vec<String>,
     /// The address at which peers and clients reach this member [default: --listen]
     #[arg(long, env = "XALOG_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_member_address)]
-    #[arg(requires = "peers")]
     advertise: Option<String>,
+    /// The leadership moves to the voter with the highest value that keeps up
+    #[arg(long, env = "XALOG_LEADER_PRIORITY", value_name = "NUMBER", default_value_t = 0)]
+    leader_priority: u32,
     /// The VMClock device, from which a member learns that its machine was restored from a memory snapshot
     #[arg(long, hide = true, default_value = VM_CLOCK_PATH)]
     vm_clock: PathBuf,
@@ -92,29 +91,30 @@ pub struct Arguments {
     daemon: DaemonArguments,
 }
 
-/// Returns `None` without `--peer`.
-fn find_own_address(
-    Arguments { listen, peers, advertise, .. }: &Arguments,
-) -> Result<Option<String>, String> {
-    if peers.is_empty() {
-        return Ok(None);
-    }
+fn build_group_options(arguments: &Arguments) -> Result<GroupOptions, String> {
+    let Arguments { listen, peers, advertise, leader_priority, vm_clock, .. } = arguments;
     let own_address = advertise.as_ref().unwrap_or(&listen.text);
-    if own_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
-        || own_address.ends_with(":0")
-    {
+    let is_wildcard = own_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
+        || own_address.ends_with(":0");
+    if is_wildcard && !peers.is_empty() {
         return Err(format!(
             "peers cannot connect to {own_address}; pass this member's address as --advertise"
         ));
     }
-    if peers.len() >= MEMBER_COUNT
+    if peers.len() >= MAX_VOTER_COUNT
         || BTreeSet::from_iter(peers.iter().chain([own_address])).len() != peers.len() + 1
     {
+        let max_count = MAX_VOTER_COUNT - 1;
         return Err(format!(
-            "--peer is {peers:?}; expected one or two different addresses other than {own_address}"
+            "--peer is {peers:?}; expected at most {max_count} different addresses other than {own_address}"
         ));
     }
-    Ok(Some(own_address.clone()))
+    Ok(GroupOptions {
+        own_address: (!is_wildcard).then(|| own_address.clone()),
+        peer_addresses: peers.clone(),
+        leader_priority: *leader_priority,
+        vm_clock_path: Some(vm_clock.clone()),
+    })
 }
 
 fn parse_segment_size(text: &str) -> Result<u64, String> {
@@ -166,14 +166,10 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         metrics_address,
         tls: tls.clone(),
         expected_store_id: arguments.store_id.map(StoreId),
-        mirror_addresses: arguments.peers.clone(),
-        group: GroupOptions {
-            own_address: find_own_address(arguments)
-                .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
-            vm_clock_path: Some(arguments.vm_clock.clone()),
-        },
+        group: build_group_options(arguments)
+            .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
         // Whatever answers at a member's address gets the log, and confirms commits.
-        mirror_transport: GrpcTransport(ClientOptions {
+        peer_transport: GrpcTransport(ClientOptions {
             tls_context: tls.map(|tls| tls.with_server_role(Role::Peer)),
             ..ClientOptions::default()
         }),

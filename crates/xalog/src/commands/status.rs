@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
 use xalog_proto::{NodeState, NodeStatus};
 
-use super::fleet_backup::check_restored_cuts;
+use super::{fleet_backup::check_restored_cuts, members::require_one_address};
 use crate::{
     arguments::{ConnectionArguments, parse_store_id, split_endpoint_list},
     exit_status::{self, ExitStatus},
@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Let a restored fleet vote although this store is lost or not from its cut, which splits its transactions
     #[arg(long, value_name = "HEX", value_delimiter = ',', value_parser = parse_store_id)]
     waive_store: Vec<[u8; 16]>,
+    /// Exit with 0 only if the group would keep serving without the one member at --endpoint
+    #[arg(long, conflicts_with = "json")]
+    safe_to_stop: bool,
     /// Print a JSON array with every metric of each node
     #[arg(long)]
     json: bool,
@@ -76,7 +79,7 @@ fn list_notes(status: &NodeStatus) -> String {
         ("storage_full", "storage is full".into()),
         (
             "failing_mirrors",
-            format!("failing mirrors: {} (see `xalog mirrors`)", get_value("failing_mirrors")),
+            format!("failing mirrors: {} (see `xalog members`)", get_value("failing_mirrors")),
         ),
         ("throttled", "throttled".into()),
         ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),
@@ -193,9 +196,22 @@ async fn query_members(
     Ok((addresses, results))
 }
 
+async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<()> {
+    let address = require_one_address(connection, "--safe-to-stop")?;
+    let reason = connection.create_admin_client()?.get_status().await?.stop_objection;
+    if !reason.is_empty() {
+        let reason = escape_bytes(reason.as_bytes());
+        return Err(ExitStatus::Retryable.with_message(format!("{address} is not safe to stop: {reason}")));
+    }
+    Ok(print_line(format_args!("{address} is safe to stop"))?)
+}
+
 pub async fn run(
-    Arguments { mut endpoints, waive_store, json, connection }: Arguments,
+    Arguments { mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
+    if safe_to_stop {
+        return check_safe_to_stop(&connection).await;
+    }
     endpoints = split_endpoint_list(&endpoints);
     if endpoints.is_empty() {
         endpoints = connection.endpoint.split(',').map(String::from).collect();

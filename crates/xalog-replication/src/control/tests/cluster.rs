@@ -298,7 +298,9 @@ impl Cluster {
             }
             // The driver drops the write of a leadership that has ended.
             Task::Write(stored) if process.machine.pending_state.as_ref() != Some(&stored) => return,
-            Task::Write(_) if self.random.random_bool(self.fault_probability) => Event::StoreFailed,
+            Task::Write(stored) if self.random.random_bool(self.fault_probability) => {
+                Event::StoreFailed(stored)
+            }
             Task::Write(stored) => {
                 disk.stored = stored.clone();
                 Event::StateStored { stored, log: process.is_follower_open.then(|| disk.describe_log()) }

@@ -96,6 +96,8 @@ pub struct EngineOptions {
     pub sync_interval: Duration,
     /// The incarnation that the mirrors have promised to follow. `xalog-replication` sets it.
     pub incarnation: Option<u64>,
+    /// In its place, for a sole voter with a state file: its promise, which the log's own choice must exceed.
+    pub promised_epoch: Option<u64>,
     /// The last record that the log had when it was compared with its other copies. `xalog-replication` sets it.
     pub agreed_sequence: u64,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
@@ -125,6 +127,7 @@ impl Default for EngineOptions {
             syncs_inline: false,
             sync_interval: Duration::ZERO,
             incarnation: None,
+            promised_epoch: None,
             agreed_sequence: 0,
             has_mirrors: false,
             trusts_rollbacks: false,

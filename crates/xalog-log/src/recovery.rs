@@ -276,8 +276,13 @@ impl RecoveringLog {
     /// Cuts off a torn tail, and starts a new incarnation after the last [`Self::replay`]. The
     /// incarnation is durable when this returns.
     pub fn start(self) -> Result<Log, LogError> {
+        self.start_after(0)
+    }
+
+    /// [`Self::start`], with an incarnation ID whose counter also exceeds that of `epoch`.
+    pub fn start_after(self, epoch: u64) -> Result<Log, LogError> {
         let random = self.directory.environment.scheduler.generate_random();
-        let floor = self.directory.get_manifest().get_incarnation_floor();
+        let floor = self.directory.get_manifest().get_incarnation_floor().max(epoch);
         self.start_incarnation(Incarnation::generate_id(floor, random))
     }
 

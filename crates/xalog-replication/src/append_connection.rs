@@ -181,7 +181,7 @@ impl SharedConnection {
 }
 
 fn convert_error(error: io::Error) -> MirrorError {
-    MirrorError::Unreachable(format!("the connection for appends failed: {error}"))
+    MirrorError::Unreachable(format!("the connection failed: {error}"))
 }
 
 pub(crate) async fn open_stream(

@@ -23,7 +23,7 @@ pub use self::{
     leader::{FollowerPlan, ReplicationPlan, Successor},
     leader_health::LogPhase,
     membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
-    messages::{Heartbeat, MemberRole, StoredState, Tip},
+    messages::{Heartbeat, MemberRole, RecordId, StoredState, Tip},
     report::{LeaderHint, MemberList, MemberPhase, MemberReport, MemberSummary, VotingRole},
 };
 use self::{
@@ -59,8 +59,7 @@ impl Config {
         for address in &self.peer_addresses {
             if membership.find_by_address(address).is_none() {
                 // The leader replaces it with that of the directory which answers.
-                let placeholder_id =
-                    (1..).find(|id| !membership.contains_id(*id)).expect("few IDs are in use");
+                let placeholder_id = self.process_id.wrapping_add(membership.members.len() as u64);
                 membership.members.push(Member::new(address, placeholder_id, MemberKind::Joining));
             }
         }
@@ -72,6 +71,8 @@ impl Config {
 pub struct LogReport {
     /// `None` if the log is missing, damaged or without a batch.
     pub tip: Option<Tip>,
+    /// Of a damaged log: the last record that its headers show as acknowledged.
+    pub lost_record: Option<RecordId>,
     /// A new epoch must exceed it.
     pub epoch_floor: u64,
     /// `None` without a manifest.
@@ -97,11 +98,11 @@ pub enum Event {
     Tick,
     /// The reply is [`Machine::create_heartbeat`] after the step.
     HeartbeatReceived(Heartbeat),
-    /// `reply` is `None` if the call with the heartbeat of `serial_number` has failed.
+    /// Ends the call with the heartbeat of `serial_number`.
     HeartbeatAnswered {
         address: String,
         serial_number: u64,
-        reply: Option<Heartbeat>,
+        reply: Result<Heartbeat, String>,
     },
     /// At the start, and after each leadership. `has_synced_tip` says that the log has lost nothing of the last one.
     FollowerOpened {
@@ -363,6 +364,7 @@ impl Machine {
             role: self.get_role().into(),
             is_admitted: self.is_admitted,
             tip: self.log.tip,
+            lost_record: self.log.lost_record,
             timeline_id: self.log.timeline_id,
             grants_pre_vote: self.grants_pre_vote(),
             requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),

@@ -13,11 +13,10 @@ use xalog_log::{IoAction, LogError, LogTip, Manifest};
 use xalog_platform::Environment;
 
 use crate::{
-    control::{LogReport, StoredState},
+    control::{LogReport, RecordId, StoredState},
     error::{MirrorError, Result, fail},
     exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
-    operator::check_cut_resolved,
     protocol::{Call, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
     space_guard::SpaceGuard,
@@ -29,7 +28,10 @@ impl LogReport {
     pub(crate) fn new(tip: Option<LogTip>, manifest: Option<&Manifest>) -> Self {
         Self {
             tip: tip.map(Into::into),
-            epoch_floor: manifest.map_or(0, Manifest::get_incarnation_floor),
+            epoch_floor: manifest
+                .map_or(0, Manifest::get_incarnation_floor)
+                .max(tip.map_or(0, |tip| tip.incarnation)),
+            lost_record: None,
             timeline_id: manifest.map(|manifest| manifest.timelines.get_current_id()),
         }
     }
@@ -56,6 +58,8 @@ pub struct Follower {
     failure: SetOnce<MirrorError>,
     space_guard: SpaceGuard,
     process_id: u64,
+    /// See [`LogReport::lost_record`].
+    lost_record: Option<RecordId>,
     reserve: FollowerReserve,
 }
 
@@ -69,14 +73,24 @@ impl Follower {
     ) -> Result<Arc<Self>> {
         let reserve = FollowerReserve::new(environment, data_directory, true);
         let replica = Replica::create(&reserve.environment, data_directory)?;
-        check_cut_resolved(&replica)?;
         damage.into_iter().for_each(|error| replica.report_damage(error));
+        let mut lost_record = None;
         if let Some(error) = replica.get_damage() {
+            let header = replica.create_scanner().find_last_settled_header()?;
+            lost_record = header
+                .map(|header| RecordId { epoch: header.incarnation, sequence: header.first_sequence - 1 });
             tracing::error!(%error, "the copy is damaged, and does not count until the leader has repaired it");
         }
         let (space_guard, failure) = (SpaceGuard::new(&replica), SetOnce::new());
-        let follower =
-            Arc::new(Self { replica, promise: RwLock::default(), failure, space_guard, process_id, reserve });
+        let follower = Arc::new(Self {
+            replica,
+            promise: RwLock::default(),
+            failure,
+            space_guard,
+            process_id,
+            lost_record,
+            reserve,
+        });
         follower.refill_reserve(None).map(|()| follower)
     }
 
@@ -104,7 +118,8 @@ impl Follower {
 
     /// Blocks while an append or an installation runs.
     pub fn describe_log(&self) -> LogReport {
-        LogReport::new(self.replica.get_tip(), self.replica.get_manifest().as_deref())
+        let log = LogReport::new(self.replica.get_tip(), self.replica.get_manifest().as_deref());
+        LogReport { lost_record: self.lost_record.filter(|_| log.tip.is_none()), ..log }
     }
 
     fn refill_reserve(&self, length: Option<u64>) -> Result<()> {

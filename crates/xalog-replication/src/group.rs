@@ -16,7 +16,10 @@ use std::{
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
 pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
 use xalog_log::{LogError, SegmentId, StoreId};
 use xalog_platform::Environment;
@@ -30,7 +33,7 @@ use crate::{
     open_store::OpenStore,
     protocol::{Call, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport},
     transfer::TransferProgress,
-    tuning::STARTUP_WAIT_TIMEOUT,
+    tuning::{HEARTBEAT_INTERVAL, STARTUP_WAIT_TIMEOUT},
 };
 
 #[derive(Clone, Default)]
@@ -103,7 +106,23 @@ impl GroupMember {
             failure: SetOnce::new(),
         });
         member.transport.spawn_for_election(Box::pin(member.clone().run_ticks()));
+        member.transport.spawn(Box::pin(member.clone().log_obstacles()));
         member
+    }
+
+    /// Logs each new reason for which another member makes no progress.
+    async fn log_obstacles(self: Arc<Self>) {
+        let mut logged_obstacles = BTreeSet::new();
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let members = self.machine.lock().list_members().members.into_iter();
+            let obstacles =
+                BTreeSet::from_iter(members.filter_map(|member| Some((member.address, member.last_error?))));
+            for (address, error) in obstacles.difference(&logged_obstacles) {
+                tracing::warn!(address, error, "cannot use a member");
+            }
+            logged_obstacles = obstacles;
+        }
     }
 
     fn report_event(self: &Arc<Self>, event: Event) {

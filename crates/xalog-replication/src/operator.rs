@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use xalog_engine::use_reserve;
-use xalog_log::{Cut, REPLICATED_PROPERTY, StoreId};
+use xalog_log::{Cut, Manifest, REPLICATED_PROPERTY, StoreId};
 use xalog_platform::Environment;
 
 use crate::{
@@ -44,9 +44,8 @@ pub fn open_in_role(
 }
 
 /// Fails for a copy that lacks the decisions of its cut. Neither an accepted loss nor a member can supply them.
-pub(crate) fn check_cut_resolved(replica: &Replica) -> Result<()> {
-    if replica.get_manifest().is_some_and(|manifest| manifest.timelines.unfinished_cut.is_some()) {
-        let directory = &replica.files.data_directory;
+pub(crate) fn check_cut_resolved(manifest: Option<&Manifest>, directory: &Path) -> Result<()> {
+    if manifest.is_some_and(|manifest| manifest.timelines.unfinished_cut.is_some()) {
         fail!(Refused, "{directory:?} is part of an unfinished fleet restore; run `xalog restore` again");
     }
     Ok(())
@@ -70,7 +69,7 @@ pub fn start_timeline(
     }
     let (directory, tip) = replica.require_log()?;
     if cut.is_none() {
-        check_cut_resolved(&replica)?;
+        check_cut_resolved(Some(&directory.get_manifest()), data_directory)?;
     }
     directory.start_timeline(tip.sequence, cut)?;
     if state.is_some() {

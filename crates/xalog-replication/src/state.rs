@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME, ownership::REPLICA_COPY_FILE_NAME};
-use xalog_log::{IoAction, IoContext, LogError, metadata_file};
+use xalog_log::{IoAction, IoContext, LogError, Manifest, metadata_file};
 use xalog_platform::Environment;
 
 use crate::control::{Membership, StoredState};
@@ -72,6 +72,16 @@ impl ReplicaState {
         let membership =
             if role == Role::Node { Membership::from_sole_voter(id) } else { Membership::default() };
         Self { role, stored: StoredState { id, membership, ..StoredState::default() } }
+    }
+
+    /// Of a single node without state files. Its ID follows from its manifest, so that a later group recognizes an image
+    /// from that time as the old disk of a member.
+    pub(crate) fn from_manifest(manifest: &Manifest) -> Self {
+        let id = u128::from_le_bytes(manifest.store_id.0) as u64 ^ manifest.timelines.get_current_id();
+        Self {
+            role: Role::Node,
+            stored: StoredState { id, membership: Membership::from_sole_voter(id), ..StoredState::default() },
+        }
     }
 
     fn read_file(environment: &Environment, path: &Path) -> Result<Option<Self>, LogError> {

@@ -254,7 +254,7 @@ async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
         let [old_address, new_address] = [old, new].map(|index| group.members[index].get_endpoint());
         group
             .run_command(2, &["replace-member", "127.0.0.1:1", &new_address])
-            .assert_failure(4, "not a follower");
+            .assert_failure(4, "not a member");
         group.run_command(2, &["replace-member", &old_address, &new_address]).assert_success();
         [0, 1].iter().for_each(|index| group.members[*index].kill().unwrap());
     }
@@ -390,17 +390,13 @@ async fn a_node_that_is_becoming_a_group_lists_its_peers_while_one_is_paused() {
     let mut group = TestGroup::create(3);
     group.members[1..].iter_mut().for_each(|member| member.start().unwrap());
     group.members[1].pause().unwrap();
-    let mut node = group.members.remove(0);
-    let endpoint = node.get_endpoint();
-    // `start` returns only once the node awaits the peer.
-    let startup = tokio::task::spawn_blocking(move || node.start().map(|()| node));
+    group.members[0].start().unwrap();
+    let address = group.members[1].get_endpoint();
+    let is_awaited = |line: &str| line.starts_with(&address) && line.contains("every address of --peer");
     wait_until("the paused peer is awaited", async || {
-        let listing = run_xalog(&["mirrors", "--endpoint", &endpoint]).stdout;
-        assert_ne!(listing, "no mirrors\n");
-        listing.contains("awaited")
+        group.run_command(0, &["members"]).stdout.lines().any(is_awaited)
     })
     .await;
-    startup.await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -172,7 +172,7 @@ pub(crate) fn recover_node(
         log.require_records(required_sequence);
         let source = if must_rebuild { StateSource::WholeLog } else { StateSource::Checkpoint(replays) };
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
-        if options.incarnation.is_none() {
+        if options.incarnation.or(options.promised_epoch).is_none() {
             // The check has found no replica file, which every copy of a store keeps for good.
             log.get_directory().infer_creation_version()?;
         }
@@ -251,7 +251,7 @@ fn assemble_node(
     log.get_directory().set_free_space_floor(needs.get_spare_segment_floor());
     let log = match options.incarnation {
         Some(incarnation) => log.start_incarnation(incarnation)?,
-        None => log.start()?,
+        None => log.start_after(options.promised_epoch.unwrap_or(0))?,
     };
     // The cache is still empty, so the memtable may take half of its memory.
     let memtable_bytes =

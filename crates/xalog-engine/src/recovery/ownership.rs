@@ -66,7 +66,7 @@ pub(crate) fn check_standalone(
     let names =
         environment.file_system.list_directory(log_directory).with_path(IoAction::List, log_directory)?;
     let is_replica_file = |name: &String| name == REPLICA_FILE_NAME || name == REPLICA_COPY_FILE_NAME;
-    if options.incarnation.is_none() && names.iter().any(is_replica_file) {
+    if options.incarnation.or(options.promised_epoch).is_none() && names.iter().any(is_replica_file) {
         let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
         return Err(LogError::Superseded(message));
     }

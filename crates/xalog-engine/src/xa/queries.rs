@@ -156,7 +156,9 @@ impl Node {
             }
             // Another copy has just confirmed this history. A single node has no such evidence: it may be
             // the disk that the restored copy has replaced.
-            if self.log.get_replicator().is_some() && origin == PointOrigin::Descendant {
+            if self.log.get_replicator().is_some_and(|replicator| replicator.has_members())
+                && origin == PointOrigin::Descendant
+            {
                 let message = format!(
                     "store {store_id}: {reason}; that client has used a copy of the store that was restored \
                      with an accepted loss of data"

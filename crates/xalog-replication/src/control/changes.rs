@@ -7,6 +7,8 @@ use super::{
 };
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
+const TWO_HISTORIES_ADVICE: &str = "see \"Two histories of one store\" in docs/runbook.md";
+
 impl Machine {
     pub(super) fn change_membership(&mut self) {
         let current = &self.stored.membership;
@@ -108,10 +110,10 @@ impl Machine {
             && own_id != id
         {
             Some(format!(
-                "it is on timeline {id:016x}, not on timeline {own_id:016x}; move its directory aside"
+                "it is on timeline {id:016x}, not on timeline {own_id:016x}; {TWO_HISTORIES_ADVICE}"
             ))
         } else if membership.version != Version::default() && !has_common_member {
-            Some("it belongs to another group of this store; see \"Two histories of one store\" in docs/runbook.md".into())
+            Some(format!("it belongs to another group of this store; {TWO_HISTORIES_ADVICE}"))
         } else {
             None
         }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use xalog_log::{Incarnation, get_epoch_counter};
 
 use super::{
-    Action, Heartbeat, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, StoredState, membership::Vote,
+    Action, Heartbeat, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, RecordId, StoredState, Tip,
+    membership::Vote,
 };
 use crate::tuning::{
     CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, MAX_UNOBSERVED_TICKS,
@@ -87,7 +88,10 @@ impl Machine {
     /// `SOLE_VOTER_PEERS`: returns why the peer at `address` keeps this sole voter, whose disk may be old, from leading.
     pub(super) fn find_peer_objection(&self, address: &str) -> Option<String> {
         let Some(peer) = self.peers.find_responsive_at(address) else {
-            return Some("a sole voter starts only once every address of --peer answers".into());
+            return Some(format!(
+                "a sole voter starts only once every address of --peer answers; {}",
+                self.peers.describe_silence(address)
+            ));
         };
         let is_listed = self.stored.membership.contains_id(peer.stored.id);
         let objection = self.find_foreign_history(peer).filter(|_| !is_listed);
@@ -96,6 +100,12 @@ impl Machine {
         objection.or_else(|| {
             is_later.then(|| "it has a later state than the sole voter, whose disk may be old".into())
         })
+    }
+
+    /// Whether no intact log has `record`. Then two disks have lost data, and an election would overwrite the damaged one.
+    pub(super) fn is_record_missing(&self, record: Option<RecordId>) -> bool {
+        let latest_tip = self.list_responsive_peers().map(|peer| peer.tip).fold(self.log.tip, Ord::max);
+        record > latest_tip.map(|Tip { epoch, sequence, .. }| RecordId { epoch, sequence })
     }
 
     fn may_campaign(&self) -> bool {
@@ -107,6 +117,11 @@ impl Machine {
                     .peer_addresses
                     .iter()
                     .all(|address| self.find_peer_objection(address).is_none());
+        }
+        if self.is_record_missing(
+            self.list_responsive_peers().map(|peer| peer.lost_record).fold(self.log.lost_record, Ord::max),
+        ) {
+            return false;
         }
         // A leader must remain a voter. The only voter of a side has no witness, so no other leader could readmit it.
         membership.is_stable_voter(*id)

@@ -57,6 +57,14 @@ pub struct Tip {
     pub sequence: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct RecordId {
+    #[prost(fixed64, tag = 1)]
+    pub epoch: u64,
+    #[prost(uint64, tag = 2)]
+    pub sequence: u64,
+}
+
 impl From<LogTip> for Tip {
     fn from(LogTip { incarnation, last_batch, sequence, .. }: LogTip) -> Self {
         Self {
@@ -137,6 +145,9 @@ pub struct Heartbeat {
     pub min_format: u32,
     #[prost(uint32, tag = 18)]
     pub max_format: u32,
+    /// See [`super::LogReport::lost_record`].
+    #[prost(message, optional, tag = 19)]
+    pub lost_record: Option<RecordId>,
 }
 
 impl Heartbeat {

@@ -13,12 +13,14 @@ struct Peer {
     answered_serial_number: u64,
     /// Since the last reply, which shows that both directions of the link work.
     silent_tick_count: u32,
-    has_answered_last_call: bool,
+    /// Of the last call that has ended.
+    call_result: Option<Result<(), String>>,
 }
 
 impl Peer {
     fn get_responsive_heartbeat(&self) -> Option<&Heartbeat> {
-        let is_responsive = self.has_answered_last_call && self.silent_tick_count < ELECTION_TIMEOUT_TICKS;
+        let is_responsive =
+            self.call_result == Some(Ok(())) && self.silent_tick_count < ELECTION_TIMEOUT_TICKS;
         self.heartbeat.as_ref().filter(|_| is_responsive)
     }
 
@@ -68,14 +70,20 @@ impl Peers {
         &mut self,
         address: &str,
         serial_number: u64,
-        reply: Option<Heartbeat>,
+        reply: Result<Heartbeat, String>,
     ) -> Option<Heartbeat> {
         let peer = self.0.get_mut(address).filter(|peer| serial_number > peer.answered_serial_number)?;
-        let reply = reply.filter(|reply| reply.stored.id != 0);
-        peer.has_answered_last_call = reply.is_some();
-        let latest = peer.record_heartbeat(reply?);
+        let reply = reply
+            .and_then(|reply| if reply.stored.id == 0 { Err("it is starting".into()) } else { Ok(reply) });
+        peer.call_result = Some(reply.as_ref().map(drop).map_err(String::clone));
+        let latest = peer.record_heartbeat(reply.ok()?);
         (peer.answered_serial_number, peer.silent_tick_count) = (serial_number, 0);
         Some(latest)
+    }
+
+    pub fn describe_silence(&self, address: &str) -> String {
+        let error = self.0.get(address).and_then(|peer| peer.call_result.clone()?.err());
+        error.unwrap_or_else(|| "it does not answer".into())
     }
 
     /// Of whichever directory answers at `address`.

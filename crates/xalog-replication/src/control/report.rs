@@ -142,20 +142,29 @@ impl Machine {
     /// Returns why `member`, whose latest heartbeat is `peer` if it answers, makes no progress.
     fn find_obstacle(&self, member: &Member, peer: Option<&Heartbeat>) -> Option<String> {
         let membership = &self.stored.membership;
-        if !self.is_leader() {
-            let is_awaited =
-                self.stored.is_sole_voter() && self.config.peer_addresses.contains(&member.address);
-            return self.find_peer_objection(&member.address).filter(|_| is_awaited);
+        if !self.is_leader()
+            && self.stored.is_sole_voter()
+            && self.config.peer_addresses.contains(&member.address)
+        {
+            return self.find_peer_objection(&member.address);
         }
         let Some(peer) = peer else {
             return match self.peers.find_responsive_at(&member.address) {
-                Some(directory) => self.find_join_objection(directory),
-                None => Some("it does not answer heartbeats".into()),
+                None => Some(self.peers.describe_silence(&member.address)),
+                Some(_) if membership.is_voter(member.id) && !membership.can_spare(member.id) => Some(
+                    "it has a new directory, but the group needs the old one; see `xalog help remove-member`"
+                        .into(),
+                ),
+                Some(directory) => self.find_join_objection(directory).filter(|_| self.is_leader()),
             };
         };
         let is_witness =
             |id| id == self.stored.id || (id != member.id && self.find_responsive_peer(id).is_some());
-        if peer.stored.membership.distrusts_sole_voter(membership) {
+        if self.is_record_missing(peer.lost_record) {
+            Some("its damaged log has acknowledged records that no other log has; see \"Corruption\" in docs/runbook.md".into())
+        } else if !self.is_leader() {
+            None
+        } else if peer.stored.membership.distrusts_sole_voter(membership) {
             Some("it knows of other voters, so the sole voter's disk may be old; if it is not, empty this directory".into())
         } else if !peer.is_admitted && !membership.is_witness_quorum(is_witness) {
             Some("it is admitted only after more voters confirm this leader".into())
@@ -172,7 +181,11 @@ impl Machine {
         let last_sequence = heartbeats.clone().map(get_sequence).max().unwrap_or(0);
         let describe_member = |member: &Member| {
             let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.stored.id == member.id);
+            let last_error = self.find_obstacle(member, heartbeat);
             let phase = match heartbeat {
+                None if last_error.is_none() && self.peers.find_responsive_at(&member.address).is_some() => {
+                    MemberPhase::CatchingUp
+                }
                 None => MemberPhase::Unreachable,
                 Some(heartbeat) if heartbeat.role() == MemberRole::Leader => MemberPhase::Leading,
                 Some(heartbeat) if heartbeat.has_caught_up => membership.get_current_phase(member),
@@ -184,7 +197,7 @@ impl Machine {
                 role: membership.get_voting_role(member).into(),
                 phase: phase.into(),
                 lag_record_count: last_sequence.saturating_sub(sequence),
-                last_error: self.find_obstacle(member, heartbeat),
+                last_error,
             }
         };
         MemberList {

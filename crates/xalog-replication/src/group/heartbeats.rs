@@ -50,7 +50,7 @@ impl GroupMember {
         let peer = self.transport.connect_for_election(&address);
         while let Ok(heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
             let serial_number = heartbeat.serial_number;
-            let reply = exchange_heartbeats(peer.clone(), heartbeat).await.ok();
+            let reply = exchange_heartbeats(peer.clone(), heartbeat).await.map_err(|error| error.to_string());
             self.report_event(Event::HeartbeatAnswered { address: address.clone(), serial_number, reply });
         }
         self.next_heartbeats.lock().remove(&address);

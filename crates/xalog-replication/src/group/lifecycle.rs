@@ -8,7 +8,7 @@ use xalog_log::{LogError, LogTip};
 
 use super::{Directory, GroupMember};
 use crate::{
-    control::{Action, Event, LogReport, ReplicationPlan, StoredState},
+    control::{Action, Event, LogReport, MemberRole, ReplicationPlan, StoredState},
     error::{MirrorError, Result},
     exhaustion::retry_while_exhausted,
     follower::Follower,
@@ -97,8 +97,10 @@ impl GroupMember {
     ) -> Result<Engine> {
         let stored = state.stored.clone();
         let job = move |member: &Self| {
-            let incarnation = has_state_files.then(|| member.choose_epoch(&state)).transpose()?;
-            let engine = member.recover_engine(EngineOptions { incarnation, ..options }, &progress, None)?;
+            // The log's first batch stands for the next promise.
+            let promised_epoch = has_state_files.then_some(state.stored.promised_epoch);
+            let engine =
+                member.recover_engine(EngineOptions { promised_epoch, ..options }, &progress, None)?;
             if has_state_files {
                 state.repair_files(engine.get_environment(), &member.options.data_directory)?;
             }
@@ -166,6 +168,9 @@ impl GroupMember {
         loop {
             match self.directory_action.take_value().await {
                 Action::StoreState(stored) => {
+                    if self.machine.lock().get_role() == MemberRole::Candidate {
+                        tracing::info!(epoch = stored.promised_epoch, "starting an election");
+                    }
                     let (follower, state) = (follower.clone(), stored.clone());
                     let result = self.run_job(move |_| follower.store_state(state)).await;
                     self.report_state_write(stored, result.map(Some));

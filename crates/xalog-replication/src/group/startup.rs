@@ -3,13 +3,13 @@
 use serde::de::DeserializeOwned;
 use xalog_engine::LOG_DIRECTORY_NAME;
 use xalog_log::{
-    IDENTITY_FILE_NAME, Identity, Incarnation, LogError, MANIFEST_FILE_NAME, Manifest, REPLICATED_PROPERTY,
-    metadata_file,
+    IDENTITY_FILE_NAME, Identity, LogError, MANIFEST_FILE_NAME, Manifest, REPLICATED_PROPERTY, metadata_file,
 };
 
 use super::GroupMember;
 use crate::{
     error::{Result, fail},
+    operator::check_cut_resolved,
     state::{ReplicaState, Role},
 };
 
@@ -32,6 +32,9 @@ impl GroupMember {
             }
             Err(error) => return Err(error.into()),
         };
+        if state.role == Role::Restored {
+            check_cut_resolved(self.read_log_file(MANIFEST_FILE_NAME)?.as_ref(), directory)?;
+        }
         match state.role {
             Role::Backup => {
                 fail!(Refused, "{directory:?} holds a backup; `xalog restore` makes a store of it")
@@ -52,20 +55,23 @@ impl GroupMember {
 
     /// Opening the store reports a manifest that is missing or damaged.
     fn create_missing_state(&self, has_peers: bool) -> Result<ReplicaState> {
-        let is_single_node = match self.read_log_file::<Manifest>(MANIFEST_FILE_NAME) {
+        let manifest = match self.read_log_file::<Manifest>(MANIFEST_FILE_NAME) {
             Err(error @ LogError::Io { .. }) => return Err(error.into()),
-            Ok(Some(manifest)) => !manifest.properties.contains_key(REPLICATED_PROPERTY),
-            _ => !has_peers,
+            result => result.ok().flatten(),
         };
-        if !is_single_node && !has_peers {
-            fail!(
+        match manifest {
+            Some(manifest) if !manifest.properties.contains_key(REPLICATED_PROPERTY) => {
+                Ok(ReplicaState::from_manifest(&manifest))
+            }
+            _ if has_peers => Ok(ReplicaState::new(&self.environment, Role::Member)),
+            None => Ok(ReplicaState::new(&self.environment, Role::Node)),
+            Some(_) => fail!(
                 Refused,
                 "{:?} is a copy of a replicated store, and has lost log/replica and log/replica.copy, so another copy may \
                  have later records; pass --peer to join its group, or run `xalog accept-data-loss` if no other copy exists",
                 self.options.data_directory
-            );
+            ),
         }
-        Ok(ReplicaState::new(&self.environment, if is_single_node { Role::Node } else { Role::Member }))
     }
 
     /// Opening the store reports an identity that is missing or damaged.
@@ -86,16 +92,5 @@ impl GroupMember {
             );
         }
         Ok(())
-    }
-
-    /// For a sole voter, whose log's first batch stands for the promise.
-    pub(super) fn choose_epoch(&self, state: &ReplicaState) -> Result<u64> {
-        let floor = self
-            .read_log_file::<Manifest>(MANIFEST_FILE_NAME)?
-            .map_or(0, |manifest| manifest.get_incarnation_floor());
-        Ok(Incarnation::generate_id(
-            floor.max(state.stored.promised_epoch),
-            self.environment.scheduler.generate_random(),
-        ))
     }
 }

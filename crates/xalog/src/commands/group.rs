@@ -140,7 +140,7 @@ async fn change_members(
                 && failure_timer.record_error()
             {
                 let message =
-                    format!("the change has not ended yet, but the leader keeps trying; {address}: {reason}");
+                    format!("the change cannot end yet, but the leader keeps trying; {address}: {reason}");
                 return Err(ExitStatus::Retryable.with_message(message));
             }
         }

@@ -158,16 +158,15 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
     if !json && !rows.is_empty() {
         print_table(["MEMBER", "STATE", "LAG", "ROLE", "ERROR"], &rows)?;
     }
-    let message = match (is_from_leader, rows.is_empty()) {
-        (true, _) => return Ok(()),
-        (false, true) => {
-            format!("{source_address} is starting or has not joined its group; ask another member")
-        }
-        (false, false) => {
-            format!("no leader answers, so this is the view of {source_address}, which may be cut off")
-        }
-    };
-    Err(ExitStatus::Retryable.with_message(message))
+    match (is_from_leader, rows.is_empty()) {
+        (true, _) => Ok(()),
+        (false, true) => Err(ExitStatus::Unreachable.with_message(format!(
+            "{source_address} is starting or has not joined its group; ask another member"
+        ))),
+        (false, false) => Err(ExitStatus::Retryable.with_message(format!(
+            "no leader answers, so this is the view of {source_address}, which may be cut off"
+        ))),
+    }
 }
 
 /// Limits the wait for a copy that keeps failing, but not for a large one. A failed session starts again at once, and its

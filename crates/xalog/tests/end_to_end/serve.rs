@@ -106,18 +106,15 @@ async fn a_starting_member_waits_for_a_peer_whose_replies_are_undecodable() {
     group.members[1].kill().unwrap();
     let listener = tokio::net::TcpListener::bind(group.members[1].get_endpoint()).await.unwrap();
     let faulty_peer = tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let Ok(mut connection) = h2::server::handshake(socket).await else { continue };
-            while let Some(Ok((_, mut responder))) = connection.accept().await {
-                let mut body = responder.send_response(http::Response::new(()), false).unwrap();
-                // An empty gRPC message, which lacks the checksum of a reply.
-                body.send_data(bytes::Bytes::from_static(&[0; 5]), true).unwrap();
-            }
+        while let Ok((mut socket, _)) = listener.accept().await {
+            // The preface, and an empty frame, which lacks the checksum of a reply.
+            let _ = tokio::io::AsyncWriteExt::write_all(&mut socket, b"elect xalog 1  \n\0\0\0\0").await;
+            let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
         }
     });
     group.members[0].start().unwrap();
     wait_until("the node reports the reply", async || {
-        group.run_command(0, &["mirrors"]).assert_success().contains("undecodable reply")
+        group.run_command(0, &["members"]).stdout.contains("undecodable reply")
     })
     .await;
     faulty_peer.abort();

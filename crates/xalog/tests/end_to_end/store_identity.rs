@@ -237,5 +237,5 @@ async fn a_member_that_waits_for_its_peer_checks_the_store_id() {
         .run_command(0, &["mirrors", "--store-id", &"07".repeat(16)])
         .assert_failure(8, "the caller expects store");
     let store_id = group.members[0].read_store_id().unwrap().to_string();
-    group.run_command(0, &["mirrors", "--store-id", &store_id]).assert_success();
+    group.run_command(0, &["members", "--store-id", &store_id]).assert_failure(5, "no leader answers");
 }

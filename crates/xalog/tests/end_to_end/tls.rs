@@ -205,7 +205,11 @@ fn start_follower(tls: &TlsOptions) -> (TestGroup, String) {
 async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), MirrorError> {
     let options = ClientOptions { tls, connect_timeout: LONG_TIMEOUT, ..build_client_options() };
     let (send_call, mut replies) = GrpcTransport(options).connect(address)?.open_stream().await?;
-    send_call(Call { epoch: 0, request: Request::GetStatus, data: Default::default() });
+    send_call(Call {
+        epoch: 0,
+        request: Request::Control(xalog_replication::protocol::ControlRequest::Heartbeat(Default::default())),
+        data: Default::default(),
+    });
     replies.next().await.unwrap().map(drop)
 }
 

@@ -135,16 +135,25 @@ async fn a_backup_of_a_mirrored_node_is_restored_to_a_group() {
     check_conversion(group).await;
 }
 
-/// In the last two cases, only the copy that is down has the last records.
+/// In the last case, only the copy that is down has the last records.
 #[tokio::test]
 async fn a_conversion_waits_for_every_copy() {
-    for (name, member_count) in [("two-mirrors", 3), ("old-node", 2), ("promoted-lagging-mirror", 3)] {
+    for (name, member_count) in [("two-mirrors", 3), ("promoted-lagging-mirror", 3)] {
         println!("{name}");
         let mut group = load_fixture(name, member_count);
         group.members[..member_count - 1].iter_mut().for_each(|member| member.start().unwrap());
         assert_nothing_is_served(&group).await;
         check_conversion(group).await;
     }
+}
+
+/// The mirror may have been dropped since, so only the operator can choose it.
+#[tokio::test]
+async fn a_node_from_before_its_mirror_never_serves_beside_it() {
+    let mut group = load_fixture("old-node", 2);
+    group.restart_members();
+    assert_nothing_is_served(&group).await;
+    check_contents(&group.serve_alone(1)).await;
 }
 
 /// K9. The node went on alone, and is lost.

@@ -2,6 +2,7 @@
 
 mod conversion;
 mod followers;
+mod membership;
 mod outdated_copies;
 mod reads;
 mod repair;

@@ -83,7 +83,10 @@ async fn a_follower_keeps_its_index_when_the_leader_loses_a_table() {
         let is_replicated = async || read_checkpoint(&follower_index) == read_checkpoint(&leader_index);
         wait_until("the follower has the leader's checkpoint", is_replicated).await;
     }
-    let client = restart_leader(&mut group).await;
+    // As a follower, it would get the table with the next checkpoint.
+    group.members[0].serve_arguments.push("--leader-priority=1".into());
+    group.start_members().await;
+    let client = group.connect_to_leader().await;
     let read_log = || fs::read_to_string(&group.members[0].log_path).unwrap();
     wait_until("the table is restored", async || read_log().contains("restored a damaged index table")).await;
     assert_eq!(try_get(&client, "first").await.unwrap().as_deref(), Some("value"));

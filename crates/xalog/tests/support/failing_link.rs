@@ -39,5 +39,5 @@ pub async fn assert_command_reports_failing_copy(arguments: &[&str]) {
         arguments.iter().chain(&["--timeout=5s"]).map(|text| (*text).into()).collect();
     let command = spawn_blocking(move || run_xalog(&Vec::from_iter(arguments.iter().map(String::as_str))));
     let result = timeout(LONG_TIMEOUT, command).await.expect("the command has not returned");
-    result.unwrap().assert_failure(5, "cannot count yet");
+    result.unwrap().assert_failure(5, "cannot end yet");
 }

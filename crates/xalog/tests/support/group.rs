@@ -134,8 +134,7 @@ impl TestGroup {
             for index in self.list_running_indexes() {
                 follower_count += usize::from(self.get_state(index).await == Some(NodeState::Following));
             }
-            // A group of two holds no elections yet, so its follower stays `joining`.
-            (follower_count + 1 == self.member_count || self.member_count == 2)
+            follower_count + 1 == self.member_count
                 && self.run_command(leader, &["mirrors"]).stdout.matches("counting").count() + 1
                     == self.member_count
         };

@@ -25,7 +25,7 @@ impl Disk {
         LogReport {
             tip: get_tip(&self.log),
             epoch_floor: self.log.last().copied().unwrap_or(0),
-            timeline_id: None,
+            ..LogReport::default()
         }
     }
 }
@@ -284,7 +284,7 @@ impl Cluster {
             Task::Request { sender, heartbeat } => {
                 let serial_number = heartbeat.serial_number;
                 self.step_machine(index, Event::HeartbeatReceived(heartbeat)).unwrap();
-                let reply = Some(self.get_machine(index).create_heartbeat());
+                let reply = Ok(self.get_machine(index).create_heartbeat());
                 let event = Event::HeartbeatAnswered { address: index.to_string(), serial_number, reply };
                 return self.send_message(index, sender.0, Some(sender.1), Task::Step(event));
             }

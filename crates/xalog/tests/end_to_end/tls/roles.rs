@@ -136,7 +136,7 @@ async fn forget_and_the_list_of_mirrors_are_logged() {
     run_with_tls(&node, &application, &["forget", "1:stuck:"]).assert_failure(4, "OU=xalog-operator");
     let operator = authority.issue_with_unit("alice", "xalog-operator");
     for (arguments, expected_call) in
-        [(&["forget", "1:stuck:"][..], "Forget of 1:stuck:"), (&["mirrors"], "ListMirrors")]
+        [(&["forget", "1:stuck:"][..], "Forget of 1:stuck:"), (&["mirrors"], "ListMembers")]
     {
         run_with_tls(&node, &operator, arguments);
         let events = list_log_events(&node.process, "operator call");

@@ -1,0 +1,234 @@
+//! Changes of a group's members, by the operator and by the leader.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{task::JoinHandle, time::sleep};
+use xalog_client::Client;
+use xalog_proto::NodeState;
+
+use crate::{
+    check_store, fill_store,
+    outdated_copies::assert_nothing_is_served,
+    support::{group::TestGroup, *},
+};
+
+impl TestGroup {
+    /// Runs `xalog ARGUMENTS ADDRESS...` against member `index`.
+    fn change_members(&self, index: usize, arguments: &[&str], subject_indexes: &[usize]) -> CommandResult {
+        let addresses =
+            Vec::from_iter(subject_indexes.iter().map(|index| self.members[*index].get_endpoint()));
+        self.run_command(
+            index,
+            &Vec::from_iter(arguments.iter().copied().chain(addresses.iter().map(String::as_str))),
+        )
+    }
+
+    async fn wait_for_role(&self, index: usize, role: &str) {
+        let address = self.members[index].get_endpoint();
+        let has_role = async || {
+            let listing = self.run_command(self.wait_for_leader().await, &["members", "--json"]).stdout;
+            let mut members =
+                listing.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+            members.any(|member| member["address"] == address && member["role"] == role)
+        };
+        wait_until(&format!("member {index} has the role {role}"), has_role).await;
+    }
+}
+
+/// Returns the number of commits, none of which may fail.
+fn start_load(client: Client, should_stop: Arc<AtomicBool>) -> JoinHandle<u64> {
+    tokio::spawn(async move {
+        let mut commit_count = 0;
+        while !should_stop.load(Relaxed) {
+            commit_count += 1;
+            try_put(&client, "count", commit_count.to_string()).await.unwrap();
+        }
+        commit_count
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_grows_to_five_voters_under_load_and_survives_two_failures() {
+    let mut group = TestGroup::create_with_spares(5, 1);
+    group.members[0].serve_arguments.clear();
+    group.members.iter_mut().for_each(|member| member.start().unwrap());
+    fill_store(&group.connect_to_leader().await).await;
+    let should_stop = Arc::new(AtomicBool::new(false));
+    let load = start_load(group.connect_to_leader().await, should_stop.clone());
+    for index in [1, 2, 2, 3, 4] {
+        group.change_members(0, &["add-member"], &[index]).assert_success();
+    }
+    group.change_members(0, &["add-member"], &[5]).assert_failure(4, "at most 5 voters");
+    group.change_members(0, &["replace-member"], &[4, 5]).assert_success();
+    group.change_members(0, &["remove-member"], &[3]).assert_success();
+    group.change_members(0, &["add-member"], &[4]).assert_success();
+    should_stop.store(true, Relaxed);
+    let commit_count = load.await.unwrap();
+
+    [0, 1, 3].into_iter().for_each(|index| group.lose_disk(index));
+    let client = group.connect_to_leader().await;
+    check_store(&client).await;
+    assert_eq!(try_get(&client, "count").await.unwrap(), Some(commit_count.to_string()));
+}
+
+#[tokio::test]
+async fn a_group_shrinks_to_a_single_node_without_its_leader() {
+    let mut group = TestGroup::start().await;
+    fill_store(&group.create_client()).await;
+    for index in [0, 1] {
+        group.change_members(2, &["remove-member"], &[index]).assert_success();
+        group.lose_disk(index);
+    }
+    group.change_members(2, &["remove-member"], &[2]).assert_failure(4, "too few voters");
+    group.members[2].serve_arguments.clear();
+    group.members[2].restart().unwrap();
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test]
+async fn the_survivors_restart_beside_a_demoted_member() {
+    let mut group = TestGroup::start().await;
+    fill_store(&group.create_client()).await;
+    group.members[2].kill().unwrap();
+    group.wait_for_role(2, "demoted").await;
+    for indexes in [1..2, 0..1, 0..2] {
+        group.members[indexes.clone()].iter_mut().for_each(|member| member.kill().unwrap());
+        group.members[indexes].iter_mut().for_each(|member| member.start().unwrap());
+        check_store(&group.create_client()).await;
+    }
+    group.members[2].start().unwrap();
+    group.wait_until_redundant().await;
+    group.lose_disk(group.wait_for_leader().await);
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_survivors_restart_while_an_emptied_member_is_refilled() {
+    let mut group = TestGroup::create_with_spares(2, 1);
+    group.start_members().await;
+    group.members[2].start().unwrap();
+    let address = failing_link::start_failing_link(group.members[2].get_endpoint()).await;
+    group.run_command(0, &["add-member", &address]).assert_success();
+    group.lose_disk(2);
+    // The link fails in each transfer of this row, so the refill never ends.
+    let client = group.connect_to_leader().await;
+    try_put(&client, "large", vec![1; 2 * failing_link::MAX_FORWARDED_BYTES]).await.unwrap();
+    fill_store(&client).await;
+    group.members[2].start().unwrap();
+    wait_until("the new directory is listed", async || {
+        group.run_command(0, &["members"]).stdout.contains("joining")
+    })
+    .await;
+    group.restart_members();
+    check_store(&group.connect_to_leader().await).await;
+    assert_eq!(group.get_state(2).await, Some(NodeState::Joining));
+}
+
+#[tokio::test]
+async fn a_replacement_resumes_after_a_crash_of_every_member() {
+    for delay_ms in [0, 100, 200] {
+        let mut group = TestGroup::create(4);
+        group.start_members().await;
+        fill_store(&group.create_client()).await;
+        group.members[3].start().unwrap();
+        let [endpoint, old_address, new_address] = [0, 2, 3].map(|index| group.members[index].get_endpoint());
+        let arguments = ["replace-member", &old_address, &new_address, "--endpoint", &endpoint];
+        let mut command = std::process::Command::new(EXECUTABLE).args(arguments).spawn().unwrap();
+        let state_path = group.members[3].data_directory.join("log/replica");
+        wait_until("the new member is listed", async || state_path.exists()).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        command.kill().and_then(|()| command.wait()).unwrap();
+        group.members.iter_mut().for_each(|member| member.kill().unwrap());
+        group.members.iter_mut().for_each(|member| member.start().unwrap());
+        group.wait_for_role(3, "voter").await;
+        group.lose_disk(2);
+        group.wait_until_redundant().await;
+        check_store(&group.connect_to_leader().await).await;
+    }
+}
+
+#[tokio::test]
+async fn the_survivor_of_two_voters_goes_on_only_after_a_forced_removal() {
+    let mut group = TestGroup::start_with(2, &[]).await;
+    fill_store(&group.create_client()).await;
+    group.members[0].kill().unwrap();
+    assert_nothing_is_served(&group).await;
+    group.change_members(1, &["remove-member", "--timeout=1s"], &[0]).assert_failure(6, "no leader");
+    group.change_members(1, &["remove-member", "--accept-split-brain-risk"], &[0]).assert_success();
+    check_store(&group.connect_to_leader().await).await;
+
+    group.lose_disk(0);
+    group.members[0].start().unwrap();
+    group.change_members(1, &["add-member"], &[0]).assert_success();
+    group.transfer_leadership(0).await;
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test]
+async fn no_commit_waits_for_a_learner_which_can_become_a_voter() {
+    let mut group = TestGroup::create_with_spares(2, 0);
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    group.change_members(0, &["add-member", "--learner"], &[1]).assert_success();
+    group.members[1].pause().unwrap();
+    fill_store(&group.connect_to_leader().await).await;
+    group.members[0].restart().unwrap();
+    check_store(&group.connect_to_leader().await).await;
+
+    group.members[1].resume().unwrap();
+    group.change_members(0, &["add-member"], &[1]).assert_success();
+    group.transfer_leadership(1).await;
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test]
+async fn the_leadership_returns_to_the_highest_priority() {
+    let mut group = TestGroup::create(3);
+    group.members[2].serve_arguments.push("--leader-priority=1".into());
+    group.restart_members();
+    group.wait_for_state(2, NodeState::Serving).await;
+    group.wait_until_redundant().await;
+    group.members[2].kill().unwrap();
+    group.wait_for_leader().await;
+    group.members[2].start().unwrap();
+    group.wait_for_state(2, NodeState::Serving).await;
+}
+
+#[tokio::test]
+async fn a_member_is_safe_to_stop_only_while_the_others_can_commit() {
+    let mut group = TestGroup::start_with(3, &METRICS_ARGUMENTS).await;
+    let check_member = |group: &TestGroup, index| group.run_command(index, &["status", "--safe-to-stop"]);
+    for index in 0..3 {
+        wait_until("it is safe to stop", async || check_member(&group, index).exit_code == Some(0)).await;
+    }
+    let get_health = |group: &TestGroup| get_http(&group.members[0], "/health/safe-to-stop");
+    wait_until("the endpoint agrees", async || get_health(&group).starts_with("HTTP/1.0 200")).await;
+    group.members[2].kill().unwrap();
+    group.wait_for_role(2, "demoted").await;
+    check_member(&group, 0).assert_failure(5, "is not safe to stop");
+    assert!(get_health(&group).starts_with("HTTP/1.0 503"));
+    run_xalog(&["status", "--safe-to-stop", "--endpoint", &group.get_endpoint()])
+        .assert_failure(2, "one member");
+}
+
+/// A member whose own peers are down answers as one does that is cut off from them.
+#[tokio::test]
+async fn members_prints_the_view_of_a_cut_off_member_only_with_a_failure() {
+    let (group, mut other_group) = tokio::join!(TestGroup::start(), TestGroup::start_with(2, &[]));
+    other_group.members[0].kill().unwrap();
+    other_group.run_command(1, &["members"]).assert_failure(5, "may be cut off");
+    let endpoint = format!("{}+{}", other_group.members[1].get_endpoint(), group.get_endpoint());
+    for _ in 0..20 {
+        let listing = run_xalog(&["members", "--endpoint", &endpoint]).assert_success();
+        assert!(
+            listing.contains("leading") && listing.contains(&group.members[0].get_endpoint()),
+            "{listing}"
+        );
+    }
+}

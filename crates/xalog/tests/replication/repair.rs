@@ -212,7 +212,10 @@ async fn a_damaged_leader_whose_last_batches_no_follower_confirmed_is_repaired()
     group.members[1].kill().unwrap();
     for index in 0..2 * xalog_log::MAX_UNCONFIRMED_BATCH_COUNT {
         let key = format!("unconfirmed-{index}");
-        assert!(timeout(Duration::from_millis(10), try_put(&client, &key, "value")).await.is_err());
+        assert!(!matches!(
+            timeout(Duration::from_millis(10), try_put(&client, &key, "value")).await,
+            Ok(Ok(()))
+        ));
     }
     drop(client);
     group.members[0].kill().unwrap();

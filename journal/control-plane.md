@@ -29,7 +29,7 @@ There is one control message. At every tick, and at once after a change, each me
 ### Following
 
 1. `MEMBERSHIP_GOSSIP`. A member that does not lead stores any later membership that it sees, from any sender, if that lists its ID or the sender is in its own membership. It also promises that version's epoch, unless it has promised a higher counter. This is the leader's fence, and tells a removed member of its removal. A version of another epoch needs a higher counter than the stored version's.
-2. `SOLE_VOTER_FENCE`. It refuses a membership with a sole voter while its own (new) voter set has several, unless it still lists the ID that rule 19 has retired.
+2. `SOLE_VOTER_FENCE`. It refuses a membership with a sole voter while its own (new) voter set has several, unless that membership shows that several voters became one, by rule 13 or 19, after its own version.
 3. It accepts batches and files of its promised epoch only. A leader sends them only to a process that has shown a version of its epoch.
 
 ### Elections

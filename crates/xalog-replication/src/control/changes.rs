@@ -34,6 +34,9 @@ impl Machine {
         let (epoch, version) = self.stored.get_view();
         let change_count = if version.epoch == epoch { version.change_count + 1 } else { 0 };
         membership.version = Version { epoch, change_count };
+        if membership.is_sole_voter(self.stored.id) && !self.stored.is_sole_voter() {
+            membership.shrink_version = membership.version;
+        }
         membership.members.sort_by(|left, right| left.address.cmp(&right.address));
         self.store_state(StoredState { membership, ..self.stored.clone() });
     }

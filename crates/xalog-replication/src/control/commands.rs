@@ -205,7 +205,8 @@ impl Machine {
             *member = Member::new(&member.address, new_id, MemberKind::Voter);
         }
         (membership.voters, membership.old_voters) = (VoterSet::new(vec![new_id], 1), None);
-        (membership.version, membership.retired_id) = (Version { epoch, change_count: 0 }, Some(id));
+        membership.version = Version { epoch, change_count: 0 };
+        membership.shrink_version = membership.version;
         self.store_state(StoredState { id: new_id, store_id, promised_epoch: epoch, membership });
         Ok(())
     }

@@ -52,11 +52,11 @@ impl LagMonitor {
 
 impl Membership {
     /// `SOLE_VOTER_FENCE`: every group has an old image with one voter, which elects itself. So a directory does not
-    /// believe that one voter is left, unless it has stored the joint membership or the operator has forced that since.
+    /// believe that one voter is left, unless that has happened since its own version.
     pub(super) fn distrusts_sole_voter(&self, later: &Self) -> bool {
         self.voters.ids.len() > 1
             && later.voters.ids.iter().any(|id| later.is_sole_voter(*id))
-            && !later.retired_id.is_some_and(|id| self.contains_id(id))
+            && later.shrink_version <= self.version
     }
 }
 

@@ -95,9 +95,9 @@ pub struct Membership {
     /// `JOINT_MEMBERSHIP`: during a change, every quorum must be one of these voters too.
     #[prost(message, optional, tag = 4)]
     pub old_voters: Option<VoterSet>,
-    /// The ID that the survivor of the last forced removal had before it.
-    #[prost(fixed64, optional, tag = 5)]
-    pub retired_id: Option<u64>,
+    /// The version with which several voters last became one.
+    #[prost(message, required, tag = 5)]
+    pub shrink_version: Version,
 }
 
 impl Membership {

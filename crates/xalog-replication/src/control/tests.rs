@@ -121,6 +121,36 @@ fn a_group_grows_from_one_voter_to_five_and_shrinks_to_another_one() {
 }
 
 #[test]
+fn a_learner_that_has_missed_the_change_to_one_voter_follows_it() {
+    let mut cluster = Cluster::new(1, 2, 3);
+    cluster.run_command(cluster.create_addition(2, true)).unwrap();
+    cluster.wait_until_healthy();
+    cluster.isolate_node(2);
+    cluster.run_command(Command::RemoveMember { address: "1".into() }).unwrap();
+    cluster.wait_until(FAILOVER_TICKS, |cluster| list_addresses(cluster) == ["0", "2"]);
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn no_member_follows_an_image_of_the_sole_voter() {
+    let mut cluster = Cluster::new(1, 1, 2);
+    cluster.run_command(cluster.create_addition(1, true)).unwrap();
+    cluster.wait_until_healthy();
+    let image = cluster.nodes[0].disk.clone();
+    cluster.run_command(cluster.create_addition(1, false)).unwrap();
+    cluster.wait_until_healthy();
+    let expected_state = cluster.nodes[1].disk.stored.clone();
+    let mut heartbeat = Heartbeat { stored: image.stored, ..Heartbeat::default() };
+    heartbeat.stored.membership.version.epoch += 1 << 32;
+    cluster.nodes[0].process = None;
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.step_machine(1, Event::HeartbeatReceived(heartbeat)).unwrap();
+    cluster.run_ticks(1);
+    assert_eq!(cluster.nodes[1].disk.stored.promised_epoch, expected_state.promised_epoch);
+}
+
+#[test]
 fn a_learner_neither_confirms_nor_leads() {
     let mut cluster = Cluster::new(1, 2, 3);
     cluster.run_command(cluster.create_addition(2, true)).unwrap();

@@ -26,9 +26,7 @@ impl Report {
 #[derive(Clone, Copy)]
 pub enum Topology {
     SingleNode,
-    /// A node with mirrors and backups.
-    Mirrored,
-    /// Three members that elect their leader.
+    /// One to five voters, with learners and backups.
     Group,
     /// Several nodes, the owner of marked transactions, and resolvers.
     Coordinated,
@@ -61,7 +59,6 @@ impl Campaign {
                 world.is_traced = self.is_traced;
                 let result = catch_unwind(AssertUnwindSafe(|| match self.topology {
                     Topology::SingleNode => world.run_schedules(seed),
-                    Topology::Mirrored => world.run_mirrored_schedules(),
                     Topology::Group => world.run_group_schedules(),
                     Topology::Coordinated => world.run_coordinated_schedules(),
                 }));

@@ -1,8 +1,11 @@
-//! Schedules of a group of three members that elect their leader. Any member may crash, pause or be cut
-//! off at any time. One at a time loses data, until it is admitted again, as `docs/replication.md` assumes.
+//! Schedules of a group of one to five voters and its learners, whose membership changes. Any member may crash, pause or
+//! be cut off at any time. One at a time loses data, until it is admitted again, as `docs/replication.md` assumes.
 
+mod backups;
+mod cluster;
 #[cfg(test)]
 mod directed_tests;
+mod disk_faults;
 mod faults;
 pub mod machine;
 pub mod network;
@@ -16,39 +19,57 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
+use xalog_engine::{Engine, Reply};
 use xalog_log::get_epoch_counter;
-use xalog_platform::simulated_scheduler::build_runtime;
-use xalog_proto::ErrorCode;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_proto::{ErrorCode, Response};
 
-use self::{faults::Group, machine::Leadership};
+use self::{backups::back_up_leader, cluster::Group, faults::Fault, machine::Leadership};
 use crate::{
-    Process, World, catch_task_panics, clients::run_clients, mirrored::probe_replaced_node,
+    DATA_DIRECTORY, Process, World, catch_task_panics,
+    clients::run_clients,
     process::ProcessStopped,
+    requests::{build_get, build_read, build_recover},
+    workload::choose_one,
 };
 
 const ROUND_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// After the faults end. A new directory needs two admitted members, so the operator may have to admit them.
-const OPERATOR_DELAY: Duration = Duration::from_secs(10);
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(40);
+/// These three are counted from the end of the faults.
+const FORCED_ADMISSION_DELAY: Duration = Duration::from_secs(10);
+const FORCED_REMOVAL_DELAY: Duration = Duration::from_secs(14);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Long enough for the other members to learn of a forced removal.
+const INTERVENTION_INTERVAL: Duration = Duration::from_secs(2);
+/// From a start to the end of its first scrub.
+const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
-/// Returns false if the group has lost more than it tolerates.
-async fn wait_for_redundancy(group: &RefCell<Group>) -> Result<bool> {
+/// Lets an engine open the copy on `disk` without its group.
+pub fn delete_state_files(disk: &SimulatedDisk) {
+    let paths = disk.list_files(DATA_DIRECTORY).into_iter();
+    paths.filter(|path| path.file_stem() == Some("replica".as_ref())).for_each(|path| disk.delete_file(path));
+}
+
+/// The liveness check: once the faults end, the store commits, and every member catches up in its intended role.
+async fn wait_for_redundancy(group: &RefCell<Group>) -> Result<()> {
     group.borrow_mut().end_faults();
-    let start_time = Instant::now();
+    let (start_time, mut intervention_delay) = (Instant::now(), FORCED_ADMISSION_DELAY);
     loop {
-        sleep(10 * POLL_INTERVAL).await;
+        let previous_sequence = group.borrow().acknowledged_sequence;
+        sleep(15 * POLL_INTERVAL).await;
         let group = &mut *group.borrow_mut();
-        if group.check_redundancy() {
-            return Ok(true);
+        if group.acknowledged_sequence > previous_sequence && group.check_redundancy() {
+            return Ok(());
         }
-        if start_time.elapsed() > OPERATOR_DELAY {
-            group.admit_intact_members();
+        if start_time.elapsed() > intervention_delay {
+            group.intervene_after_lost_vote(intervention_delay >= FORCED_REMOVAL_DELAY);
+            intervention_delay += INTERVENTION_INTERVAL;
         }
-        if start_time.elapsed() > LIVENESS_TIMEOUT {
-            ensure!(group.may_lack_two_members(), "the group does not recover: {}", group.describe_members());
-            return Ok(false);
-        }
+        ensure!(
+            start_time.elapsed() < LIVENESS_TIMEOUT,
+            "the group does not recover: {}",
+            group.describe_members()
+        );
     }
 }
 
@@ -61,8 +82,15 @@ async fn run_rounds(group: &RefCell<Group>) -> Result<()> {
         }
         group.borrow_mut().coverage.add_count("total", "crash schedules", 1);
         let ends_faults = round_index + 1 == ROUND_COUNT || group.borrow_mut().random.random_bool(0.7);
-        if ends_faults && !wait_for_redundancy(group).await? {
-            break;
+        if ends_faults {
+            wait_for_redundancy(group).await?;
+        }
+        if ends_faults && group.borrow_mut().random.random_bool(0.03) {
+            let indexes = group.borrow().list_indexes();
+            let index = choose_one(&mut group.borrow_mut().random, &indexes);
+            group.borrow_mut().inject_fault(Fault::DamageBatch, index);
+            sleep(SCRUB_DURATION).await;
+            wait_for_redundancy(group).await?;
         }
     }
     Ok(())
@@ -73,6 +101,29 @@ async fn supervise_machines(group: &RefCell<Group>) -> Result<()> {
         group.borrow_mut().restart_members()?;
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Fails if the engine of a leader that has a successor answers a request, or makes a new record durable.
+async fn probe_deposed_leader(engine: &Engine) -> Result<()> {
+    let (mut replies, mut first_sequence) = (Vec::new(), u64::MAX);
+    for request in [build_recover(0), build_read(vec![build_get(b"absent", false)])].iter().cycle() {
+        let reply = engine.handle_request(request.clone(), &"probe".into()).await;
+        if !matches!(&reply.response, Response::Error(error) if error.retryable) && replies.len() < 4 {
+            replies.push(reply);
+        }
+        let is_sendable = |reply: &&Reply| {
+            reply.durable_at <= engine.get_durable_sequence() && engine.is_epoch_confirmed(reply.epoch_round)
+        };
+        if let Some(reply) = replies.iter().find(is_sendable) {
+            bail!("a deposed leader answered: {:?}", reply.response);
+        }
+        if matches!(request, xalog_proto::Request::Recover(_)) {
+            first_sequence = first_sequence.min(engine.request_batch());
+        }
+        ensure!(engine.get_durable_sequence() < first_sequence, "a deposed leader made a record durable");
+        sleep(Duration::from_millis(15)).await;
+    }
+    Ok(())
 }
 
 /// Checks, until `deposed` stops, that it acknowledges nothing that `successor` lacks.
@@ -90,11 +141,10 @@ async fn check_deposed_leader(deposed: Leadership, successor: Leadership) -> Res
         Ok(())
     };
     check_history()?;
-    let is_replaced = Cell::new(true);
     tokio::select! {
         biased;
         () = deposed.wait_for_end() => check_history(),
-        result = probe_replaced_node(&deposed.engine, &is_replaced) => result,
+        result = probe_deposed_leader(&deposed.engine) => result,
     }
 }
 
@@ -104,7 +154,7 @@ impl World {
         &mut self,
         leadership: &Leadership,
         has_recovered: &Cell<bool>,
-        acknowledged_sequence: &Cell<u64>,
+        group: &RefCell<Group>,
     ) -> Result<()> {
         let Leadership { host, engine } = leadership;
         let process = Process {
@@ -124,9 +174,13 @@ impl World {
             process.check_history_point().await?;
             process.check_rows(&self.workload).await?;
             loop {
+                if self.random.random_bool(0.02) {
+                    let clients = run_clients(&process, &mut self.workload, 20, self.random.random());
+                    futures::try_join!(clients, back_up_leader(group, &process, &host.name))?;
+                }
                 run_clients(&process, &mut self.workload, 4, self.random.random()).await?;
                 process.wait_until_durable(engine.request_batch()).await?;
-                acknowledged_sequence.set(engine.get_durable_sequence());
+                group.borrow_mut().acknowledged_sequence = engine.get_durable_sequence();
                 sleep(Duration::from_millis(self.random.random_range(1..100))).await;
             }
         };
@@ -145,7 +199,7 @@ impl World {
     async fn follow_leaders(
         &mut self,
         mut leaderships: mpsc::UnboundedReceiver<Leadership>,
-        acknowledged_sequence: &Cell<u64>,
+        group: &RefCell<Group>,
     ) -> Result<()> {
         let (mut latest, mut checks) = (leaderships.select_next_some().await, FuturesUnordered::new());
         loop {
@@ -168,7 +222,7 @@ impl World {
             let successor = tokio::select! {
                 biased;
                 result = wait_for_successor => result?,
-                Err(error) = self.serve_group_clients(&latest, &has_recovered, acknowledged_sequence) => bail!(error),
+                Err(error) = self.serve_group_clients(&latest, &has_recovered, group) => bail!(error),
             };
             if has_recovered.get() {
                 self.model.acknowledge_replies(latest.engine.get_durable_sequence());
@@ -182,21 +236,30 @@ impl World {
         self.create_store()?;
         // A leader without followers stalls, and then steps down.
         self.model.tolerated_codes = vec![ErrorCode::Unavailable, ErrorCode::Overloaded];
-        // From a copy of the generator, so that the other seeds keep their schedules.
-        self.model.may_have_damaged_tables = self.random.clone().random_bool(0.25);
+        self.model.may_have_damaged_tables = self.random.random_bool(0.25);
+        // Only those seeds fill volumes.
+        self.model
+            .tolerated_codes
+            .extend(self.model.may_have_damaged_tables.then_some(ErrorCode::StorageFull));
         let run_group = async {
             let (sender, leaderships) = mpsc::unbounded();
             let group = RefCell::new(Group::new(self, sender));
-            let acknowledged_sequence = group.borrow().acknowledged_sequence.clone();
             let result = tokio::select! {
                 biased;
                 result = supervise_machines(&group) => result,
-                result = self.follow_leaders(leaderships, &acknowledged_sequence) => result,
+                result = self.follow_leaders(leaderships, &group) => result,
                 result = run_rounds(&group) => result,
             };
             self.coverage.merge_counts(&group.borrow().coverage);
-            result
+            let group = &mut *group.borrow_mut();
+            let leader_disk = group.find_leader().map(|(_, leader)| leader.host.disk.clone());
+            result.map(|()| {
+                (leader_disk.expect("the group has recovered"), std::mem::take(&mut group.restored_backups))
+            })
         };
-        catch_task_panics(|| build_runtime().block_on(run_group))?
+        let (leader_disk, backups) = catch_task_panics(|| build_runtime().block_on(run_group))??;
+        // Most of its files have usually come from earlier leaders.
+        self.verify_copy(leader_disk, self.model.clone()).context("in the last leader's copy")?;
+        backups.into_iter().try_for_each(|(disk, model)| self.verify_copy(disk, model)).context("in a backup")
     }
 }

@@ -8,7 +8,6 @@ pub mod coverage;
 pub mod group;
 pub mod index_damage;
 pub mod inspection;
-pub mod mirrored;
 pub mod model;
 mod panics;
 mod plan;

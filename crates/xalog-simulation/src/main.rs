@@ -19,14 +19,11 @@ struct Arguments {
     /// Runs only this seed, and prints every request, reply and fault.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["schedules", "first_seed"])]
     trace: Option<u64>,
-    /// Simulates a node with mirrors and backups, lost disks and partitions.
-    #[arg(long)]
-    mirrored: bool,
     /// Simulates one-sync transactions on three nodes, with an owner that fails and two resolvers.
-    #[arg(long, conflicts_with = "mirrored")]
+    #[arg(long)]
     coordinated: bool,
-    /// Simulates three members that elect their leader, with pauses, partitions, lost disks and replacements.
-    #[arg(long, conflicts_with_all = ["mirrored", "coordinated"])]
+    /// Simulates a group of one to five voters, with pauses, partitions, lost disks, membership changes and backups.
+    #[arg(long, conflicts_with_all = ["coordinated"])]
     group: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
@@ -45,7 +42,6 @@ fn main() -> std::io::Result<ExitCode> {
         max_violation_count: arguments.max_violations.get(),
         is_traced: arguments.trace.is_some(),
         topology: match arguments {
-            Arguments { mirrored: true, .. } => Topology::Mirrored,
             Arguments { coordinated: true, .. } => Topology::Coordinated,
             Arguments { group: true, .. } => Topology::Group,
             _ => Topology::SingleNode,

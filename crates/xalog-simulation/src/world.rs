@@ -89,8 +89,6 @@ pub struct World {
     pub coverage: Coverage,
     /// Otherwise, a rebuild in spite of a checkpoint is a violation: it would hide a faulty checkpoint.
     pub is_index_damaged: bool,
-    /// A mirror may have deleted tables for space. That justifies a repair if tables are missing at the start.
-    pub(crate) may_lack_tables: bool,
     /// Ends a full disk during the check of a recovery, which may wait for a repair that needs space.
     pub(crate) full_disk_timeout: Option<Duration>,
     /// Prints every request, reply and fault.
@@ -117,7 +115,6 @@ impl World {
             random,
             coverage: Coverage::default(),
             is_index_damaged: false,
-            may_lack_tables: false,
             full_disk_timeout: None,
             is_traced: false,
             unix_time_offset_ms: 0,
@@ -233,9 +230,6 @@ impl World {
                 }
             };
         ensure!(may_rebuild || !progress.is_rebuilding(), "the node rejected its own checkpoint");
-        if self.may_lack_tables && engine.get_status().index.damaged_table_count > 0 {
-            self.model.may_have_damaged_tables = true;
-        }
         let process = Process {
             engine,
             scheduler,

@@ -1,35 +1,22 @@
-//! The machines of a group, and what happens to them.
+//! What happens to the machines of a group.
 
-use std::{cell::Cell, path::Path, rc::Rc, time::Duration};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures::channel::mpsc;
 use rand::{
-    Rng, SeedableRng,
-    rngs::SmallRng,
+    Rng,
     seq::{IndexedRandom, SliceRandom},
 };
-use tokio::time::Instant;
-use xalog_engine::{EngineOptions, LOG_DIRECTORY_NAME};
-use xalog_log::MANIFEST_FILE_NAME;
-use xalog_platform::{
-    simulated_disk::{self, FaultEffect, SimulatedDisk},
-    simulated_scheduler::{Delays, Hold},
-};
-use xalog_replication::{
-    group::{MEMBER_COUNT, MemberReport, MemberRole},
-    protocol::{MirrorPhase, Request},
-};
+use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_replication::protocol::{ControlRequest, Replacement};
 
 use self::Fault::*;
-use super::machine::{Leadership, MemberProcess};
-use crate::{
-    DATA_DIRECTORY, World,
-    coverage::Coverage,
-    group::network::{Host, Network},
-    index_damage::TableDamage,
-    workload::choose_one,
+use super::{
+    cluster::{Group, Loss, format_address},
+    disk_faults::{choose_disk_fault, damage_batch, damage_log, fill_volume},
 };
+use crate::{index_damage::TableDamage, workload::choose_one, world::has_file};
+
+const MAX_MACHINE_COUNT: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -52,20 +39,30 @@ pub enum Fault {
     DelayMessages,
     TransferLeadership,
     Replace,
+    AddVoter,
+    AddLearner,
+    /// `add-member` for a machine that runs, which may be a learner or have been removed.
+    AddAgain,
+    Remove,
+    /// A follower may then delete its tables.
+    FillVolume,
+    /// No other fault may occur until the scrub has found it.
+    DamageBatch,
     /// Derived data only, so any number of members may have it at once.
     DamageTables,
 }
 
 #[rustfmt::skip]
-const ALL_FAULTS: [Fault; 18] = [
+const ALL_FAULTS: [Fault; 23] = [
     Crash, LosePower, FailDiskOperation, SaveImage, RestoreImage, EmptyDisk, DamageDisk, StallSync, Pause, Resume,
     Isolate, CutOneWay, Reconnect, FlapLink, LoseMessages, DelayMessages, TransferLeadership, Replace,
+    AddVoter, AddLearner, AddAgain, Remove, Remove,
 ];
 
 /// Sequences that chance would rarely produce. Each step has its member, of which 0 leads at first, and
 /// the longest delay after it, in milliseconds.
 #[rustfmt::skip]
-const SCRIPTS: [&[(Fault, usize, u64)]; 7] = [
+const SCRIPTS: [&[(Fault, usize, u64)]; 13] = [
     // A deposed leader reaches only a follower that has forgotten the election.
     &[(Isolate, 0, 0), (Pause, 0, 100), (SaveImage, 1, 2000), (Isolate, 2, 0), (RestoreImage, 1, 200),
         (Reconnect, 0, 0), (Resume, 0, 3000)],
@@ -81,185 +78,25 @@ const SCRIPTS: [&[(Fault, usize, u64)]; 7] = [
     &[(SaveImage, 1, 0), (Isolate, 2, 0), (Replace, 2, 100), (Isolate, 1, 200), (Isolate, 0, 0), (Reconnect, 1, 0),
         (Reconnect, 2, 4000), (Isolate, 2, 0), (RestoreImage, 1, 0), (Reconnect, 0, 4000)],
     &[(Replace, 2, 300), (Crash, 0, 1500), (Replace, 1, 300), (TransferLeadership, 2, 1000)],
+    // A survivor forgets a demotion, and meets the demoted voter.
+    &[(SaveImage, 1, 0), (Isolate, 2, 9000), (Isolate, 0, 0), (RestoreImage, 1, 0), (Reconnect, 2, 3000)],
+    // The leader forgets a promotion, after which the promoted voter may have been elected.
+    &[(Isolate, 2, 9000), (SaveImage, 0, 0), (Reconnect, 2, 200), (Isolate, 1, 1000), (TransferLeadership, 2, 1000),
+        (Isolate, 2, 0), (RestoreImage, 0, 0), (Reconnect, 1, 3000)],
+    // Consecutive changes, which some voters miss.
+    &[(SaveImage, 0, 0), (Isolate, 1, 0), (Replace, 1, 2000), (Isolate, 2, 0), (Remove, 2, 2000), (Isolate, 0, 0),
+        (Reconnect, 1, 0), (Reconnect, 2, 2000), (RestoreImage, 0, 0), (Reconnect, 0, 2000)],
+    // Of five voters, one of the three that have the latest records loses them, and meets the other two.
+    &[(SaveImage, 2, 0), (Isolate, 3, 0), (Isolate, 4, 500), (Isolate, 0, 0), (Isolate, 1, 0), (RestoreImage, 2, 0),
+        (Reconnect, 3, 0), (Reconnect, 4, 3000)],
+    // Of five voters, a deposed leader has one witness for a follower that has forgotten the election.
+    &[(Isolate, 0, 0), (Pause, 0, 0), (Isolate, 1, 0), (SaveImage, 2, 2000), (Isolate, 3, 0), (Isolate, 4, 0),
+        (RestoreImage, 2, 200), (Reconnect, 0, 0), (Reconnect, 1, 0), (Resume, 0, 3000)],
+    // A voter, which may have been the only one, forgets that the group has grown.
+    &[(SaveImage, 0, 0), (AddVoter, 0, 2000), (AddVoter, 0, 2000), (RestoreImage, 0, 2000)],
 ];
 
-struct Machine {
-    disk: SimulatedDisk,
-    /// Taken while it was admitted with its current ID.
-    images: Vec<SimulatedDisk>,
-    process: Option<MemberProcess>,
-    /// `None` after it has been replaced and stopped.
-    restart_time: Option<Instant>,
-    is_isolated: bool,
-    is_flapping: bool,
-}
-
-pub struct Group {
-    pub random: SmallRng,
-    pub coverage: Coverage,
-    /// The clients set it to a record that is durable.
-    pub acknowledged_sequence: Rc<Cell<u64>>,
-    machines: Vec<Machine>,
-    network: Network,
-    /// A sender and a recipient.
-    cut_links: Vec<(usize, usize)>,
-    stalls: Vec<Hold>,
-    /// The store as `xalog init` left it.
-    initial_image: SimulatedDisk,
-    has_formed: bool,
-    /// The member that has lost data and is not admitted yet.
-    lost_index: Option<usize>,
-    /// What was acknowledged before that loss.
-    lost_sequence: u64,
-    /// These two are since the group was last redundant.
-    has_emptied_disk: bool,
-    has_replaced_member: bool,
-    damages_tables: bool,
-    options: EngineOptions,
-    delays: Delays,
-    leaderships: mpsc::UnboundedSender<Leadership>,
-    /// Set if faults are printed.
-    trace_start_time: Option<Instant>,
-}
-
-pub fn format_address(index: usize) -> String {
-    format!("member-{index}")
-}
-
 impl Group {
-    pub fn new(world: &mut World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
-        let mut random = SmallRng::from_rng(&mut world.random);
-        let mut group = Self {
-            coverage: Coverage::default(),
-            machines: Vec::new(),
-            network: Network::new(random.random()),
-            cut_links: Vec::new(),
-            stalls: Vec::new(),
-            initial_image: world.disk.fork(random.random()),
-            has_formed: false,
-            lost_index: None,
-            lost_sequence: 0,
-            acknowledged_sequence: Rc::default(),
-            has_emptied_disk: false,
-            has_replaced_member: false,
-            damages_tables: world.model.may_have_damaged_tables,
-            options: world.options.clone(),
-            delays: world.delays,
-            leaderships,
-            trace_start_time: world.is_traced.then(Instant::now),
-            random,
-        };
-        (0..MEMBER_COUNT).for_each(|_| group.add_machine());
-        group.machines[0].disk = world.disk.clone();
-        group
-    }
-
-    fn add_machine(&mut self) {
-        self.machines.push(Machine {
-            disk: SimulatedDisk::new(self.random.random()),
-            images: Vec::new(),
-            process: None,
-            restart_time: Some(Instant::now()),
-            is_isolated: false,
-            is_flapping: false,
-        });
-    }
-
-    fn record_event(&mut self, name: &str, index: usize) {
-        if let Some(start_time) = self.trace_start_time {
-            eprintln!("--- {} ms: {name} at member {index}", start_time.elapsed().as_millis());
-        }
-        self.coverage.add_count("group", name, 1);
-    }
-
-    fn get_report(&self, index: usize) -> Option<MemberReport> {
-        Some(self.machines[index].process.as_ref()?.member.get_report())
-    }
-
-    fn is_admitted(&self, index: usize) -> bool {
-        self.get_report(index).is_some_and(|report| report.is_admitted)
-    }
-
-    fn list_indexes(&self) -> Vec<usize> {
-        (0..self.machines.len()).filter(|index| self.machines[*index].restart_time.is_some()).collect()
-    }
-
-    fn find_leader(&self) -> Option<(usize, &MemberProcess)> {
-        let reports = (0..self.machines.len()).filter_map(|index| Some((index, self.get_report(index)?)));
-        let leaders = reports.filter(|(_, report)| report.role == MemberRole::Leader);
-        let (index, _) = leaders.max_by_key(|(_, report)| report.promised_epoch)?;
-        Some((index, self.machines[index].process.as_ref()?))
-    }
-
-    fn start_member(&mut self, index: usize) {
-        let host = Host::start(
-            &format_address(index),
-            &self.machines[index].disk,
-            self.random.random(),
-            self.delays,
-        );
-        let peers = self.list_indexes().into_iter().filter(|other| *other != index);
-        let peers = peers.take(MEMBER_COUNT - 1).map(format_address).collect();
-        let (options, leaderships) = (self.options.clone(), self.leaderships.clone());
-        self.machines[index].process =
-            Some(MemberProcess::start(host, &self.network, peers, options, leaderships));
-    }
-
-    fn stop_member(&mut self, index: usize) {
-        let delay = Duration::from_millis(choose_one(&mut self.random, &[0, 0, 100, 1500]));
-        let machine = &mut self.machines[index];
-        (machine.process, machine.restart_time) = (None, Some(Instant::now() + delay));
-    }
-
-    /// Fails if a process has exited without a fault of its disk.
-    pub fn restart_members(&mut self) -> Result<()> {
-        for index in self.list_indexes() {
-            let machine = &mut self.machines[index];
-            machine.is_isolated ^= machine.is_flapping && self.random.random_bool(0.1);
-            match machine
-                .process
-                .as_ref()
-                .map(|process| (process.host.is_alive(), process.exit_reason.lock().clone()))
-            {
-                Some((true, None)) => {}
-                Some((_, reason)) => {
-                    ensure!(
-                        !machine.disk.take_injected_faults().is_empty(),
-                        "member {index} has exited: {reason:?}"
-                    );
-                    self.stop_member(index);
-                }
-                None if machine.restart_time <= Some(Instant::now()) => self.start_member(index),
-                None => {}
-            }
-        }
-        if let Some(report) = self.lost_index.and_then(|index| self.get_report(index))
-            && report.is_admitted
-        {
-            ensure!(
-                report.last_sequence >= self.lost_sequence,
-                "a member is admitted without record {}: {report:?}",
-                self.lost_sequence
-            );
-            self.lost_index = None;
-        }
-        self.update_links();
-        Ok(())
-    }
-
-    fn update_links(&self) {
-        let indexes = self.list_indexes();
-        let links = indexes.iter().flat_map(|sender| indexes.iter().map(|recipient| (*sender, *recipient)));
-        let cut_links = links.filter(|link @ (sender, recipient)| {
-            self.machines[*sender].is_isolated
-                || self.machines[*recipient].is_isolated
-                || self.cut_links.contains(link)
-        });
-        self.network.0.lock().cut_links = cut_links
-            .map(|(sender, recipient)| (format_address(sender), format_address(recipient)))
-            .collect();
-    }
-
     /// Returns each fault with its machine and the delay after it.
     pub fn plan_faults(&mut self) -> Vec<(Fault, usize, Duration)> {
         let (mut indexes, leader_index) = (self.list_indexes(), self.find_leader().map(|(index, _)| index));
@@ -275,40 +112,51 @@ impl Group {
             );
             steps.insert(random.random_range(0..=steps.len()), step);
         }
-        for _ in (0..2).filter(|_| self.damages_tables) {
-            let step = (DamageTables, random.random_range(0..indexes.len()), 600);
+        for _ in (0..2).filter(|_| self.may_lose_tables) {
+            let step = (
+                choose_one(random, &[DamageTables, DamageTables, DamageTables, FillVolume]),
+                random.random_range(0..indexes.len()),
+                600,
+            );
             steps.insert(random.random_range(0..=steps.len()), step);
         }
         let resolve_step = |(fault, position, max_delay_ms): (Fault, usize, u64)| {
-            (fault, indexes[position], Duration::from_millis(random.random_range(0..=max_delay_ms)))
+            (
+                fault,
+                indexes[position % indexes.len()],
+                Duration::from_millis(random.random_range(0..=max_delay_ms)),
+            )
         };
         steps.into_iter().map(resolve_step).collect()
     }
 
     /// Returns the disk with which the member comes back, if it may lose data now.
     fn create_lossy_disk(&mut self, fault: Fault, index: usize) -> Option<SimulatedDisk> {
+        let may_be_sole_voter = self.voter_count <= self.recent_faults.removal_count + 1;
+        // A follower with a full volume may discard its copy, which is a loss too.
+        if may_be_sole_voter || self.loss.is_some() || !self.recent_faults.filled_indexes.is_empty() {
+            return None;
+        }
         let (seed, machine) = (self.random.random(), &mut self.machines[index]);
-        match fault {
-            _ if !self.has_formed || self.lost_index.is_some() => None,
-            RestoreImage if self.random.random_bool(0.8) => Some(machine.images.last()?.fork(seed)),
-            RestoreImage => Some(machine.images.choose(&mut self.random)?.fork(seed)),
-            EmptyDisk => {
-                machine.images.clear();
-                self.has_emptied_disk = true;
-                Some(if self.random.random() {
-                    self.initial_image.fork(seed)
-                } else {
-                    SimulatedDisk::new(seed)
-                })
-            }
+        let disk = match fault {
+            RestoreImage if self.random.random_bool(0.8) => machine.images.last()?.fork(seed),
+            RestoreImage => machine.images.choose(&mut self.random)?.fork(seed),
+            EmptyDisk => match (self.random.random_range(0..3), self.unused_backup.take()) {
+                (0, _) => self.initial_image.fork(seed),
+                (1, Some(disk)) => disk,
+                _ => SimulatedDisk::new(seed),
+            },
             _ => {
                 let disk = machine.disk.fork(seed);
-                let path = Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME).join(MANIFEST_FILE_NAME);
                 disk.lose_power();
-                disk.list_files(DATA_DIRECTORY).contains(&path).then(|| disk.flip_bit(path, 20, 0))?;
-                Some(disk)
+                damage_log(&disk, &mut self.random).map(|()| disk)?
             }
+        };
+        if fault == EmptyDisk || !(has_file(&disk, "replica") || has_file(&disk, "replica.copy")) {
+            machine.images.clear();
+            self.recent_faults.emptied_indexes.push(index);
         }
+        Some(disk)
     }
 
     pub fn inject_fault(&mut self, fault: Fault, index: usize) -> Option<()> {
@@ -320,9 +168,7 @@ impl Group {
                 self.machines[index].disk.lose_power();
             }
             FailDiskOperation => {
-                let effect = choose_one(&mut self.random, &[FaultEffect::Crash, FaultEffect::Error]);
-                let fault = simulated_disk::Fault::crash_after(self.random.random_range(0..40));
-                self.machines[index].disk.schedule_fault(simulated_disk::Fault { effect, ..fault });
+                self.machines[index].disk.schedule_fault(choose_disk_fault(&mut self.random))
             }
             SaveImage => {
                 let image =
@@ -332,8 +178,19 @@ impl Group {
             RestoreImage | EmptyDisk | DamageDisk => {
                 let disk = self.create_lossy_disk(fault, index)?;
                 self.stop_member(index);
-                (self.machines[index].disk, self.lost_index) = (disk, Some(index));
-                self.lost_sequence = self.acknowledged_sequence.get();
+                self.machines[index].disk = disk;
+                self.loss = Some(Loss { index, sequence: self.acknowledged_sequence });
+            }
+            DamageBatch if self.voter_count < 2 => return None,
+            DamageBatch => {
+                let disks = Vec::from_iter(indexes.iter().map(|index| self.machines[*index].disk.clone()));
+                self.stop_member(index);
+                damage_batch(&self.machines[index].disk, &disks, &mut self.random)?;
+            }
+            FillVolume if self.loss.is_some() => return None,
+            FillVolume => {
+                fill_volume(&self.machines[index].disk, &mut self.random);
+                self.recent_faults.filled_indexes.push(index);
             }
             DamageTables => TableDamage { seed: self.random.random(), delay: None }
                 .damage_tables(&self.machines[index].disk),
@@ -356,97 +213,27 @@ impl Group {
                     .insert(address, choose_one(&mut self.random, &[10, 50, 150]));
             }
             TransferLeadership => {
-                self.find_leader()?.1.send_command(Request::TransferLeadership { address: Some(address) })
+                self.find_leader()?.1.send_command(ControlRequest::TransferLeadership(address))
             }
-            Replace => {
-                let new_index = self.machines.len();
-                let request =
-                    Request::ReplaceMember { old_address: address, new_address: format_address(new_index) };
-                self.find_leader().filter(|_| self.has_formed)?.1.send_command(request);
-                self.has_replaced_member = true;
-                self.add_machine();
+            Replace | AddVoter | AddLearner => {
+                self.find_leader().filter(|_| indexes.len() < MAX_MACHINE_COUNT)?;
+                let new_index = self.add_machine();
                 self.start_member(new_index);
+                let new_address = format_address(new_index);
+                self.find_leader()?.1.send_command(match fault {
+                    AddVoter => ControlRequest::AddVoter(new_address),
+                    AddLearner => ControlRequest::AddLearner(new_address),
+                    _ => ControlRequest::ReplaceMember(Replacement { old_address: address, new_address }),
+                });
+            }
+            AddAgain => self.find_leader()?.1.send_command(ControlRequest::AddVoter(address)),
+            Remove => {
+                self.find_leader()?.1.send_command(ControlRequest::RemoveMember(address));
+                self.recent_faults.removal_count += 1;
             }
         }
         self.update_links();
         self.record_event(&format!("{fault:?}"), index);
         Some(())
-    }
-
-    pub fn end_faults(&mut self) {
-        for machine in &mut self.machines {
-            (machine.is_isolated, machine.is_flapping) = (false, false);
-            machine.disk.cancel_faults();
-            machine.process.iter().for_each(MemberProcess::resume_tasks);
-        }
-        self.cut_links.clear();
-        self.stalls.clear();
-        let network = &mut *self.network.0.lock();
-        network.loss_probability = 0.0;
-        network.max_delays_ms.clear();
-    }
-
-    /// Returns whether a leader has two admitted followers. Any other machine is then stopped for good.
-    pub fn check_redundancy(&mut self) -> bool {
-        let Some((leader_index, leader)) = self.find_leader() else { return false };
-        let members = leader.member.list_members();
-        let is_counting = |index: &usize| {
-            let member = members.iter().find(|member| member.address == format_address(*index));
-            self.is_admitted(*index)
-                && member.is_some_and(|member| {
-                    matches!(member.phase, MirrorPhase::Leading | MirrorPhase::Counting)
-                })
-        };
-        let (member_indexes, other_indexes): (Vec<_>, Vec<_>) =
-            self.list_indexes().into_iter().partition(is_counting);
-        if members.len() != MEMBER_COUNT || member_indexes.len() != MEMBER_COUNT {
-            return false;
-        }
-        for index in other_indexes {
-            (self.machines[index].process, self.machines[index].restart_time) = (None, None);
-        }
-        (self.has_formed, self.lost_index) = (true, None);
-        (self.has_emptied_disk, self.has_replaced_member) = (false, false);
-        self.record_event("all members are admitted", leader_index);
-        true
-    }
-
-    /// Does nothing unless a new directory may be waiting to join.
-    pub fn admit_intact_members(&mut self) {
-        for index in self.list_indexes() {
-            if (self.has_emptied_disk || self.has_replaced_member)
-                && self.lost_index != Some(index)
-                && !self.is_admitted(index)
-                && let Some(process) = &self.machines[index].process
-            {
-                process.send_command(Request::ForceAdmission);
-                self.record_event("the operator admits a member", index);
-            }
-        }
-    }
-
-    /// A new member may not have joined when another lost data.
-    pub fn may_lack_two_members(&mut self) -> bool {
-        let lost_index = self.lost_index.filter(|_| self.has_replaced_member);
-        lost_index
-            .inspect(|index| self.record_event("a loss during a replacement stops the group", *index))
-            .is_some()
-    }
-
-    pub fn describe_members(&self) -> String {
-        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let describe = |MemberProcess { host, member, .. }: &MemberProcess| {
-            format!("\n{}: {:?} {:?}", host.name, member.get_report(), member.list_members())
-        };
-        processes.map(describe).collect()
-    }
-}
-
-impl Drop for Group {
-    fn drop(&mut self) {
-        // The listeners refer to the network.
-        self.machines.clear();
-        let listeners = std::mem::take(&mut self.network.0.lock().listeners);
-        drop(listeners);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     future::poll_fn,
-    path::Path,
     sync::Arc,
     task::{Context, Poll, Waker, ready},
 };
@@ -14,18 +13,24 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use xalog_engine::{Engine, EngineOptions, Failure};
 use xalog_log::LogError;
 use xalog_replication::{
-    MirrorError, MirroredNode,
-    group::GroupMember,
-    protocol::{Call, Link, Peer, Reply, Request, Transport},
+    MirrorError,
+    group::{GroupMember, MemberOptions},
+    protocol::{Call, ControlRequest, Link, Peer, Reply, Transport},
 };
 
 use crate::{
     DATA_DIRECTORY,
-    group::network::{Host, Network},
+    group::{
+        POLL_INTERVAL,
+        network::{Host, Network},
+    },
 };
+
+const COMMAND_ATTEMPT_COUNT: usize = 5;
 
 /// An engine that has begun to serve.
 #[derive(Clone)]
@@ -131,24 +136,25 @@ async fn run_member(
             let _ = leaderships.unbounded_send(leadership);
         }
         match engine.wait_for_failure().await {
-            Failure::Storage(LogError::Superseded(_)) if member.has_elections() => engine.close().await,
+            Failure::Storage(LogError::Superseded(_)) => engine.close().await,
             failure => return failure.to_string(),
         }
     }
 }
 
 impl MemberProcess {
+    /// The directory and the address in `member_options` are replaced with those of `host`.
     pub fn start(
         host: Host,
         network: &Network,
-        peers: Vec<String>,
+        member_options: MemberOptions,
         options: EngineOptions,
         leaderships: mpsc::UnboundedSender<Leadership>,
     ) -> Self {
         let process = Self::start_with_transport(
             host.clone(),
             network.create_transport(&host),
-            peers,
+            member_options,
             options,
             leaderships,
         );
@@ -160,20 +166,18 @@ impl MemberProcess {
     pub fn start_with_transport(
         host: Host,
         transport: Arc<dyn Transport>,
-        peers: Vec<String>,
+        member_options: MemberOptions,
         options: EngineOptions,
         leaderships: mpsc::UnboundedSender<Leadership>,
     ) -> Self {
         let transport =
             Arc::new(PausableTransport { transport, pause: Arc::default(), tasks: Mutex::default() });
-        let node = MirroredNode::new(
-            host.environment.clone(),
-            transport.clone(),
-            Path::new(DATA_DIRECTORY),
-            peers,
-            None,
-        );
-        let member = GroupMember::start(node, Some(host.name.clone()), None);
+        let member_options = MemberOptions {
+            data_directory: DATA_DIRECTORY.into(),
+            own_address: Some(host.name.clone()),
+            ..member_options
+        };
+        let member = GroupMember::start(host.environment.clone(), transport.clone(), member_options, None);
         let exit = run_member(member.clone(), host.clone(), options, leaderships);
         let process = Self { host, member, transport, exit_reason: Arc::default() };
         let exit_reason = process.exit_reason.clone();
@@ -194,10 +198,17 @@ impl MemberProcess {
         wakers.into_iter().flatten().for_each(Waker::wake);
     }
 
-    /// The operator ignores the result.
-    pub fn send_command(&self, request: Request) {
+    /// Repeats the command for a moment after a retryable error, as the command line does, and ignores the result.
+    pub fn send_command(&self, request: ControlRequest) {
         let link = Link::new(self.member.create_peer(), 0);
-        self.transport.spawn(Box::pin(async move { drop(link.call(request).await) }));
+        self.transport.spawn(Box::pin(async move {
+            for _ in 0..COMMAND_ATTEMPT_COUNT {
+                let Err(MirrorError::Unreachable(_)) = link.run_command(request.clone()).await else {
+                    return;
+                };
+                sleep(POLL_INTERVAL).await;
+            }
+        }));
     }
 }
 

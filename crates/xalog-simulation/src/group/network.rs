@@ -69,8 +69,6 @@ pub struct NetworkState {
     pub loss_probability: f64,
     /// By address.
     pub max_delays_ms: BTreeMap<String, u64>,
-    /// The followers that a leader has asked to discard their copies.
-    pub discard_addresses: Vec<String>,
     /// Applies to the calls outside a stream.
     pub is_call_lost: CallFilter,
 }
@@ -86,7 +84,6 @@ impl Network {
             cut_links: BTreeSet::new(),
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
-            discard_addresses: Vec::new(),
             is_call_lost: |_, _| false,
         })))
     }
@@ -173,9 +170,6 @@ impl Peer for Connection {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
         if (self.network.0.lock().is_call_lost)(&self.address, &call.request) {
             return Box::pin(report_loss());
-        }
-        if matches!(call.request, Request::DiscardCopy { .. }) {
-            self.network.0.lock().discard_addresses.push(self.address.clone());
         }
         let connection = self.clone();
         Box::pin(async move {

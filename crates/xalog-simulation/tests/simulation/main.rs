@@ -5,7 +5,6 @@ mod followers;
 mod full_disk;
 mod fuzzing;
 mod group;
-mod mirrored;
 mod races;
 mod rebuild;
 mod schedules;

@@ -84,6 +84,6 @@ fn seed_determines_every_count_and_every_byte_on_disk() {
 #[test]
 fn a_read_error_does_not_remove_a_table_copy_from_the_checkpoint() {
     for seed in [1260091, 3370039] {
-        crate::mirrored::run_campaign(Topology::SingleNode, "", seed..seed + 1);
+        crate::group::run_campaign(Topology::SingleNode, "", seed..seed + 1);
     }
 }

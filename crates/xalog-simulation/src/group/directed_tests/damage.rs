@@ -4,7 +4,6 @@ use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 
 use super::*;
-use crate::requests::{build_get, build_read};
 
 const ROW_COUNT: usize = 20;
 

@@ -3,7 +3,6 @@
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use super::*;
-use crate::requests::{build_get, build_read};
 
 async fn is_refused_as_stale(engine: &Engine, request: xalog_proto::Request) -> bool {
     match engine.handle_durably(request, &"client".into()).await {
@@ -13,13 +12,32 @@ async fn is_refused_as_stale(engine: &Engine, request: xalog_proto::Request) -> 
     }
 }
 
-/// Presents a history point after the end of the log, and requires `STALE_STORE`.
-async fn present_later_point(engine: &Engine) {
+pub fn get_history_point(engine: &Engine) -> HistoryPoint {
     let (store_id, incarnation) = (engine.get_store_id().0.to_vec(), engine.get_log().get_incarnation());
-    let known_point =
-        Some(HistoryPoint { store_id, incarnation, synced_position: 1000, ..Default::default() });
-    let request = GetStoreInfoRequest { known_point, ..Default::default() };
+    HistoryPoint {
+        store_id,
+        incarnation,
+        synced_position: engine.get_durable_sequence(),
+        ..Default::default()
+    }
+}
+
+/// Requires `STALE_STORE`.
+async fn present_point(engine: &Engine, point: HistoryPoint) {
+    let request = GetStoreInfoRequest { known_point: Some(point), ..Default::default() };
     assert!(is_refused_as_stale(engine, xalog_proto::Request::GetStoreInfo(request)).await);
+}
+
+async fn present_later_point(engine: &Engine) {
+    present_point(engine, HistoryPoint { synced_position: 1000, ..get_history_point(engine) }).await;
+}
+
+/// The store serves until a client presents `point`, and refuses every client from then on.
+pub async fn assert_point_reveals_loss(engine: &Engine, point: HistoryPoint) {
+    let is_stale = async || is_refused_as_stale(engine, build_read(vec![build_get(b"row", false)])).await;
+    assert!(!is_stale().await);
+    present_point(engine, point).await;
+    assert!(is_stale().await);
 }
 
 async fn assert_successor_is_stale(fixture: &mut Fixture) {
@@ -80,38 +98,47 @@ fn group_is_stale_after_a_power_loss_that_follows_the_reply() {
     });
 }
 
-/// An open bug: `journal/bugs/k7-short-tail-is-discarded.md`.
-#[test]
-#[should_panic(expected = "the last copy of an acknowledged record is discarded")]
-fn newer_disk_keeps_its_last_batch_after_an_election_on_older_disks() {
-    run_schedule(async |mut fixture| {
-        sleep(Duration::from_secs(5)).await;
-        let copy_disk = |fixture: &Fixture, index: usize| {
-            let disk = fixture.processes[index].host.disk.fork(fixture.seed);
-            disk.crash_process();
-            disk
-        };
-        fixture.isolate_member(REMOVED_INDEX);
-        let images = [LEADER_INDEX, RETAINED_INDEX].map(|index| (index, copy_disk(&fixture, index)));
-        commit_value(&fixture.leader_engine, "acknowledged row", 1).await;
-        // No marker follows the commit.
-        let newer_disk = copy_disk(&fixture, LEADER_INDEX);
-        let has_row = |disk: &SimulatedDisk| {
-            let mut contents = disk.list_files("/data/log").into_iter().map(|path| disk.read_file(path));
-            contents.any(|bytes| String::from_utf8_lossy(&bytes).contains("acknowledged row"))
-        };
-        assert!(has_row(&newer_disk));
+/// Commits `batch_count` rows on two members, rolls both back, and waits for a leader. That is outside the assumptions of
+/// `docs/guarantees.md`. Returns the history point and the leader's disk from before the rollback.
+async fn roll_back_every_copy(fixture: &mut Fixture, batch_count: usize) -> (HistoryPoint, SimulatedDisk) {
+    sleep(Duration::from_secs(5)).await;
+    fixture.isolate_member(REMOVED_INDEX);
+    let images = [LEADER_INDEX, RETAINED_INDEX].map(|index| (index, fixture.copy_disk(index)));
+    for index in 0..batch_count {
+        commit_value(&fixture.leader_engine, &format!("acknowledged row {index}"), 1).await;
+    }
+    let newer_state = (get_history_point(&fixture.leader_engine), fixture.copy_disk(LEADER_INDEX));
+    for (index, image) in &images {
+        fixture.start_process(*index, image);
+    }
+    fixture.partition_members(&[]);
+    fixture.commit_on_leader("later row").await;
+    fixture.wait_for_members(&[0, 1, 2]).await;
+    newer_state
+}
 
-        for (index, image) in &images {
-            fixture.start_process(*index, image);
-        }
-        fixture.network.0.lock().cut_links.clear();
-        fixture.later_leaderships.select_next_some().await;
-        for index in 0..MEMBER_COUNT {
-            fixture.wait_for_admission(index).await;
-        }
-        fixture.start_process(LEADER_INDEX, &newer_disk);
-        sleep(Duration::from_secs(20)).await;
-        assert!(has_row(&newer_disk), "the last copy of an acknowledged record is discarded");
+#[test]
+fn history_point_reveals_that_every_copy_of_a_record_is_rolled_back() {
+    run_schedule(async |mut fixture| {
+        let (point, _) = roll_back_every_copy(&mut fixture, 1).await;
+        assert_point_reveals_loss(&fixture.leader_engine, point).await;
     });
+}
+
+/// A short tail looks like that of any deposed leader, which nobody has confirmed.
+#[test]
+fn newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks() {
+    for (batch_count, is_kept) in [(1, false), (xalog_log::MAX_UNCONFIRMED_BATCH_COUNT + 1, true)] {
+        run_schedule(async |mut fixture| {
+            let (_, disk) = roll_back_every_copy(&mut fixture, batch_count).await;
+            let has_row = || {
+                let mut contents = disk.list_files("/data/log").into_iter().map(|path| disk.read_file(path));
+                contents.any(|bytes| String::from_utf8_lossy(&bytes).contains("acknowledged row"))
+            };
+            assert!(has_row());
+            fixture.start_process(LEADER_INDEX, &disk);
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!((has_row(), fixture.get_report(LEADER_INDEX).is_admitted), (is_kept, !is_kept));
+        });
+    }
 }

@@ -13,7 +13,7 @@ use xalog_platform::{
     simulated_scheduler::build_runtime,
 };
 use xalog_proto::{Completion, Response, Xid};
-use xalog_replication::group::MemberRole;
+use xalog_replication::control::MemberRole;
 use xalog_simulation::{
     DATA_DIRECTORY,
     requests::{build_execute, build_get, build_put, build_read},
@@ -36,6 +36,8 @@ fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
         let confirmed_tip = setup.get_engine().get_log().get_tip();
         let path = setup.get_engine().get_log().get_segment_path(confirmed_tip.last_batch.segment);
         setup.follower_disks[0].delete_file(path);
+        // The follower's report is up to a tick old.
+        sleep(Duration::from_millis(60)).await;
         for _ in 0..1000 {
             sleep(Duration::from_millis(10)).await;
             let status = setup.get_follower_report(0);
@@ -403,19 +405,19 @@ fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch() {
     });
 }
 
+/// An open bug: see `journal/bugs/scrub-of-damaged-value-stops-the-store.md`.
 #[test]
-fn a_starting_leader_refuses_a_segment_with_a_batch_that_is_damaged_on_both_copies() {
+#[should_panic(expected = "the leader does not start")]
+fn a_damaged_leader_starts_if_a_live_value_of_the_same_segment_is_damaged_on_both_copies() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(true).await;
-        setup.start_leader_process(1);
-        let error = setup.wait_for_leadership().await.unwrap_err();
-        assert!(error.contains("of mirror 0 is damaged"), "{error}");
+        setup.start_leader().await;
+        setup.write_rows([0], Some(1)).await;
+        setup.audit_rows(setup.get_engine()).await;
     });
 }
 
-/// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
 #[test]
-#[should_panic(expected = "of mirror 0 is damaged")]
 fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(false).await;
@@ -423,6 +425,7 @@ fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
         let offset = setup.leader_disk.read_file(&path).windows(100).position(|window| window == [7; 100]);
         setup.follower_disks[0].flip_bit(&path, offset.unwrap() as u64 / 4096 * 4096 + 30, 0);
         setup.start_leader().await;
+        setup.audit_rows(setup.get_engine()).await;
     });
 }
 
@@ -596,9 +599,7 @@ fn a_store_recovers_from_a_bad_sector_in_any_block() {
     }
 }
 
-/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
 #[test]
-#[should_panic(expected = "DataCorrupted")]
 fn a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired() {
     restart_with_bad_sector(false, Path::new("/data/log/sealed-000000000000.segment"), 0);
 }

@@ -11,13 +11,15 @@ use xalog_platform::{Environment, simulated_disk::SimulatedDisk, simulated_sched
 use xalog_proto::{Completion, Operation, Response, Xid};
 use xalog_replication::{
     MirrorError,
-    group::{GroupMember, MemberReport},
-    protocol::{Link, MirrorPhase, MirrorSummary, Request},
+    control::{MemberPhase, MemberReport, MemberSummary},
+    group::{GroupMember, MemberOptions},
+    protocol::{ControlRequest, Link},
     replica::Replica,
 };
 use xalog_simulation::{
     DATA_DIRECTORY,
     group::{
+        delete_state_files,
         machine::{Leadership, MemberProcess},
         network::Host,
     },
@@ -61,12 +63,6 @@ pub fn count_rows(volume_percent: u64) -> u64 {
     CAPACITY * volume_percent / 100 / COMMIT_LENGTH
 }
 
-/// Lets an engine open the copy on `disk` without its group.
-pub fn delete_state_files(disk: &SimulatedDisk) {
-    let paths = disk.list_files(DATA_DIRECTORY).into_iter();
-    paths.filter(|path| path.file_stem() == Some("replica".as_ref())).for_each(|path| disk.delete_file(path));
-}
-
 impl Setup {
     /// Returns once every follower counts.
     pub async fn start(follower_count: usize, follower_capacity: u64) -> Self {
@@ -89,7 +85,7 @@ impl Setup {
         create_store(&setup.create_environment(&setup.leader_disk), Path::new(DATA_DIRECTORY)).unwrap();
         setup.start_leader().await;
         let count_followers = || {
-            setup.list_followers().iter().filter(|follower| follower.phase == MirrorPhase::Counting).count()
+            setup.list_followers().iter().filter(|follower| follower.phase() == MemberPhase::Counting).count()
         };
         setup.wait_until("the admissions", || count_followers() == follower_count).await;
         setup
@@ -108,13 +104,17 @@ impl Setup {
     fn start_process(&self, address: &str, disk: &SimulatedDisk, follower_count: usize) {
         self.stop_process(address);
         let addresses = (0..follower_count).map(|index| index.to_string()).chain([LEADER_ADDRESS.into()]);
-        let (host, peers) =
+        let (host, peer_addresses) =
             (self.start_host(address, disk), addresses.filter(|peer| peer != address).collect());
         let transport = create_transport(&self.network, &host);
         let process = MemberProcess::start_with_transport(
             host,
             transport,
-            peers,
+            MemberOptions {
+                peer_addresses,
+                leader_priority: (address == LEADER_ADDRESS).into(),
+                ..Default::default()
+            },
             build_options(),
             self.leadership_sender.clone(),
         );
@@ -139,7 +139,7 @@ impl Setup {
         self.start_process(LEADER_ADDRESS, &self.leader_disk, peer_count);
     }
 
-    /// A follower that is elected meanwhile is asked to transfer the leadership. Fails if the process exits.
+    /// Its priority makes any other leader hand over. Fails if the process exits.
     pub async fn wait_for_leadership(&mut self) -> Result<(), String> {
         let deadline = Instant::now() + DEADLOCK_TIMEOUT;
         while Instant::now() < deadline {
@@ -151,9 +151,6 @@ impl Setup {
                 return Ok(());
             }
             self.get_exit_reason(LEADER_ADDRESS).map_or(Ok(()), Err)?;
-            for process in self.network.lock().processes.values() {
-                process.send_command(Request::TransferLeadership { address: Some(LEADER_ADDRESS.into()) });
-            }
         }
         Err(format!("it is not elected: {:?}", self.list_followers()))
     }
@@ -172,9 +169,9 @@ impl Setup {
         self.engine.as_ref().unwrap()
     }
 
-    /// As the leader sees them, by index.
-    pub fn list_followers(&self) -> Vec<MirrorSummary> {
-        let mut members = self.get_member(LEADER_ADDRESS).list_members();
+    /// As the member at [`LEADER_ADDRESS`] sees them, by index.
+    pub fn list_followers(&self) -> Vec<MemberSummary> {
+        let mut members = self.get_member(LEADER_ADDRESS).list_members().members;
         members.retain(|member| member.address != LEADER_ADDRESS);
         members
     }
@@ -207,7 +204,10 @@ impl Setup {
 
     pub async fn add_follower(&self, index: usize) {
         let link = Link::new(self.get_member(LEADER_ADDRESS).create_peer(), 0);
-        link.call(Request::AddMirror { address: index.to_string() }).await.unwrap();
+        link.run_command(ControlRequest::AddVoter(index.to_string())).await.unwrap();
+        while self.list_followers().len() <= index && self.get_exit_reason(LEADER_ADDRESS).is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub async fn wait_for<T>(&self, name: &str, future: impl Future<Output = T>) -> T {
@@ -228,7 +228,8 @@ impl Setup {
     pub fn has_follower_caught_up(&self) -> bool {
         let (follower, log) = (&self.list_followers()[0], self.get_engine().get_log());
         let paths = self.follower_disks[0].list_files(DATA_DIRECTORY);
-        (follower.phase, follower.lag_record_count, &follower.last_error) == (MirrorPhase::Counting, 0, &None)
+        (follower.phase(), follower.lag_record_count, &follower.last_error)
+            == (MemberPhase::Counting, 0, &None)
             && log
                 .list_segments()
                 .iter()
@@ -254,7 +255,11 @@ impl Setup {
             let request = build_execute(xid, vec![operation], Completion::Commit);
             let response =
                 self.wait_for("a commit", self.get_engine().handle_durably(request, &"client".into())).await;
-            assert!(matches!(response, Ok(Response::Execute(_))), "{response:?}");
+            assert!(
+                matches!(response, Ok(Response::Execute(_))),
+                "row {key}: {response:?}; {:?}",
+                self.list_followers()
+            );
             self.rows.insert(key, value_byte);
         }
     }

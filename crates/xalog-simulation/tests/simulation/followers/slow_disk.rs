@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::{Completion, Response, Xid};
-use xalog_replication::protocol::MirrorPhase;
+use xalog_replication::control::MemberPhase;
 use xalog_simulation::requests::{build_execute, build_put};
 
 use super::fixture::{CAPACITY, Setup, count_rows, start_idle_store};
@@ -100,7 +100,7 @@ fn values_are_accepted_while_a_follower_stalls_within_its_cleaning_budget() {
 /// `xalog add-member` and `xalog replace-member` wait for as long as no follower has an error.
 fn assert_follower_is_unreachable(setup: &Setup, index: usize, expected_text: &str) {
     let follower = setup.list_followers().remove(index);
-    assert_eq!(follower.phase, MirrorPhase::Unreachable, "{follower:?}");
+    assert_eq!(follower.phase(), MemberPhase::Unreachable, "{follower:?}");
     assert!(follower.last_error.as_ref().unwrap().contains(expected_text), "{follower:?}");
 }
 

@@ -12,7 +12,7 @@ use xalog_proto::{
     BranchState, CommitRequest, Completion, ErrorCode, Operation, Request, Response, RollbackCondition,
     RollbackRequest, Xid,
 };
-use xalog_replication::protocol::MirrorPhase;
+use xalog_replication::control::MemberPhase;
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use super::fixture::{
@@ -23,7 +23,11 @@ use super::fixture::{
 /// Followers at over 72% of their capacity, on which every segment has a dead value.
 async fn start_fragmented_store(follower_count: usize) -> Setup {
     let mut setup = Setup::start(follower_count, CAPACITY).await;
-    setup.write_rows(0..count_rows(72), Some(1)).await;
+    for key in 0..count_rows(72) {
+        setup.write_rows([key], Some(1)).await;
+        // One interval of the leader's monitor admits only a part of the free space.
+        sleep(Duration::from_millis(10)).await;
+    }
     setup.write_rows((0..count_rows(72)).step_by(4), None).await;
     setup
 }
@@ -79,15 +83,15 @@ fn the_only_follower_stays_complete_while_the_whole_store_is_cleaned() {
 }
 
 #[test]
-fn the_cleaner_waits_for_the_only_follower_while_it_is_down() {
+fn the_cleaner_waits_for_the_only_follower_while_its_transfer_stalls() {
     build_runtime().block_on(async {
         let setup = start_fragmented_store(1).await;
-        setup.stop_follower(0);
-        let restart_follower = async {
+        setup.network.lock().file_delay = Duration::from_secs(60);
+        let end_stall = async {
             sleep(Duration::from_secs(60)).await;
-            setup.start_follower(0);
+            setup.network.lock().file_delay = Duration::ZERO;
         };
-        tokio::join!(setup.clean_log(), restart_follower);
+        tokio::join!(setup.clean_log(), end_stall);
         setup.wait_for_follower().await;
         setup.audit_follower().await;
         assert_eq!(setup.count_discards(), 0);
@@ -384,9 +388,7 @@ fn rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ah
     check_deletes_after_fill_during_late_snapshot(true, Duration::from_millis(1600));
 }
 
-/// The second case of that bug.
 #[test]
-#[should_panic(expected = "is refused")]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes() {
     check_deletes_after_fill_during_late_snapshot(false, Duration::from_millis(100));
 }
@@ -725,14 +727,27 @@ fn a_follower_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() 
             let crash_count = disk.get_crash_count();
             disk.schedule_fault(Fault::crash_after(skip_count));
             let mut key = 0;
-            while timeout(Duration::from_secs(5), setup.write_rows([key], None)).await.is_ok() {
-                key += 1;
-                sleep(Duration::from_millis(200)).await;
+            let engine = setup.get_engine().clone();
+            let delete_rows = async {
+                loop {
+                    setup.write_rows([key], None).await;
+                    key += 1;
+                    sleep(Duration::from_millis(200)).await;
+                }
+            };
+            // The leader steps down without its follower.
+            tokio::select! {
+                            biased;
+                            _ = engine.get_log().wait_for_failure() => {}
+                            () = delete_rows => {}
             }
             assert!(disk.get_crash_count() > crash_count, "the follower had no operation {skip_count}");
             setup.stop_follower(0);
+            let copy = setup.open_follower_copy().unwrap();
+            assert!(copy.get_log().get_tip().sequence >= engine.get_durable_sequence());
+            copy.close().await;
             setup.start_follower(0);
-            // An only follower that has lost a confirmed batch confirms no other.
+            setup.wait_for_leadership().await.unwrap();
             setup.write_rows([key], None).await;
             setup.audit_follower().await;
         });
@@ -778,7 +793,7 @@ fn an_empty_follower_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_runn
             let error = setup.list_followers().remove(1).last_error.unwrap_or_default();
             assert!(!error.contains("the mirror has failed"), "with {free_inode_count} free inodes: {error}");
             disk.set_max_file_count(10_000);
-            let is_counting = || setup.list_followers()[1].phase == MirrorPhase::Counting;
+            let is_counting = || setup.list_followers()[1].phase() == MemberPhase::Counting;
             setup.wait_until("the admission", is_counting).await;
         });
     }
@@ -828,7 +843,7 @@ fn values_are_accepted_once_a_follower_with_room_counts_beside_a_full_one() {
         sleep(Duration::from_millis(60_020)).await;
         setup.add_follower(1).await;
         let wait_for_admission = async {
-            while setup.list_followers()[1].phase != MirrorPhase::Counting {
+            while setup.list_followers()[1].phase() != MemberPhase::Counting {
                 sleep(Duration::from_millis(1)).await;
             }
         };

@@ -93,9 +93,10 @@ fn a_transaction_lookup_waits_for_the_mark() {
             assert!(futures::poll!(&mut first_request).is_pending());
         }
         setup.stop_follower(0);
+// The leader steps down after 600 ms.
         let lookup = engine.get_transaction(None);
         tokio::select! {
-            result = timeout(START_TIMEOUT, lookup) => assert!(result.is_err(), "no copy has the mark: {result:?}"),
+            result = timeout(Duration::from_millis(300), lookup) => assert!(result.is_err(), "no copy has the mark: {result:?}"),
             () = first_request => panic!("no copy has the mark"),
         }
     });

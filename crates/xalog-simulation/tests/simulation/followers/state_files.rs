@@ -8,9 +8,9 @@ use xalog_platform::{
     simulated_scheduler::build_runtime,
 };
 use xalog_replication::accept_data_loss;
-use xalog_simulation::DATA_DIRECTORY;
+use xalog_simulation::{DATA_DIRECTORY, group::delete_state_files};
 
-use super::fixture::{LEADER_ADDRESS, START_TIMEOUT, delete_state_files, start_idle_store};
+use super::fixture::{LEADER_ADDRESS, START_TIMEOUT, start_idle_store};
 
 #[test]
 fn a_missing_or_damaged_state_file_is_restored_from_its_copy() {

@@ -1,0 +1,99 @@
+//! Members that stay down, distant learners, and the choice of the leader.
+
+use super::*;
+
+/// Longer than a demotion takes.
+const DEMOTION_TIME: Duration = Duration::from_secs(5);
+
+#[test]
+fn either_or_both_survivors_restart_beside_a_dead_member() {
+    for restarted_indexes in [&[0][..], &[1], &[0, 1]] {
+        run_schedule(async |mut fixture| {
+            fixture.commit_on_leader("before").await;
+            fixture.kill_process(2);
+            sleep(DEMOTION_TIME).await;
+            restarted_indexes.iter().for_each(|index| fixture.restart_process(*index));
+            fixture.commit_on_leader("after").await;
+            assert_row_exists(&fixture.leader_engine, "before").await;
+        });
+    }
+}
+
+#[test]
+fn survivors_restart_during_a_refill_that_does_not_end() {
+    run_schedule(async |mut fixture| {
+        fixture.network.0.lock().is_call_lost =
+            |address, request| address == format_address(2) && !matches!(request, Request::Control(_));
+        fixture.start_process(2, &SimulatedDisk::new(fixture.seed));
+        sleep(Duration::from_secs(1)).await;
+        for index in 0..2 {
+            fixture.restart_process(index);
+            fixture.commit_on_leader(&format!("row {index}")).await;
+        }
+        assert!(!fixture.get_report(2).is_admitted);
+    });
+}
+
+#[test]
+fn five_voters_commit_after_any_two_fail_at_once() {
+    for (first_index, second_index) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second)))
+    {
+        run_schedule_with(5, async |mut fixture| {
+            fixture.commit_on_leader("before").await;
+            [first_index, second_index].into_iter().for_each(|index| fixture.kill_process(index));
+            fixture.commit_on_leader("after").await;
+            assert_row_exists(&fixture.leader_engine, "before").await;
+        });
+    }
+}
+
+/// Only members 0, 1 and 2 have confirmed the row.
+#[test]
+fn five_voters_keep_a_row_with_one_dead_member_beside_one_on_an_old_disk() {
+    for (dead_index, old_index) in [(0, 1), (1, 0), (1, 2)] {
+        run_schedule_with(5, async |mut fixture| {
+            let image = fixture.copy_disk(old_index);
+            fixture.partition_members(&[3, 4]);
+            fixture.commit_on_leader("before").await;
+            fixture.kill_process(dead_index);
+            fixture.start_process(old_index, &image);
+            fixture.partition_members(&[]);
+            fixture.commit_on_leader("after").await;
+            assert_row_exists(&fixture.leader_engine, "before").await;
+        });
+    }
+}
+
+#[test]
+fn learner_neither_delays_a_commit_nor_replaces_a_voter() {
+    for voter_count in [1, 3] {
+        run_schedule_with(voter_count, async |mut fixture| {
+            let learner_index = voter_count;
+            fixture.run_command(ControlRequest::AddLearner(format_address(learner_index))).await;
+            fixture.wait_for_members(&Vec::from_iter(0..=learner_index)).await;
+            fixture.processes[learner_index].pause_tasks();
+            commit_value(&fixture.leader_engine, "row", 1).await;
+            fixture.processes[learner_index].resume_tasks();
+            fixture.wait_for_members(&Vec::from_iter(0..=learner_index)).await;
+
+            // Half of all members remain, of which one is the learner.
+            (0..voter_count.div_ceil(2)).for_each(|index| fixture.kill_process(index));
+            let election = timeout(Duration::from_secs(10), fixture.later_leaderships.next()).await;
+            assert!(election.is_err(), "violation in seed {}: a learner votes", fixture.seed);
+        });
+    }
+}
+
+#[test]
+fn leadership_returns_to_the_voter_with_the_highest_priority() {
+    run_schedule(async |mut fixture| {
+        fixture.preferred_index = Some(2);
+        for round_index in 0..3 {
+            fixture.kill_process(2);
+            fixture.commit_on_leader(&format!("row {round_index}")).await;
+            fixture.restart_process(2);
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(fixture.get_report(2).role, MemberRole::Leader, "seed {}", fixture.seed);
+        }
+    });
+}

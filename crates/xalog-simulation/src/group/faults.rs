@@ -142,7 +142,8 @@ impl Group {
             RestoreImage if self.random.random_bool(0.8) => machine.images.last()?.fork(seed),
             RestoreImage => machine.images.choose(&mut self.random)?.fork(seed),
             EmptyDisk => match (self.random.random_range(0..3), self.unused_backup.take()) {
-                (0, _) => self.initial_image.fork(seed),
+                // On any other machine, it would be refused as a copy of that member.
+                (0, _) if index == 0 => self.initial_image.fork(seed),
                 (1, Some(disk)) => disk,
                 _ => SimulatedDisk::new(seed),
             },

@@ -19,7 +19,7 @@ final class Audit {
 
     /** Checks that the balances and the sailing match the node's booking rows, and that no branch is in doubt. */
     void checkStore(int nodeIndex, Store store) throws Exception {
-        int inDoubtCount = store.openSession().getXAResource().recover(XAResource.TMSTARTRSCAN).length;
+        int inDoubtCount = store.openRecoveryResource().recover(XAResource.TMSTARTRSCAN).length;
         checkEqual("in-doubt branches on node " + nodeIndex, 0, inDoubtCount);
         long[] differences = new long[accountCount];
         LongAdder foundAccountCount = new LongAdder();

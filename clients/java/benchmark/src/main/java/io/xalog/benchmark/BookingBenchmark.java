@@ -1,8 +1,10 @@
 package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
+import io.xalog.testing.Certificates;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
+import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +32,8 @@ import picocli.CommandLine;
 public final class BookingBenchmark {
     private static final int PRELOAD_BATCH_SIZE = 2000;
     private static final int SYNC_SAMPLE_COUNT = 101;
+    /** Lets every generator learn the start time of the measurement in advance. */
+    private static final int START_DELAY_MILLIS = 200;
 
     private interface StoreTask {
         void run(int nodeIndex, Store store) throws Exception;
@@ -42,6 +45,8 @@ public final class BookingBenchmark {
     private final List<String> addresses = new ArrayList<>();
     private final List<ChildProcess> generators = new ArrayList<>();
     private final Deque<AutoCloseable> processes = new ArrayDeque<>();
+    /** Null without --tls. */
+    private Certificates certificates;
 
     private BookingBenchmark(String... arguments) throws IOException {
         this.arguments = List.of(arguments);
@@ -79,6 +84,7 @@ public final class BookingBenchmark {
 
     private String runPhases() throws Exception {
         long syncMicros = measureSyncMicros();
+        certificates = settings.usesTls ? Certificates.createFiles(directory) : null;
         addresses.addAll(settings.endpoints);
         for (int nodeIndex = addresses.size(); nodeIndex < settings.nodeCount; nodeIndex++) {
             addresses.add(startStore(directory.resolve("node" + nodeIndex)));
@@ -93,15 +99,17 @@ public final class BookingBenchmark {
         for (ChildProcess generator : generators) {
             generator.readUntil("committed");
         }
+        signalGenerators(Long.toString(System.currentTimeMillis() + START_DELAY_MILLIS));
+        long endNanos = System.nanoTime()
+                + Duration.ofSeconds(settings.durationSeconds).plusMillis(START_DELAY_MILLIS).toNanos();
+        TimeUnit.MILLISECONDS.sleep(START_DELAY_MILLIS);
         long cpuMicros = -sumCpuMicros(ProcessHandle.current().descendants());
         long jvmCpuMicros = -sumCpuMicros(generators.stream().map(ChildProcess::getHandle));
-        long elapsedNanos = -System.nanoTime();
-        signalGenerators(Long.toString(System.currentTimeMillis()));
-        TimeUnit.SECONDS.sleep(settings.durationSeconds);
-        signalGenerators("stop");
-        elapsedNanos += System.nanoTime();
+        TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+        // Before the stop, after which the generators and their PostgreSQL backends exit.
         cpuMicros += sumCpuMicros(ProcessHandle.current().descendants());
         jvmCpuMicros += sumCpuMicros(generators.stream().map(ChildProcess::getHandle));
+        signalGenerators("stop");
 
         Timeline timeline = new Timeline(settings.nodeCount, settings.durationSeconds);
         long commitCount = 0;
@@ -109,6 +117,7 @@ public final class BookingBenchmark {
         long abortCount = 0;
         long slotCount = 0;
         long attemptCount = 0;
+        long missedCount = 0;
         for (ChildProcess generator : generators) {
             String[] fields = generator.readUntil("result ").split(" ");
             commitCount += Long.parseLong(fields[0]);
@@ -116,9 +125,9 @@ public final class BookingBenchmark {
             abortCount += Long.parseLong(fields[2]);
             slotCount += Long.parseLong(fields[3]);
             attemptCount += Long.parseLong(fields[4]);
-            timeline.addEncoded(fields[5]);
+            missedCount += Long.parseLong(fields[5]);
+            timeline.addEncoded(fields[6]);
         }
-        Histogram latencyMicros = timeline.sumLatencyMicros();
         long auditedCount = 0;
         if (settings.backend != Settings.Backend.NO_OP) {
             Audit audit = new Audit(settings.rowCount);
@@ -127,16 +136,19 @@ public final class BookingBenchmark {
             auditedCount = commitCount;
         }
 
-        String summary = String.format(Locale.ROOT,
-                "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
-                        + " sailing=%.0f/s audited=%d sync=%dus longest_gap=%dms jvm_cpu=%dus attempts=%.2f",
-                settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
-                latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
-                latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros, timeline.findLongestGapMillis(),
-                jvmCpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                (double) attemptCount / Math.max(1, commitCount + abortCount));
-        return settings.endpoints.isEmpty() ? summary : timeline.formatSeconds() + "\n" + summary;
+        long measuredCount = timeline.sumLatencyMicros().getTotalCount();
+        Histogram micros = settings.targetRate > 0 ? timeline.getScheduledLatencyMicros() : timeline.sumLatencyMicros();
+        Results results = new Results(settings, Math.round((double) measuredCount / settings.durationSeconds),
+                micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3,
+                micros.getValueAtPercentile(99.9) / 1e3, micros.getMaxValue() / 1e3,
+                cpuMicros / Math.max(1, measuredCount), jvmCpuMicros / Math.max(1, measuredCount), abortCount,
+                missedCount, auditedCount, (double) attemptCount / Math.max(1, commitCount + abortCount),
+                slotCount / settings.durationSeconds, timeline.findLongestGapMillis(), syncMicros);
+        if (settings.resultsFile != null) {
+            Files.writeString(settings.resultsFile, results.formatJson() + "\n",
+                    StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        }
+        return (settings.endpoints.isEmpty() ? "" : timeline.formatSeconds() + "\n") + results.formatSummary();
     }
 
     /** The median time to append 4 KiB and sync it. */
@@ -156,23 +168,32 @@ public final class BookingBenchmark {
 
     /** Returns the store's address. */
     private String startStore(Path nodeDirectory) throws Exception {
-        if (settings.backend == Settings.Backend.JE || settings.backend == Settings.Backend.NO_OP) {
+        if (settings.isEmbedded()) {
             return nodeDirectory.toString();
         }
         if (settings.backend == Settings.Backend.POSTGRESQL) {
-            PostgresServer server = new PostgresServer(
-                    nodeDirectory, PostgresStore.getServerSettings(settings.jvmCount * settings.threadCount));
+            var server = new PostgresServer(nodeDirectory, certificates, PostgresStore.listServerSettings(settings));
             processes.push(server);
+            if (settings.usesGroups) {
+                PostgresStore.addStandbys(server, nodeDirectory);
+            }
             return server.getJdbcUrl();
         }
-        XalogNode node = new XalogNode(nodeDirectory, settings.serveOptions.toArray(new String[0]));
+        List<String> options = new ArrayList<>(settings.serveOptions);
+        options.addAll(certificates == null ? List.of() : certificates.listXalogOptions());
+        if (settings.usesGroups) {
+            XalogGroup group = new XalogGroup(nodeDirectory, options);
+            processes.push(group);
+            return group.getEndpoint();
+        }
+        XalogNode node = new XalogNode(nodeDirectory, options.toArray(new String[0]));
         processes.push(node);
         return node.getEndpoint();
     }
 
     private void runOnStores(StoreTask task) throws Exception {
         List<Callable<Void>> calls = IntStream.range(0, addresses.size()).<Callable<Void>>mapToObj(nodeIndex -> () -> {
-            Store store = settings.openStore(addresses.get(nodeIndex));
+            Store store = settings.openStore(addresses.get(nodeIndex), certificates);
             try {
                 task.run(nodeIndex, store);
             } finally {
@@ -207,7 +228,7 @@ public final class BookingBenchmark {
             ChildProcess generator = new ChildProcess(command, directory.resolve("jvm" + jvmIndex).resolve("jvm.log"));
             processes.push(generator);
             generators.add(generator);
-            generator.writeLine(jvmIndex + "\t" + String.join("\t", addresses));
+            generator.writeLine(jvmIndex + "\t" + directory + "\t" + String.join("\t", addresses));
         }
         for (ChildProcess generator : generators) {
             generator.readUntil("ready");

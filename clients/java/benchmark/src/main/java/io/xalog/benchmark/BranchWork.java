@@ -55,6 +55,15 @@ record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAcc
         return Long.rotateLeft(bookingId * SCATTER_FACTOR, Integer.SIZE) * SCATTER_FACTOR;
     }
 
+    /** The node of the booking's branch with this index. */
+    int getNodeIndex(int branchIndex) {
+        long remainingMask = nodeMask;
+        for (int index = 0; index < branchIndex; index++) {
+            remainingMask &= remainingMask - 1;
+        }
+        return Long.numberOfTrailingZeros(remainingMask);
+    }
+
     byte[] createBookingKey() {
         return ByteBuffer.allocate(KEY_SIZE).put(BOOKING_PREFIX).putLong(bookingId).array();
     }

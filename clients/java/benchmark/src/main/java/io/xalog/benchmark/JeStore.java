@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
 import javax.transaction.xa.XAResource;
 
 /** Berkeley DB JE, embedded: no round trips. Its XA prepare and commit each sync its log, in groups. */
-final class JeStore implements Store, Store.Session {
+final class JeStore implements SessionStore, SessionStore.Session {
     private final XAEnvironment environment;
     private final Database database;
 

@@ -2,27 +2,36 @@ package io.xalog.benchmark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.arjuna.ats.internal.arjuna.objectstore.ShadowNoFileLockStore;
+import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
 import io.xalog.client.Retries;
 import io.xalog.client.narayana.XalogObjectStore;
+import io.xalog.testing.Certificates;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import org.apache.commons.rng.simple.RandomSource;
 
 /**
- * One JVM with its own Narayana and decision log, whose threads book in a closed loop. It reads four lines: its index
- * with the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
+ * One JVM with its own Narayana and decision log. It reads four lines: its index with the certificates' directory and
+ * the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
  */
 final class LoadGenerator {
     private static final int MAX_NODES_PER_BOOKING = 4;
@@ -30,6 +39,8 @@ final class LoadGenerator {
     private static final int FIRST_COMMIT_TIMEOUT_MINUTES = 2;
     /** xalog refuses quickly where the other backends wait, so its bookings are retried for as long. */
     private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(MAX_NODES_PER_BOOKING);
+    /** How long an open loop works on its backlog after the measurement. */
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(2);
 
     private final Settings settings;
     private final TransactionManager manager = com.arjuna.ats.jta.TransactionManager.transactionManager();
@@ -37,11 +48,16 @@ final class LoadGenerator {
     private final LongAdder commitCount = new LongAdder();
     private final LongAdder commitHash = new LongAdder();
     private final LongAdder abortCount = new LongAdder();
+    private final LongAdder missedCount = new LongAdder();
     private final LongAdder slotCount = new LongAdder();
     private final LongAdder attemptCount = new LongAdder();
     private final CountDownLatch firstCommit = new CountDownLatch(1);
     private volatile boolean isRunning = true;
-    private volatile long measurementStartMillis = Long.MAX_VALUE;
+    private final long originNanos = System.nanoTime();
+    /** Null in a closed loop. Set before the threads start. */
+    private Schedule schedule;
+    /** Like every time here, since originNanos. */
+    private volatile long measurementStartNanos = Long.MAX_VALUE;
 
     private LoadGenerator(Settings settings) {
         this.settings = settings;
@@ -57,13 +73,16 @@ final class LoadGenerator {
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         List<String> fields = List.of(input.readLine().split("\t"));
         int jvmIndex = Integer.parseInt(fields.get(0));
-        configureNarayana(jvmIndex);
+        configureNarayana(settings.managerLog, jvmIndex);
         List<Store> stores = new ArrayList<>();
-        for (String address : fields.subList(1, fields.size())) {
-            stores.add(settings.openStore(address));
+        for (String address : fields.subList(2, fields.size())) {
+            stores.add(settings.openStore(address, settings.usesTls ? new Certificates(Path.of(fields.get(1))) : null));
         }
-        stores.forEach(Store::registerRecovery);
-        String result = new LoadGenerator(settings).runThreads(stores, jvmIndex, input);
+        String result;
+        try (XalogBookingRunner xalogRunner = settings.isXalog() ? new XalogBookingRunner(settings, stores) : null) {
+            result = new LoadGenerator(settings).runThreads(
+                    () -> xalogRunner == null ? SessionStore.createRunner(stores) : xalogRunner, jvmIndex, input);
+        }
         for (Store store : stores) {
             store.close();
         }
@@ -71,34 +90,48 @@ final class LoadGenerator {
         Runtime.getRuntime().halt(0);
     }
 
-    /** The same for every backend. Each decision is synced; the deletion of a finished one is not. */
-    private static void configureNarayana(int jvmIndex) {
+    /** Each log syncs a decision, but not the deletion of a finished one. --jvm-option overrides these properties. */
+    private static void configureNarayana(Settings.ManagerLog log, int jvmIndex) {
+        Class<?> storeClass = switch (log) {
+            case JOURNAL -> HornetqObjectStoreAdaptor.class;
+            case FILES -> ShadowNoFileLockStore.class;
+            case XALOG -> XalogObjectStore.class;
+        };
         Map.of("CoreEnvironmentBean.nodeIdentifier", "jvm" + jvmIndex,
                 "JTAEnvironmentBean.xaRecoveryNodes", "jvm" + jvmIndex,
                 "CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false",
-                "ObjectStoreEnvironmentBean.objectStoreType", XalogObjectStore.class.getName(),
-                "ObjectStoreEnvironmentBean.objectStoreDir", "decisions")
-                .forEach(System::setProperty);
+                "ObjectStoreEnvironmentBean.objectStoreType", storeClass.getName(),
+                "ObjectStoreEnvironmentBean.objectStoreDir", "decisions",
+                "HornetqJournalEnvironmentBean.asyncIO", "false",
+                "HornetqJournalEnvironmentBean.syncDeletes", "false",
+                "HornetqJournalEnvironmentBean.fileSize", Integer.toString(16 << 20),
+                "HornetqJournalEnvironmentBean.bufferFlushesPerSecond", "10000")
+                .forEach(System.getProperties()::putIfAbsent);
     }
 
-    private String runThreads(List<Store> stores, int jvmIndex, BufferedReader input) throws Exception {
+    private String runThreads(Callable<BookingRunner> runnerFactory, int jvmIndex, BufferedReader input)
+            throws Exception {
         List<Thread> threads = new ArrayList<>();
         for (int threadIndex = 0; threadIndex < settings.threadCount; threadIndex++) {
-            List<Store.Session> sessions = new ArrayList<>();
-            for (Store store : stores) {
-                sessions.add(store.openSession());
-            }
+            BookingRunner runner = runnerFactory.call();
             long firstBookingId = (long) (jvmIndex * settings.threadCount + threadIndex) << Integer.SIZE;
-            threads.add(new Thread(() -> runBookings(sessions, firstBookingId)));
+            threads.add(new Thread(() -> runBookings(runner, firstBookingId)));
         }
         System.out.println("ready");
         input.readLine();
+        if (settings.targetRate > 0) {
+            // The offset interleaves the JVMs' bookings.
+            schedule = new Schedule(readClockNanos() + TimeUnit.SECONDS.toNanos(jvmIndex) / settings.targetRate,
+                    (double) settings.targetRate / settings.jvmCount);
+        }
         threads.forEach(Thread::start);
         if (!firstCommit.await(FIRST_COMMIT_TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
             throw new IllegalStateException("no booking committed within " + FIRST_COMMIT_TIMEOUT_MINUTES + " minutes");
         }
         System.out.println("committed");
-        measurementStartMillis = Long.parseLong(input.readLine());
+        long delayMillis = Long.parseLong(input.readLine()) - System.currentTimeMillis();
+        measurementStartNanos = readClockNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        TimeUnit.MILLISECONDS.sleep(delayMillis);
         long measuredSlotCount = -slotCount.sum();
         input.readLine();
         measuredSlotCount += slotCount.sum();
@@ -107,30 +140,78 @@ final class LoadGenerator {
             thread.join();
         }
         return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " " + attemptCount + " "
-                + timeline.encode();
+                + missedCount + " " + timeline.encode();
     }
 
-    private void runBookings(List<Store.Session> sessions, long firstBookingId) {
+    private long readClockNanos() {
+        return System.nanoTime() - originNanos;
+    }
+
+    private void runBookings(BookingRunner runner, long firstBookingId) {
         UniformRandomProvider random = RandomSource.SPLIT_MIX_64.create(
                 BranchWork.hashBookingId(firstBookingId + settings.seed));
         DiscreteSampler accounts = RejectionInversionZipfSampler.of(random, settings.rowCount, settings.zipfExponent);
-        for (long bookingId = firstBookingId; isRunning; bookingId++) {
-            List<BranchWork> booking = createBooking(bookingId, accounts, random);
-            long startNanos = System.nanoTime();
-            try {
-                Retries.runTransaction(BOOKING_TIMEOUT, () -> runBooking(sessions, booking));
-                timeline.recordCommit(System.currentTimeMillis() - measurementStartMillis, booking.get(0).nodeMask(),
-                        TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-                commitCount.increment();
-                firstCommit.countDown();
-                commitHash.add(BranchWork.hashBookingId(bookingId));
-                slotCount.add(booking.get(booking.size() - 1).takesSlot() ? 1 : 0);
-            } catch (RollbackException exception) {
-                abortCount.increment();
-            } catch (Exception exception) {
-                throw new IllegalStateException("booking " + bookingId + " failed", exception);
+        PrimitiveIterator.OfLong bookingIds = LongStream.iterate(firstBookingId, id -> id + 1).iterator();
+        LongPredicate booking =
+                startNanos -> runBooking(runner, createBooking(bookingIds.nextLong(), accounts, random), startNanos);
+        if (schedule != null) {
+            runOpenLoop(booking);
+            return;
+        }
+        while (isRunning) {
+            booking.test(readClockNanos());
+        }
+    }
+
+    /** A booking that is missed counts with its delay so far, and one that aborts with at least its timeout. */
+    private void runOpenLoop(LongPredicate booking) {
+        long durationNanos = TimeUnit.SECONDS.toNanos(settings.durationSeconds);
+        while (true) {
+            long nowNanos = readClockNanos();
+            if (nowNanos < measurementStartNanos) {
+                schedule.skipBacklog(nowNanos);
+            }
+            long startNanos = schedule.takeStartNanos();
+            if (startNanos - durationNanos >= measurementStartNanos) {
+                return;
+            }
+            while (readClockNanos() < startNanos) {
+                LockSupport.parkNanos(startNanos - readClockNanos());
+            }
+            long minLatencyNanos = 0;
+            if (nowNanos - durationNanos - BACKLOG_TIMEOUT.toNanos() >= measurementStartNanos) {
+                missedCount.increment();
+            } else if (!booking.test(startNanos)) {
+                minLatencyNanos = BOOKING_TIMEOUT.toNanos();
+            }
+            if (startNanos >= measurementStartNanos && startNanos - durationNanos < measurementStartNanos) {
+                timeline.recordScheduledBooking(
+                        TimeUnit.NANOSECONDS.toMicros(Math.max(readClockNanos() - startNanos, minLatencyNanos)));
             }
         }
+    }
+
+    /** Returns whether it committed. */
+    private boolean runBooking(BookingRunner runner, List<BranchWork> booking, long startNanos) {
+        BranchWork lastWork = booking.get(booking.size() - 1);
+        try {
+            Retries.runTransaction(BOOKING_TIMEOUT, () -> runAttempt(runner, booking));
+        } catch (RollbackException exception) {
+            abortCount.increment();
+            return false;
+        } catch (Exception exception) {
+            throw new IllegalStateException("booking " + lastWork.bookingId() + " failed", exception);
+        }
+        long endNanos = readClockNanos();
+        if (endNanos >= measurementStartNanos) {
+            timeline.recordCommit(TimeUnit.NANOSECONDS.toMillis(endNanos - measurementStartNanos), lastWork.nodeMask(),
+                    TimeUnit.NANOSECONDS.toMicros(endNanos - startNanos));
+        }
+        commitCount.increment();
+        firstCommit.countDown();
+        commitHash.add(BranchWork.hashBookingId(lastWork.bookingId()));
+        slotCount.add(lastWork.takesSlot() ? 1 : 0);
+        return true;
     }
 
     /**
@@ -158,17 +239,12 @@ final class LoadGenerator {
         return booking;
     }
 
-    private void runBooking(List<Store.Session> sessions, List<BranchWork> booking) throws Exception {
+    private void runAttempt(BookingRunner runner, List<BranchWork> booking) throws Exception {
         attemptCount.increment();
         manager.begin();
-        long remainingMask = booking.get(0).nodeMask();
-        for (BranchWork work : booking) {
-            Store.Session session = sessions.get(Long.numberOfTrailingZeros(remainingMask));
-            remainingMask &= remainingMask - 1;
-            if (!manager.getTransaction().enlistResource(session.getXAResource()) || !session.runBranch(work)) {
-                manager.rollback();
-                throw new RollbackException("a store refused booking " + work.bookingId());
-            }
+        if (!runner.runBranches(manager.getTransaction(), booking)) {
+            manager.rollback();
+            throw new RollbackException("a store refused booking " + booking.get(0).bookingId());
         }
         manager.commit();
     }

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import javax.transaction.xa.XAResource;
 
 /** Votes yes and stores nothing. The manager and its log then set the rate, which no store can exceed. */
-final class NoOpStore implements Store, Store.Session {
+final class NoOpStore implements SessionStore, SessionStore.Session {
     private static final class NoOpResource extends HookResource {
         private static final long serialVersionUID = 1L;
 

@@ -1,13 +1,17 @@
 package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
+import io.xalog.testing.Polling;
+import io.xalog.testing.PostgresServer;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,27 +19,65 @@ import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
 import org.postgresql.xa.PGXADataSource;
 
-/** Three round trips a branch: its pipelined prepared statements, PREPARE TRANSACTION and COMMIT PREPARED. */
-final class PostgresStore implements Store {
+/**
+ * Four round trips a branch: the driver's BEGIN, the pipelined prepared statements, PREPARE TRANSACTION and COMMIT
+ * PREPARED. Reading the rows first adds one.
+ */
+final class PostgresStore implements SessionStore {
+    private static final int STANDBY_COUNT = 2;
     private static final String LOCK_NOT_AVAILABLE = "55P03";
-    private static final String UPDATE = "UPDATE kv SET balance = balance + ? WHERE key = ?;";
+    private static final String SELECT = "SELECT balance, payload FROM kv WHERE key = ? FOR UPDATE;";
+    private static final String ADD_TO_BALANCE = "UPDATE kv SET balance = balance + ? WHERE key = ?;";
+    private static final String SET_BALANCE = "UPDATE kv SET balance = ? WHERE key = ?;";
     private static final String TAKE_SLOT = ";UPDATE kv SET balance = balance - 1 WHERE key = ? AND balance > 0";
     private static final String INSERT = "INSERT INTO kv VALUES (?, ?, ?)";
 
     private final PGXADataSource dataSource = new PGXADataSource();
     private final Connection connection;
+    private final boolean readsRows;
 
-    PostgresStore(String url) throws SQLException {
+    PostgresStore(String url, boolean readsRows) throws SQLException {
+        this.readsRows = readsRows;
         dataSource.setUrl(url);
         connection = DriverManager.getConnection(url + "&reWriteBatchedInserts=true");
     }
 
-    static String[] getServerSettings(int connectionCount) {
-        return new String[] {
-            "max_connections=" + (connectionCount + 10), "max_prepared_transactions=" + connectionCount,
-            "lock_timeout=" + LOCK_TIMEOUT.toMillis(), "shared_buffers=2GB", "wal_buffers=64MB", "min_wal_size=2GB",
-            "max_wal_size=16GB", "checkpoint_timeout=15min", "jit=off", "fsync=on", "synchronous_commit=on",
-        };
+    static List<String> listServerSettings(Settings settings) {
+        int connectionCount = settings.jvmCount * settings.threadCount;
+        List<String> serverSettings = new ArrayList<>(List.of(
+                "max_connections=" + (connectionCount + 10), "max_prepared_transactions=" + connectionCount,
+                "lock_timeout=" + LOCK_TIMEOUT.toMillis(), "shared_buffers=2GB", "wal_buffers=64MB", "min_wal_size=2GB",
+                "max_wal_size=16GB", "checkpoint_timeout=15min", "jit=off", "fsync=on", "synchronous_commit=on",
+                "synchronous_standby_names=" + (settings.usesGroups ? "ANY 1 (*)" : "")));
+        serverSettings.addAll(settings.postgresSettings);
+        return serverSettings;
+    }
+
+    /** Returns once both count for the quorum. Their directories are beside primaryDirectory. */
+    static void addStandbys(PostgresServer primary, Path primaryDirectory) throws Exception {
+        for (int index = 0; index < STANDBY_COUNT; index++) {
+            primary.addStandby(Path.of(primaryDirectory + "-standby" + index));
+        }
+        try (Connection connection = DriverManager.getConnection(primary.getJdbcUrl())) {
+            PreparedStatement query = connection.prepareStatement(
+                    "SELECT FROM pg_stat_replication WHERE sync_state = 'quorum' HAVING count(*) = " + STANDBY_COUNT);
+            Polling.waitUntil("both standbys are synchronous", () -> query.executeQuery().next());
+        }
+    }
+
+    /** Locks the rows in the order of their accounts. */
+    private static long[] readBalances(PreparedStatement query, BranchWork work) throws SQLException {
+        query.setBytes(1, BranchWork.createAccountKey(work.firstAccount()));
+        query.setBytes(2, BranchWork.createAccountKey(work.secondAccount()));
+        query.execute();
+        long[] balances = new long[2];
+        for (int index = 0; index < balances.length; index++) {
+            ResultSet row = query.getResultSet();
+            row.next();
+            balances[index] = row.getLong(1);
+            query.getMoreResults();
+        }
+        return balances;
     }
 
     private static void setRow(PreparedStatement statement, int firstIndex, byte[] key, byte[] value)
@@ -49,8 +91,10 @@ final class PostgresStore implements Store {
     public Session openSession() throws SQLException {
         XAConnection xaConnection = dataSource.getXAConnection();
         Connection branchConnection = xaConnection.getConnection();
-        PreparedStatement plainStatement = branchConnection.prepareStatement(UPDATE + UPDATE + INSERT);
-        PreparedStatement slotStatement = branchConnection.prepareStatement(UPDATE + UPDATE + INSERT + TAKE_SLOT);
+        PreparedStatement query = branchConnection.prepareStatement(SELECT.repeat(2));
+        String writes = (readsRows ? SET_BALANCE : ADD_TO_BALANCE).repeat(2) + INSERT;
+        PreparedStatement plainStatement = branchConnection.prepareStatement(writes);
+        PreparedStatement slotStatement = branchConnection.prepareStatement(writes + TAKE_SLOT);
         slotStatement.setBytes(8, BranchWork.SAILING_KEY);
         return new Session() {
             @Override
@@ -61,12 +105,13 @@ final class PostgresStore implements Store {
             @Override
             public boolean runBranch(BranchWork work) throws SQLException {
                 PreparedStatement statement = work.takesSlot() ? slotStatement : plainStatement;
-                statement.setLong(1, -work.amount());
                 statement.setBytes(2, BranchWork.createAccountKey(work.firstAccount()));
-                statement.setLong(3, work.amount());
                 statement.setBytes(4, BranchWork.createAccountKey(work.secondAccount()));
                 setRow(statement, 5, work.createBookingKey(), work.createBookingValue());
                 try {
+                    long[] balances = readsRows ? readBalances(query, work) : new long[2];
+                    statement.setLong(1, balances[0] - work.amount());
+                    statement.setLong(3, balances[1] + work.amount());
                     statement.execute();
                     return true;
                 } catch (SQLException exception) {

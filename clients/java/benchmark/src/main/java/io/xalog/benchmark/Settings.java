@@ -1,5 +1,6 @@
 package io.xalog.benchmark;
 
+import io.xalog.testing.Certificates;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,16 +8,26 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The command line, which the benchmark passes on to its load generators. */
+/** The command line, which the benchmark passes on to its load generators. The results omit transient fields. */
 @Command(name = "xalog-benchmark", showDefaultValues = true, sortOptions = false,
         description = "Measures bookings a second under Narayana, then audits every row.")
 final class Settings {
-    enum Backend { XALOG, XALOG_DEFERRED, POSTGRESQL, JE, NO_OP }
+    enum Backend { XALOG, XALOG_DEFERRED, XALOG_SINGLE_RESOURCE, POSTGRESQL, JE, NO_OP }
 
-    @Option(names = "--backend", description = "one of ${COMPLETION-CANDIDATES}")
+    enum Reads { NONE, SERIAL, PARALLEL }
+
+    enum ManagerLog { JOURNAL, FILES, XALOG }
+
+    @Option(names = "--backend", description = "one of ${COMPLETION-CANDIDATES}. Narayana coordinates one resource"
+            + " for each store, except that xalog's client coordinates the stores of XALOG_SINGLE_RESOURCE")
     Backend backend = Backend.XALOG;
     @Option(names = "--nodes", description = "independent stores, 2 to 64; a booking uses 2 to 4 of them")
     int nodeCount = 4;
+    @Option(names = "--groups",
+            description = "each store is a group of three, or a PostgreSQL server with two standbys and ANY 1")
+    boolean usesGroups;
+    @Option(names = "--tls", description = "mutual TLS for the clients and the replication")
+    boolean usesTls;
     @Option(names = "--endpoints", split = ",",
             description = "running, empty xalog stores, instead of --nodes; + joins the members of a group")
     List<String> endpoints = new ArrayList<>();
@@ -26,9 +37,15 @@ final class Settings {
     double zipfExponent = 0.7;
     @Option(names = "--hot-sailing", description = "share of bookings, 0 to 1, that also take a slot of one sailing")
     double hotSailingShare;
+    @Option(names = "--reads", description = "one of ${COMPLETION-CANDIDATES}. Except with NONE, a booking reads"
+            + " and locks its rows on every store, and then writes them. Only xalog can read its stores in parallel")
+    Reads reads = Reads.NONE;
+    @Option(names = "--rate", description = "bookings that all JVMs together start in a second, with latency from"
+            + " the intended start; 0 is a closed loop")
+    int targetRate;
     @Option(names = "--jvms", description = "JVMs, each with its own Narayana; 1 for JE, which is embedded")
     int jvmCount = 1;
-    @Option(names = "--threads", description = "threads in each JVM")
+    @Option(names = "--threads", description = "threads in each JVM, which limit its running bookings")
     int threadCount = 64;
     @Option(names = "--warmup", description = "seconds before the measurement")
     int warmupSeconds = 10;
@@ -37,21 +54,29 @@ final class Settings {
     @Option(names = "--seed", description = "seed of the workload")
     long seed = 1;
     @Option(names = "--directory", description = "parent of the temporary data directory; must be a real disk")
-    Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+    transient Path directory = Path.of(System.getProperty("java.io.tmpdir"));
     @Option(names = "--jvm-option", description = "option for the load generators' JVMs")
     List<String> jvmOptions = new ArrayList<>();
     @Option(names = "--serve-option", description = "option for xalog serve")
     List<String> serveOptions = new ArrayList<>();
+    @Option(names = "--postgres-setting", description = "NAME=VALUE for the PostgreSQL servers")
+    List<String> postgresSettings = new ArrayList<>();
+    @Option(names = "--manager-log", description = "Narayana's log beside a backend other than xalog, which"
+            + " requires its own: one of ${COMPLETION-CANDIDATES}")
+    ManagerLog managerLog = ManagerLog.JOURNAL;
+    @Option(names = "--results-file", description = "appends the settings and results as one line of JSON")
+    transient Path resultsFile;
     @Option(names = "--help", usageHelp = true, description = "prints this text")
-    boolean showsHelp;
+    transient boolean showsHelp;
 
     static Settings parseArguments(String... arguments) {
         Settings settings = new Settings();
         CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
         commandLine.parseArgs(arguments);
         if (!settings.endpoints.isEmpty()) {
-            if (settings.backend != Backend.XALOG && settings.backend != Backend.XALOG_DEFERRED) {
-                throw new CommandLine.ParameterException(commandLine, "--endpoints needs an xalog backend");
+            if (!settings.isXalog() || settings.usesGroups || settings.usesTls) {
+                throw new CommandLine.ParameterException(
+                        commandLine, "--endpoints needs an xalog backend, and excludes --groups and --tls");
             }
             settings.nodeCount = settings.endpoints.size();
         }
@@ -68,14 +93,34 @@ final class Settings {
         if (settings.backend == Backend.JE && settings.jvmCount != 1) {
             throw new CommandLine.ParameterException(commandLine, "--jvms must be 1 with --backend je");
         }
+        if (settings.isEmbedded() && (settings.usesGroups || settings.usesTls)) {
+            throw new CommandLine.ParameterException(commandLine, "--groups and --tls need xalog or PostgreSQL");
+        }
+        if (settings.targetRate < 0) {
+            throw new CommandLine.ParameterException(commandLine, "--rate must not be negative");
+        }
+        if (settings.isXalog()) {
+            settings.managerLog = ManagerLog.XALOG;
+        } else if (settings.reads == Reads.PARALLEL) {
+            settings.reads = Reads.SERIAL;
+        }
         return settings;
     }
 
-    /** address is an endpoint, a JDBC URL or a directory. */
-    Store openStore(String address) throws Exception {
+    boolean isXalog() {
+        return backend != Backend.POSTGRESQL && !isEmbedded();
+    }
+
+    boolean isEmbedded() {
+        return backend == Backend.JE || backend == Backend.NO_OP;
+    }
+
+    /** address is an endpoint, a JDBC URL or a directory. certificates is null without --tls. */
+    Store openStore(String address, Certificates certificates) throws Exception {
         return switch (backend) {
-            case XALOG, XALOG_DEFERRED -> new XalogStore(address, backend == Backend.XALOG_DEFERRED);
-            case POSTGRESQL -> new PostgresStore(address);
+            case XALOG, XALOG_DEFERRED, XALOG_SINGLE_RESOURCE ->
+                    new XalogStore(address, certificates, backend == Backend.XALOG_DEFERRED);
+            case POSTGRESQL -> new PostgresStore(address, reads != Reads.NONE);
             case JE -> new JeStore(Path.of(address));
             case NO_OP -> new NoOpStore();
         };

@@ -10,19 +10,7 @@ import javax.transaction.xa.XAResource;
 interface Store {
     Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
 
-    /** One thread's access to the store. */
-    interface Session {
-        XAResource getXAResource() throws Exception;
-
-        /** Runs in the enlisted branch. Returns false after a lock timeout or another retryable refusal. */
-        boolean runBranch(BranchWork work) throws Exception;
-    }
-
-    Session openSession() throws Exception;
-
-    /** Only for a store whose transactions do more work once it is registered. */
-    default void registerRecovery() {
-    }
+    XAResource openRecoveryResource() throws Exception;
 
     void createSchema() throws Exception;
 

@@ -19,6 +19,8 @@ final class Timeline {
     private final List<BitSet> commitTimes;
     /** For each second. */
     private final List<Histogram> latencyMicros;
+    /** In an open loop, of every booking that was to start during the measurement, whenever and however it ended. */
+    private final Histogram scheduledLatencyMicros = new Histogram(2);
 
     Timeline(int nodeCount, int durationSeconds) {
         commitTimes = Stream.generate(BitSet::new).limit(nodeCount).toList();
@@ -35,9 +37,21 @@ final class Timeline {
         }
     }
 
+    synchronized void recordScheduledBooking(long micros) {
+        scheduledLatencyMicros.recordValue(micros);
+    }
+
+    private Stream<Histogram> listHistograms() {
+        return Stream.concat(Stream.of(scheduledLatencyMicros), latencyMicros.stream());
+    }
+
+    synchronized Histogram getScheduledLatencyMicros() {
+        return scheduledLatencyMicros.copy();
+    }
+
     /** Returns one word, for {@link #addEncoded}. */
     synchronized String encode() {
-        return Stream.concat(commitTimes.stream().map(BitSet::toByteArray), latencyMicros.stream().map(histogram -> {
+        return Stream.concat(commitTimes.stream().map(BitSet::toByteArray), listHistograms().map(histogram -> {
             ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
             histogram.encodeIntoByteBuffer(buffer);
             return buffer.array();
@@ -47,7 +61,7 @@ final class Timeline {
     synchronized void addEncoded(String text) {
         Iterator<byte[]> parts = Stream.of(text.split(",")).map(HexFormat.of()::parseHex).iterator();
         commitTimes.forEach(times -> times.or(BitSet.valueOf(parts.next())));
-        latencyMicros.forEach(sum -> sum.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(parts.next()), 0)));
+        listHistograms().forEach(sum -> sum.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(parts.next()), 0)));
     }
 
     synchronized Histogram sumLatencyMicros() {

@@ -4,24 +4,52 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.xalog.client.KeyValueReader;
 import io.xalog.testing.XalogNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BookingBenchmarkTest {
+    private static JsonObject runBenchmark(String options, Path directory) throws Exception {
+        Path resultsFile = directory.resolve("results.jsonl");
+        BookingBenchmark.runBenchmark((options + " --nodes=2 --rows=20 --threads=4 --warmup=0 --duration=1"
+                + " --hot-sailing=0.5 --jvm-option=-XX:TieredStopAtLevel=1 --results-file=" + resultsFile).split(" "));
+        return JsonParser.parseString(Files.readString(resultsFile)).getAsJsonObject();
+    }
+
     @ParameterizedTest
-    @CsvSource({"xalog_deferred,2", "postgresql,1", "je,1"})
-    void contendedBookingsPassTheAudit(String backend, String jvmCount) throws Exception {
-        String result = BookingBenchmark.runBenchmark("--backend", backend, "--jvms", jvmCount, "--nodes=2",
-                "--rows=20", "--threads=4", "--warmup=0", "--duration=1", "--hot-sailing=0.5",
-                "--jvm-option=-XX:TieredStopAtLevel=1");
-        assertTrue(result.matches(".* audited=[1-9].*"), result);
+    @ValueSource(strings = {"xalog_deferred --jvms=2", "xalog --reads=serial --tls", "je",
+        "xalog_single_resource --jvms=2 --groups --tls --reads=parallel --rate=100", "postgresql --manager-log=xalog",
+        "postgresql --groups --tls --reads=serial"})
+    void contendedBookingsPassTheAudit(String options, @TempDir Path directory) throws Exception {
+        JsonObject results = runBenchmark("--backend=" + options, directory);
+        assertTrue(results.get("audited_count").getAsLong() > 0, results.toString());
+    }
+
+    /** Every booking waits for a sync, so four threads cannot reach a tenth of this rate. */
+    @Test
+    void latencyOfAnOverloadedOpenLoopIncludesTheBacklog(@TempDir Path directory) throws Exception {
+        JsonObject results = runBenchmark("--rate=2000000", directory);
+        assertTrue(results.get("missed_count").getAsLong() > 1_000_000, results.toString());
+        assertTrue(results.get("p50_millis").getAsDouble() >= 2000, results.toString());
+    }
+
+    @Test
+    void scheduleSkipsStartTimesOnlyOnRequest() {
+        Schedule schedule = new Schedule(5, 1000);
+        assertEquals(List.of(5L, 1_000_005L), List.of(schedule.takeStartNanos(), schedule.takeStartNanos()));
+        schedule.skipBacklog(3_000_005);
+        assertEquals(2_000_005, schedule.takeStartNanos());
+        schedule.skipBacklog(50_000_005);
+        assertEquals(40_000_005, schedule.takeStartNanos());
     }
 
     @Test

@@ -37,8 +37,8 @@ use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Role, Socket, TlsContext, accept_hand
 use crate::{
     error::{MirrorError, Result},
     grpc::{
-        ELECTION_RUNTIME, Frame, LOG_RUNTIME, MAX_CONTROL_SIZE, MAX_MESSAGE_SIZE, decode_call, decode_reply,
-        encode_call, encode_reply,
+        ELECTION_RUNTIME, Frame, HOST_CACHE, LOG_RUNTIME, MAX_CONTROL_SIZE, MAX_MESSAGE_SIZE, decode_call,
+        decode_reply, encode_call, encode_reply,
     },
     protocol::{Call, CallSender, Peer, Reply},
     tuning::{APPEND_BUFFER_SIZE, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT},
@@ -132,7 +132,7 @@ async fn connect_socket(
     options: &ClientOptions,
 ) -> io::Result<Box<dyn Socket>> {
     let tls = options.build_tls_context().map_err(io::Error::other)?;
-    let mut socket = TcpStream::connect(address).await?;
+    let mut socket = HOST_CACHE.connect_socket(address, options.connect_timeout).await?;
     configure_socket(&socket)?;
     socket.write_all(kind.get_preface()).await?;
     let mut socket = connect_handshake(socket, address, tls.as_ref()).await?;
@@ -189,6 +189,7 @@ pub(crate) async fn open_stream(
     address: &str,
     options: &ClientOptions,
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
+    HOST_CACHE.wait_for_first_lookup(address).await;
     let socket = timeout(options.connect_timeout, connect_socket(kind, address, options)).await;
     let frames =
         create_frames(kind, socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);

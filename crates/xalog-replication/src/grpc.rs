@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
-use xalog_client::{ClientOptions, describe_status};
+use xalog_client::{ClientOptions, HostCache, describe_status};
 use xalog_log::metadata_file::{self, FORMAT_VERSION};
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 use xalog_tls::{Caller, Role};
@@ -181,11 +181,15 @@ pub(crate) fn decode_reply(frame: Frame) -> Reply {
 #[derive(Clone)]
 pub struct GrpcTransport(pub ClientOptions);
 
+/// Members check each other's identity, so all of their connections may share outdated addresses.
+pub(crate) static HOST_CACHE: LazyLock<HostCache> = LazyLock::new(HostCache::default);
+
 impl GrpcTransport {
     fn connect_on(&self, runtime: &Runtime, address: &str) -> Result<Arc<dyn Peer>> {
         let endpoint =
             self.0.build_transport(address).map_err(|error| MirrorError::Refused(error.to_string()))?;
         let _context = runtime.enter();
+        let endpoint = endpoint.with_host_cache(HOST_CACHE.clone());
         let client = ReplicationClient::new(endpoint.with_max_frame_size(MAX_FRAME_SIZE).connect_lazy());
         Ok(Arc::new(GrpcPeer {
             client: client.max_decoding_message_size(MAX_MESSAGE_SIZE),

@@ -28,3 +28,27 @@ async fn a_command_waits_for_slow_lookups_and_names_an_unknown_host() {
     run_put(&group.members[group.wait_for_leader().await].get_endpoint()).assert_success();
     run_put("unknown.test:1+unknown.test:2").assert_failure(6, "host \"unknown.test\"");
 }
+
+#[tokio::test]
+async fn members_with_slow_lookups_fail_over() {
+    let mut group = TestGroup::create(3);
+    let library_path = build_slow_lookup_library(group.directory.path());
+    let script_path = group.directory.path().join("xalog");
+    let script = format!("#!/bin/sh\nLD_PRELOAD={library_path:?} exec {EXECUTABLE:?} \"$@\"");
+    // Another test's fork would inherit a descriptor of this process, and the script could not be executed.
+    let mut command = Command::new("sh");
+    command.args(["-c", "printf %s \"$0\" > \"$1\" && chmod +x \"$1\"", &script]).arg(&script_path);
+    assert!(command.status().unwrap().success());
+    for member in &mut group.members {
+        member.executable = script_path.clone();
+        member.serve_arguments.push(format!("--advertise={}", member.get_endpoint()));
+        for argument in &mut member.serve_arguments {
+            *argument = argument.replace("127.0.0.1", "localhost");
+        }
+    }
+    group.start_members().await;
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+    let leader_index = group.wait_for_leader().await;
+    group.members[leader_index].kill().unwrap();
+    assert_eq!(try_get(&group.connect_to_leader().await, "key").await.unwrap().as_deref(), Some("value"));
+}

@@ -1,7 +1,6 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.nio.ByteBuffer;
@@ -41,7 +40,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         pinnedStoreId = builder.storeId;
         branchTimeout = builder.branchTimeout;
         usesDeferredLocking = builder.usesDeferredLocking;
-        connection = new Connection(endpoint, new ChannelFactory(builder.sslContext), pinnedStoreId);
+        connection = new Connection(endpoint, new ChannelFactory(builder.tlsFiles), pinnedStoreId);
         node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
         new SecureRandom().nextBytes(localPrefix);
     }
@@ -145,7 +144,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     public static final class Builder {
         private final String endpoint;
         private ByteString storeId = ByteString.EMPTY;
-        private SslContext sslContext;
+        private TlsFiles tlsFiles;
         private Duration requestTimeout = Duration.ofSeconds(10);
         private Duration lockTimeout;
         private Duration branchTimeout = Duration.ofSeconds(60);
@@ -169,7 +168,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
 
         /** Enables mutual TLS. All three files are PEM; caFile has the authorities of the node's certificate. */
         public Builder setTls(Path certificateFile, Path keyFile, Path caFile) {
-            sslContext = ChannelFactory.loadSslContext(certificateFile, keyFile, caFile);
+            tlsFiles = new TlsFiles(certificateFile, keyFile, caFile);
             return this;
         }
 

@@ -8,6 +8,7 @@ import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,22 @@ class TlsTest extends NodeFixture {
         assertRejected(configureTls(endpoint, "client", "other-ca"), "valid certification path");
         assertRejected(configureTls(endpoint.replace("127.0.0.1", "localhost"), "client", "ca"), "matching localhost");
         assertRejected(configureTls(node.getEndpoint(), "client", "ca"), "not an SSL/TLS record");
+    }
+
+    @Test
+    void newConnectionUsesRenewedFilesAndSurvivesDeletedOnes() throws Exception {
+        useClient(configureTls(secureNode.getEndpoint(), "client", "ca"));
+        preparePut();
+        createCertificate("ca", null);
+        createCertificate("node", "ca");
+        createCertificate("client", "ca");
+        secureNode.restart();
+        waitUntilConnected(client);
+        Files.delete(getFile("client.key"));
+        secureNode.restart();
+        waitUntilConnected(client);
+        resource.commit(xid, false);
+        assertArrayEquals(VALUE, client.get(KEY));
     }
 
     private void assertRejected(XalogClient.Builder builder, String expectedCause) throws Exception {

@@ -89,6 +89,10 @@ impl Client {
         Self { request_timeout, ..self.clone() }
     }
 
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        self.request_timeout
+    }
+
     pub fn get_endpoint(&self) -> &str {
         &self.owner.0.members.endpoint
     }
@@ -181,6 +185,9 @@ impl Client {
         get_store_info: GetStoreInfo(GetStoreInfoRequest) -> GetStoreInfoResponse;
         get_branch: GetBranch(GetBranchRequest) -> GetBranchResponse;
         forget: Forget(ForgetRequest) -> ForgetResponse;
+        create_snapshot: CreateSnapshot(CreateSnapshotRequest) -> CreateSnapshotResponse;
+        advance_snapshot: AdvanceSnapshot(AdvanceSnapshotRequest) -> AdvanceSnapshotResponse;
+        release_snapshot: ReleaseSnapshot(ReleaseSnapshotRequest) -> ReleaseSnapshotResponse;
     }
 
     /// Any request. A refusal is an `Err`, never a `Response::Error`.

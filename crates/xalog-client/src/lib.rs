@@ -30,6 +30,7 @@ mod response_set;
 mod retry;
 mod send_pacer;
 mod send_queue;
+mod snapshot;
 mod transport;
 mod tuning;
 
@@ -44,6 +45,7 @@ pub use members::{find_leader_address, split_endpoint};
 pub use options::{ClientOptions, HandshakeHook};
 pub use response_set::ResponseSet;
 pub use retry::{Attempt, run_with_retries};
+pub use snapshot::{Snapshot, create_snapshot_ids};
 pub use transport::Transport;
 pub use xalog_proto as proto;
 pub use xalog_tls::{Role, TlsContext, TlsFiles, TlsOptions};

@@ -26,6 +26,7 @@ mod reads;
 mod recovery;
 mod reply;
 mod request_error;
+mod snapshots;
 mod space;
 mod state;
 mod status;

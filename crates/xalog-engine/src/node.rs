@@ -17,6 +17,7 @@ use crate::{
     locks::{LockTable, contention::ContentionPolicy},
     options::EngineOptions,
     reply::Reply,
+    snapshots::SnapshotTable,
     space::{DiskSpace, SpaceNeeds},
     state::{State, retention::RetentionClock, values::ValueReader},
     status::counters::{Counters, RecoveryReport},
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub commit_holds: CommitHolds,
+    pub snapshots: SnapshotTable,
     pub known_timelines: KnownTimelines,
     pub session_epochs: SessionEpochs,
     pub warm_up: WarmUp,
@@ -133,7 +135,7 @@ impl Node {
     }
 
     pub fn get_value_reader(&self) -> ValueReader<'_> {
-        ValueReader { log: &self.log, index: &self.state.index }
+        ValueReader { log: &self.log, index: &self.state.index, is_for_snapshot: false }
     }
 
     pub fn compute_space_needs(&self) -> SpaceNeeds {

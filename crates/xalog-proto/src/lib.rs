@@ -32,6 +32,20 @@ pub const STORE_ID_METADATA: &str = "xalog-store-id";
 /// The trailer in which a failed call carries its [`Error`].
 pub const ERROR_TRAILER: &str = "xalog-error-bin";
 
+/// The lowest key above all that start with `prefix`, or the empty key if there is none.
+pub fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
+    let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) else { return Vec::new() };
+    [&prefix[..index], &[prefix[index] + 1]].concat()
+}
+
+impl Operation {
+    /// Reads no row, and keeps the snapshot from expiring.
+    pub fn for_renewal(snapshot_id: u64) -> Self {
+        let empty_scan = Scan { start_key: vec![0], end_key: vec![0], snapshot_id, ..Scan::default() };
+        Self { kind: Some(operation::Kind::Scan(empty_scan)) }
+    }
+}
+
 impl Scan {
     /// Narrows the range to the keys that a result with `resume_key` did not cover.
     pub fn apply_resume_key(&mut self, resume_key: Vec<u8>) {

@@ -113,6 +113,8 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         retained_outcome_bytes = status.retained_outcome_bytes, "Outcomes that the cleaner has copied, and that are neither released nor expired";
         pinned_bytes = status.pinned_bytes, "Tombstones and released decisions that cannot be dropped yet";
         retained_segment_bytes = status.retained_segment_bytes, "Removed segments that are kept for followers, backups and snapshots";
+        snapshots = status.snapshot_count, "Snapshots that are neither released nor expired";
+        snapshot_hold_seconds_total = status.snapshot_hold_time.as_secs_f64(), "Time for which fleet snapshots have held commits";
         segments = status.segment_count, "Segments in the log";
         damaged_segments = status.damaged_segment_count, "Segments in which the cleaner or the scrubber found corruption";
         damaged_index_tables = status.index.damaged_table_count, "Index tables that await their repair";

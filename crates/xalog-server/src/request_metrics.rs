@@ -50,7 +50,10 @@ define_calls!(
     ReleaseOutcomes,
     GetStoreInfo,
     GetBranch,
-    Forget
+    Forget,
+    CreateSnapshot,
+    AdvanceSnapshot,
+    ReleaseSnapshot
 );
 
 #[derive(Default)]

@@ -108,4 +108,7 @@ implement_service! {
     get_store_info: GetStoreInfo(GetStoreInfoRequest) -> GetStoreInfoResponse;
     get_branch: GetBranch(GetBranchRequest) -> GetBranchResponse;
     forget: Forget(ForgetRequest) -> ForgetResponse;
+    create_snapshot: CreateSnapshot(CreateSnapshotRequest) -> CreateSnapshotResponse;
+    advance_snapshot: AdvanceSnapshot(AdvanceSnapshotRequest) -> AdvanceSnapshotResponse;
+    release_snapshot: ReleaseSnapshot(ReleaseSnapshotRequest) -> ReleaseSnapshotResponse;
 }

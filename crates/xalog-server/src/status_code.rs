@@ -33,6 +33,7 @@ pub(crate) fn convert_to_status(mut error: Error) -> Status {
         | ErrorCode::OutcomeReleased
         | ErrorCode::OutcomeExpired
         | ErrorCode::ClockMismatch
+        | ErrorCode::SnapshotExpired
         | ErrorCode::StaleStore => Code::FailedPrecondition,
         ErrorCode::UnknownXid => Code::NotFound,
         ErrorCode::DuplicateXid => Code::AlreadyExists,

@@ -30,6 +30,8 @@ pub enum Topology {
     Group,
     /// Several nodes, the owner of marked transactions, and resolvers.
     Coordinated,
+    /// `SingleNode` for an even seed and `Coordinated` for an odd one, with a client that reads snapshots.
+    Snapshots,
 }
 
 pub struct Campaign {
@@ -61,6 +63,7 @@ impl Campaign {
                     Topology::SingleNode => world.run_schedules(seed),
                     Topology::Group => world.run_group_schedules(),
                     Topology::Coordinated => world.run_coordinated_schedules(),
+                    Topology::Snapshots => world.run_snapshot_schedules(seed),
                 }));
                 let report = &mut lock_state().1;
                 report.coverage.merge_counts(&world.coverage);

@@ -10,6 +10,7 @@
 mod manager;
 mod network;
 mod owner;
+mod snapshots;
 
 use std::{cell::RefCell, ops::Range, sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ use manager::Manager;
 use network::{Cluster, Link, NODE_COUNT};
 use owner::{Booking, Owner};
 use rand::Rng;
+use snapshots::SnapshotReader;
 use tokio::time::{sleep, timeout};
 use xalog_coordinator::{Decision, StoreKey, one_sync::MarkedTransaction, resolver::run_resolver};
 use xalog_platform::simulated_scheduler::build_runtime;
@@ -57,7 +59,13 @@ impl World {
                 let manager = self.random.random_bool(0.5).then(Manager::default);
                 let cluster = Cluster::start(self.random.random(), options, self.delays, self.is_traced)?;
                 let run = Run {
-                    owner: Owner { link: Link::new(&cluster), manager, bookings: RefCell::default(), decision_log: RefCell::default() },
+                    owner: Owner {
+                        link: Link::new(&cluster),
+                        manager,
+                        counts_bookings: self.reads_snapshots,
+                        bookings: RefCell::default(),
+                        decision_log: RefCell::default(),
+                    },
                     resolver_links: [Link::new(&cluster), Link::new(&cluster)],
                     heuristic_branches: RefCell::default(),
                     cluster,
@@ -89,9 +97,12 @@ async fn restart_resolver(link: &Link) {
 
 impl Run {
     async fn check_schedule(&self) -> Result<()> {
+        let (bookings, heuristic_branches) = (&self.owner.bookings, &self.heuristic_branches);
+        let reader = SnapshotReader { link: Link::new(&self.cluster), bookings, heuristic_branches };
         tokio::select! {
             biased;
             result = self.inject_faults() => result?,
+            result = reader.check_snapshots(), if self.owner.counts_bookings => match result? {},
             () = self.restart_owner() => {}
         }
         *self.cluster.fault_probability.lock() = 0.0;
@@ -172,7 +183,7 @@ impl Run {
 
     async fn check_booking(
         &self,
-        Booking { xid, mut written_stores, manager_xid, reported_decision }: Booking,
+        Booking { xid, mut written_stores, manager_xid, reported_decision, showing_stores }: Booking,
     ) -> Result<()> {
         let vote_xid = manager_xid.unwrap_or(xid.clone());
         written_stores
@@ -184,6 +195,10 @@ impl Run {
                 Some(Response::Read(response)) => response.results[0].value.is_some(),
                 response => bail!("reading the key of {xid} on store {store} got {response:?}"),
             };
+            ensure!(
+                is_present || !showing_stores.contains(&store),
+                "a snapshot of store {store} has shown {xid}, which is rolled back"
+            );
             ensure!(
                 is_present == *expected_presence.get_or_insert(is_present),
                 "{xid} is split or contradicts the reported {reported_decision:?}: is_present is {is_present} on store {store}"

@@ -14,6 +14,7 @@ mod plan;
 mod process;
 pub mod requests;
 mod schedules;
+mod snapshot_reader;
 pub mod workload;
 mod world;
 

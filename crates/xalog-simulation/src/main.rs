@@ -25,6 +25,9 @@ struct Arguments {
     /// Simulates a group of one to five voters, with pauses, partitions, lost disks, membership changes and backups.
     #[arg(long, conflicts_with_all = ["coordinated"])]
     group: bool,
+    /// Reads snapshots, of one node in even seeds and of a fleet in odd ones.
+    #[arg(long, conflicts_with_all = ["coordinated", "group"])]
+    snapshots: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -44,6 +47,7 @@ fn main() -> std::io::Result<ExitCode> {
         topology: match arguments {
             Arguments { coordinated: true, .. } => Topology::Coordinated,
             Arguments { group: true, .. } => Topology::Group,
+            Arguments { snapshots: true, .. } => Topology::Snapshots,
             _ => Topology::SingleNode,
         },
     };

@@ -11,6 +11,7 @@ mod counters;
 mod locks;
 mod recovery;
 mod rows;
+mod snapshots;
 mod store_replies;
 
 use std::{

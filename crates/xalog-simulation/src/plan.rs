@@ -17,6 +17,7 @@ use crate::{
     clients::run_clients,
     index_damage::TableDamage,
     process::Process,
+    snapshot_reader::read_snapshots,
     workload::choose_one,
     world::{Stop, World, get_file_length, has_file},
 };
@@ -211,7 +212,8 @@ impl World {
         }
 
         let (seed, reads_rows): (u64, bool) = (self.random.random(), self.random.random_bool(0.3));
-        let mut has_started = false;
+        let (mut has_started, reads_snapshots, keys) =
+            (false, self.reads_snapshots, self.workload.keys.clone());
         let result = self.try_run_process(async |process, workload| {
             has_started = true;
             let vary_capacity = async {
@@ -230,7 +232,11 @@ impl World {
                 if reads_rows {
                     process.check_rows(workload).await?;
                 }
-                run_clients(process, workload, plan.action_count, seed).await?;
+                tokio::select! {
+                    biased;
+                    result = run_clients(process, workload, plan.action_count, seed) => result?,
+                    result = read_snapshots(process, &keys, seed), if reads_snapshots => match result? {},
+                }
                 if plan.drains_branches {
                     process.drain_branches(workload).await?;
                 }

@@ -76,7 +76,7 @@ impl Process<'_> {
         result.with_context(|| format!("{name} took more than {DEADLOCK_TIMEOUT:?}"))
     }
 
-    async fn handle_request(&self, request: Request) -> Result<Reply> {
+    pub(crate) async fn handle_request(&self, request: Request) -> Result<Reply> {
         let client = Arc::from("simulation");
         let mut reply = self.wait_for("a request", self.engine.handle_request(request, &client)).await?;
         // The model forgets an expired outcome, so it checks an unproven rollback like any other.

@@ -93,6 +93,8 @@ pub struct World {
     pub(crate) full_disk_timeout: Option<Duration>,
     /// Prints every request, reply and fault.
     pub is_traced: bool,
+    /// Adds a client that reads snapshots. It changes every schedule, so recorded seeds run without it.
+    pub reads_snapshots: bool,
     pub(crate) unix_time_offset_ms: i64,
     /// As of the last verification.
     pub(crate) log_contents: LogContents,
@@ -117,6 +119,7 @@ impl World {
             is_index_damaged: false,
             full_disk_timeout: None,
             is_traced: false,
+            reads_snapshots: false,
             unix_time_offset_ms: 0,
             log_contents: LogContents::default(),
         }

@@ -53,6 +53,7 @@ impl From<&ClientError> for ExitStatus {
             _ if error.is_retryable() => Self::Retryable,
             _ => match error.get_code() {
                 None | Some(ErrorCode::InvalidArgument) => Self::InvalidArgument,
+                Some(ErrorCode::SnapshotExpired) => Self::Retryable,
                 Some(ErrorCode::UnknownXid) => Self::NotFound,
                 Some(ErrorCode::StaleStore | ErrorCode::DataCorrupted) => Self::DamagedStore,
                 Some(_) => Self::Refused,

@@ -46,6 +46,7 @@ async fn run_monitor(node: &Arc<Node>) {
                 collected_log_bytes = log_bytes;
             }
             node.space.check_reserve();
+            node.snapshots.enforce_budgets(&node.state.index);
             node.roll_back_expired_branches();
             let is_connected = node
                 .log

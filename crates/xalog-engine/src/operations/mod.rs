@@ -7,6 +7,7 @@ mod scan;
 mod scan_locks;
 mod scan_plan;
 mod scan_values;
+mod snapshot_read;
 
 use std::sync::Arc;
 
@@ -142,6 +143,10 @@ impl<'a> OperationExecutor<'a> {
     }
 
     async fn run_get(&mut self, get: Get) -> Result<OperationResult, RequestError> {
+        self.check_outside_branch("snapshot_id", get.snapshot_id != 0)?;
+        if get.snapshot_id != 0 {
+            return Box::pin(self.get_in_snapshot(get.snapshot_id, self.check_key(&get.key)?)).await;
+        }
         let is_unlocked = get.read_committed || get.last_committed;
         if get.for_update && is_unlocked {
             return Err(RequestError::from_invalid_argument(

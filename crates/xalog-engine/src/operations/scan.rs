@@ -27,16 +27,19 @@ impl OperationExecutor<'_> {
         RequestError::check_limit("start_key length", scan.start_key.len(), max_bound_length)?;
         RequestError::check_limit("end_key length", scan.end_key.len(), max_bound_length)?;
         self.check_outside_branch("last_committed", scan.last_committed)?;
+        self.check_outside_branch("snapshot_id", scan.snapshot_id != 0)?;
         let range = KeyRange::from_user_keys(&scan.start_key, &scan.end_key);
-        if range.start >= range.end {
-            return Ok(OperationResult::default());
-        }
         let query = ScanQuery {
             range,
             direction: if scan.reverse { Direction::Descending } else { Direction::Ascending },
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
+        if scan.snapshot_id != 0 {
+            return Box::pin(self.read_snapshot(scan.snapshot_id, query, false)).await;
+        } else if query.range.start >= query.range.end {
+            return Ok(OperationResult::default());
+        }
         let is_unlocked = scan.read_committed || scan.last_committed;
         let unlocked_generation = is_unlocked.then(|| self.node.state.index.get_generation());
         loop {
@@ -56,11 +59,10 @@ impl OperationExecutor<'_> {
     async fn execute_plan(&mut self, plan: ScanPlan) -> Result<Option<OperationResult>, RequestError> {
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
+        let resume_key = plan.get_user_resume_key();
         let Some(rows) = self.read_planned_rows(plan.rows).await? else {
             return self.subtract_response_bytes(plan.byte_count).map(|()| None);
         };
-        // No row is below the empty key, and as an `end_key` it would restart the scan.
-        let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec()).filter(|key| !key.is_empty());
         Ok(Some(OperationResult {
             value: None,
             rows,

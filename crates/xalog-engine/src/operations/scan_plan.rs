@@ -4,7 +4,7 @@ use itertools::{EitherOrBoth, Itertools};
 use xalog_index::{Direction, Entry, Index, Key, ScanPage, ScanWitness, Value};
 
 use crate::{
-    format::keys::KeyRange,
+    format::keys::{KeyRange, to_successor, to_user_key},
     locks::{LockMode, escrow::COUNTER_LENGTH},
     operations::{OperationExecutor, scan_values::PlannedRow},
     request_error::RequestError,
@@ -41,6 +41,20 @@ pub struct ScanPlan {
 }
 
 impl ScanPlan {
+    #[inline]
+    pub fn add_row(&mut self, query: &ScanQuery, row: PlannedRow, value_length: usize) {
+        self.byte_count += row.0.len() + value_length + ROW_OVERHEAD;
+        if self.rows.len() + 1 == query.row_limit || self.byte_count >= query.byte_limit {
+            self.resume_key = Some(query.direction.get_bound_after(&row.0));
+        }
+        self.rows.push(row);
+    }
+
+    pub fn get_user_resume_key(&self) -> Option<Vec<u8>> {
+        // No row is below the empty key, and as an `end_key` it would restart the scan.
+        self.resume_key.as_ref().map(|key| to_user_key(key).to_vec()).filter(|key| !key.is_empty())
+    }
+
     /// Whether no commit has changed the rows since they were planned.
     pub fn is_current(&self, index: &Index) -> bool {
         self.witnesses.iter().all(|witness| index.is_scan_current(witness))
@@ -48,6 +62,11 @@ impl ScanPlan {
 }
 
 impl ScanQuery {
+    pub fn for_key(key: Key) -> Self {
+        let range = KeyRange { end: to_successor(&key), start: key };
+        Self { range, direction: Direction::Ascending, row_limit: usize::MAX, byte_limit: usize::MAX }
+    }
+
     pub fn get_covered_range(&self, plan: &ScanPlan) -> KeyRange {
         let (first_bound, last_bound) = self.range.get_bounds(self.direction);
         KeyRange::from_bounds(first_bound, plan.resume_key.as_ref().unwrap_or(last_bound), self.direction)
@@ -132,14 +151,9 @@ impl Planner<'_> {
 
     #[inline]
     fn add_row(&mut self, row: PlannedRow, value_length: usize) {
-        let ScanQuery { direction, row_limit, byte_limit, .. } = *self.query;
+        let direction = self.query.direction;
         self.close_gap(|| direction.get_bound_before(&row.0));
-        let plan = &mut self.plan;
-        plan.byte_count += row.0.len() + value_length + ROW_OVERHEAD;
-        if plan.rows.len() + 1 == row_limit || plan.byte_count >= byte_limit {
-            plan.resume_key = Some(direction.get_bound_after(&row.0));
-        }
-        plan.rows.push(row);
+        self.plan.add_row(self.query, row, value_length);
     }
 
     /// Ends the range without rows that follows the last row.

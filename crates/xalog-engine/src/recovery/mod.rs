@@ -281,6 +281,7 @@ fn assemble_node(
         checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
         cleaner: Default::default(),
         commit_holds: Default::default(),
+        snapshots: Default::default(),
         known_timelines,
         session_epochs: Default::default(),
         warm_up: Default::default(),

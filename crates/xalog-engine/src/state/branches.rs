@@ -15,7 +15,7 @@ use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tokio::time::Instant;
+use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Key;
 use xalog_log::Location;
 use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
@@ -52,6 +52,9 @@ impl ActiveBranch {
     }
 }
 
+/// Receives a prepared branch's outcome, with the sequence number of its record.
+pub type DecisionSignal = Arc<SetOnce<(Outcome, u64)>>;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreparedBranch {
     pub vote: Arc<PrepareRecord>,
@@ -68,6 +71,9 @@ pub struct PreparedBranch {
     /// One for each increment of `vote`, once its locks are held.
     #[serde(skip)]
     pub counters: SmallVec<[SharedCounter; 2]>,
+    /// Created by the first snapshot that needs the decision.
+    #[serde(skip)]
+    pub decision_signal: Option<DecisionSignal>,
 }
 
 impl PreparedBranch {
@@ -81,6 +87,7 @@ impl PreparedBranch {
             client: None,
             start_time: None,
             counters: SmallVec::new(),
+            decision_signal: None,
         }
     }
 

@@ -78,6 +78,7 @@ impl State {
         if decision.outcome.is_committed() {
             self.apply_writes(shard, &branch.vote.keys, branch.get_payload_location(), sequence);
         }
+        branch.decision_signal.as_ref().map(|signal| signal.set((decision.outcome, sequence)));
         Some(branch)
     }
 

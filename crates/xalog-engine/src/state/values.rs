@@ -88,6 +88,8 @@ pub fn read_stored_value(
 pub struct ValueReader<'a> {
     pub log: &'a Log,
     pub index: &'a Index,
+    /// The entries are a snapshot's. The current index has newer values, and the cache is kept for those.
+    pub is_for_snapshot: bool,
 }
 
 impl ValueReader<'_> {
@@ -112,6 +114,7 @@ impl ValueReader<'_> {
                 return value.map(Some).ok_or(ReadFailure::NotWritten(entry.version));
             }
             match read_stored_value(self.log, key, entry.value, mode) {
+                result if self.is_for_snapshot => return result.map(Some),
                 Err(ReadFailure::SegmentRemoved) => match self.index.get(key, mode)? {
                     Some(moved) if moved == entry => {
                         let reason =

@@ -58,6 +58,8 @@ pub struct EngineStatus {
     pub pinned_bytes: u64,
     /// Removed segments whose files are kept for followers, backups and snapshots.
     pub retained_segment_bytes: u64,
+    pub snapshot_count: u64,
+    pub snapshot_hold_time: Duration,
     pub segment_count: u64,
     pub damaged_segment_count: u64,
     pub damaged_read_count: u64,
@@ -145,6 +147,8 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         retained_outcome_bytes: space.outcome_bytes,
         pinned_bytes: space.pinned_bytes,
         retained_segment_bytes: node.log.get_retained_bytes(),
+        snapshot_count: node.snapshots.get_snapshot_count() as u64,
+        snapshot_hold_time: node.snapshots.get_total_hold_time(),
         segment_count: manifest.segments.len() as u64,
         damaged_segment_count,
         scrubbed_bytes: load(&node.scrubber.checked_bytes),

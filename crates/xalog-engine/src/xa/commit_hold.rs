@@ -78,6 +78,9 @@ impl CommitHolds {
                 | Request::Forget(_)
                 | Request::Recover(_)
                 | Request::Read(_)
+                | Request::CreateSnapshot(_)
+                | Request::AdvanceSnapshot(_)
+                | Request::ReleaseSnapshot(_)
                 | Request::GetStoreInfo(_)
                 | Request::GetBranch(_) => false,
             }

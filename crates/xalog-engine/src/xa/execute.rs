@@ -374,6 +374,7 @@ impl Node {
             client: Some(branch.client.clone()),
             start_time: Some(branch.start_time),
             counters,
+            decision_signal: None,
         };
         self.state.apply_prepare(shard, prepared);
         Ok(appended.sequence)

@@ -97,6 +97,9 @@ impl Node {
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request).await,
             Request::Forget(request) => self.forget(request),
+            Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request)).await,
+            Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request)).await,
+            Request::ReleaseSnapshot(request) => Ok(self.release_snapshot(request)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
-use xalog_index::{Key, Value};
+use xalog_index::{Direction, IndexView, Key, Value};
 use xalog_log::Manifest;
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{
@@ -34,15 +34,19 @@ fn to_range_end(prefix: &[u8]) -> Vec<u8> {
 }
 
 /// Adds the outcomes of `transaction_key`, expired ones too. Returns `false` if the scan reached its limit.
-fn collect_outcomes(
+pub(crate) fn collect_outcomes(
     state: &State,
+    view: Option<&IndexView>,
     transaction_key: &[u8],
     branches: &mut BTreeMap<BranchId, TransactionBranch>,
 ) -> Result<bool, StoreError> {
     let end = to_range_end(transaction_key);
     let mut start = Key::from(transaction_key);
     for _ in 0..MAX_SCAN_PAGE_COUNT {
-        let entries = state.index.scan(&start, &end, SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
+        let entries = state
+            .index
+            .scan_in_view(view, &start, &end, Direction::Ascending, SCAN_PAGE_SIZE, ReadMode::Blocking)?
+            .entries;
         for (key, entry) in &entries {
             if let Some(id) = BranchId::from_key(key).filter(|id| id.get_transaction_key() == transaction_key)
                 && let Value::Outcome { kind, .. } = entry.value
@@ -93,7 +97,7 @@ fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
 }
 
 /// The last point of each incarnation since the last accepted loss.
-fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPoint> {
+pub(crate) fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPoint> {
     let ends =
         manifest.incarnations.iter().skip(1).map(|next| next.first_sequence - 1).chain([last_sequence]);
     let points = manifest.incarnations.iter().zip(ends).map(|(incarnation, synced_position)| HistoryPoint {
@@ -141,7 +145,7 @@ pub(crate) fn find_transaction(
             branches.insert(id.clone(), branch);
         }
     }
-    let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
+    let is_complete = collect_outcomes(state, None, transaction_key, &mut branches)?;
     collect_heuristic_decisions(state, transaction_key, &mut branches)?;
     let coverage = state.read_released().find_coverage(transaction_key);
     Ok(GetTransactionResponse {

@@ -30,6 +30,7 @@ mod retention_outages;
 mod reverse_scans;
 mod scan_values;
 mod scrub;
+mod snapshots;
 mod space;
 mod standby;
 mod stress;

@@ -101,8 +101,13 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn create(options: EngineOptions) -> Self {
+        Self::create_with_seed(options, 1)
+    }
+
+    /// `seed` determines the store ID.
+    pub fn create_with_seed(options: EngineOptions, seed: u64) -> Self {
         let disk = Arc::new(SimulatedDisk::new(1));
-        create_store(&SimulatedScheduler::new(1).create_environment(&disk), Path::new(DATA_DIRECTORY))
+        create_store(&SimulatedScheduler::new(seed).create_environment(&disk), Path::new(DATA_DIRECTORY))
             .unwrap();
         Self::open(disk, options)
     }

@@ -1,7 +1,7 @@
 //! A coordinator without its scheduling. It takes each step that can decide a transaction through
 //! `xalog_coordinator::one_sync`, and releases each outcome as early as the rules permit.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::time::{sleep, timeout};
@@ -19,7 +19,7 @@ use super::{
     manager::Manager,
     network::{Link, NODE_COUNT},
 };
-use crate::requests::{build_decision, build_get, build_put};
+use crate::requests::{build_decision, build_get, build_increment, build_put};
 
 const MANAGER_FORMAT_ID: i32 = 1;
 const CLIENT_COUNT: usize = 6;
@@ -29,6 +29,10 @@ const LOCK_TIMEOUT_MS: u32 = 5;
 const ROLLBACK_TIMEOUT: Duration = Duration::from_millis(400);
 pub const RETRY_DELAY: Duration = Duration::from_millis(20);
 
+/// Beside snapshots, each booking increments it on every store that it writes.
+pub const BOOKING_COUNT_KEY: &[u8] = b"count";
+
+#[derive(Clone, Default)]
 pub struct Booking {
     /// Its global transaction ID is also the key that it writes on each of `written_stores`.
     pub xid: Xid,
@@ -37,10 +41,13 @@ pub struct Booking {
     pub manager_xid: Option<Xid>,
     /// What the application was told.
     pub reported_decision: Option<Decision>,
+    /// Those on which a snapshot has shown it.
+    pub showing_stores: BTreeSet<StoreKey>,
 }
 
 pub struct Owner {
     pub link: Link,
+    pub counts_bookings: bool,
     /// It stands for JVMs, which issue ordered IDs and leave some bookings to their transaction manager.
     pub manager: Option<Manager>,
     pub bookings: RefCell<Vec<Booking>>,
@@ -133,7 +140,7 @@ impl Owner {
             xid,
             manager_xid: manager_xid.clone(),
             written_stores: written_stores.clone(),
-            reported_decision: None,
+            ..Default::default()
         });
 
         let requests = self.build_vote_requests(&transaction, &written_stores, &manager_xid).await.ok()?;
@@ -203,6 +210,8 @@ impl Owner {
             let mut operations = vec![build_get(&key, written_stores.contains(&store))];
             operations
                 .extend(written_stores.contains(&store).then(|| build_put(&xid.global_transaction_id, b"")));
+            let is_counted = self.counts_bookings && written_stores.contains(&store);
+            operations.extend(is_counted.then(|| build_increment(BOOKING_COUNT_KEY, 1, None, None)));
             Request::Execute(ExecuteRequest {
                 xid: Some(xid.clone()),
                 operations,

@@ -9,4 +9,5 @@ mod races;
 mod rebuild;
 mod schedules;
 mod script;
+mod snapshots;
 mod threads;

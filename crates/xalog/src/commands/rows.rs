@@ -13,7 +13,7 @@ use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use xalog_client::{Branch, ClientError, operation, split_endpoint};
-use xalog_proto::{BranchState, ErrorCode, Get, Operation, Scan, Xid, operation::Kind};
+use xalog_proto::{BranchState, ErrorCode, Get, Operation, Scan, Xid, compute_prefix_end, operation::Kind};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -280,12 +280,6 @@ pub struct ScanArguments {
     json: bool,
     #[command(flatten)]
     row: RowArguments,
-}
-
-/// The lowest key above all that start with `prefix`, or the empty key if there is none.
-fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
-    let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) else { return Vec::new() };
-    [&prefix[..index], &[prefix[index] + 1]].concat()
 }
 
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {

@@ -49,6 +49,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
     ERROR_CODE_OUTCOME_EXPIRED: _ClassVar[ErrorCode]
     ERROR_CODE_CLOCK_MISMATCH: _ClassVar[ErrorCode]
+    ERROR_CODE_SNAPSHOT_EXPIRED: _ClassVar[ErrorCode]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
@@ -80,6 +81,7 @@ ERROR_CODE_NOT_LEADER: ErrorCode
 ERROR_CODE_PERMISSION_DENIED: ErrorCode
 ERROR_CODE_OUTCOME_EXPIRED: ErrorCode
 ERROR_CODE_CLOCK_MISMATCH: ErrorCode
+ERROR_CODE_SNAPSHOT_EXPIRED: ErrorCode
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
@@ -92,16 +94,18 @@ class Xid(_message.Message):
     def __init__(self, format_id: _Optional[int] = ..., global_transaction_id: _Optional[bytes] = ..., branch_qualifier: _Optional[bytes] = ...) -> None: ...
 
 class Get(_message.Message):
-    __slots__ = ("key", "for_update", "read_committed", "last_committed")
+    __slots__ = ("key", "for_update", "read_committed", "last_committed", "snapshot_id")
     KEY_FIELD_NUMBER: _ClassVar[int]
     FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
     READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     for_update: bool
     read_committed: bool
     last_committed: bool
-    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ..., last_committed: _Optional[bool] = ...) -> None: ...
+    snapshot_id: int
+    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("key", "value")
@@ -148,20 +152,22 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed")
+    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed", "snapshot_id")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
     read_committed: bool
     reverse: bool
     last_committed: bool
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ...) -> None: ...
+    snapshot_id: int
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")
@@ -467,6 +473,46 @@ class ForgetResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class CreateSnapshotRequest(_message.Message):
+    __slots__ = ("store_count", "timeout_ms", "exact_prefix")
+    STORE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    EXACT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    store_count: int
+    timeout_ms: int
+    exact_prefix: bytes
+    def __init__(self, store_count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., exact_prefix: _Optional[bytes] = ...) -> None: ...
+
+class CreateSnapshotResponse(_message.Message):
+    __slots__ = ("snapshot_id", "message")
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    snapshot_id: int
+    message: bytes
+    def __init__(self, snapshot_id: _Optional[int] = ..., message: _Optional[bytes] = ...) -> None: ...
+
+class AdvanceSnapshotRequest(_message.Message):
+    __slots__ = ("messages",)
+    MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    messages: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, messages: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class AdvanceSnapshotResponse(_message.Message):
+    __slots__ = ("message",)
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    message: bytes
+    def __init__(self, message: _Optional[bytes] = ...) -> None: ...
+
+class ReleaseSnapshotRequest(_message.Message):
+    __slots__ = ("snapshot_id",)
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    snapshot_id: int
+    def __init__(self, snapshot_id: _Optional[int] = ...) -> None: ...
+
+class ReleaseSnapshotResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted")
     CODE_FIELD_NUMBER: _ClassVar[int]
@@ -498,7 +544,7 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
-    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget")
+    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot")
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     EXECUTE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_FIELD_NUMBER: _ClassVar[int]
@@ -510,6 +556,9 @@ class MultiplexRequest(_message.Message):
     GET_STORE_INFO_FIELD_NUMBER: _ClassVar[int]
     GET_BRANCH_FIELD_NUMBER: _ClassVar[int]
     FORGET_FIELD_NUMBER: _ClassVar[int]
+    CREATE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    ADVANCE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     request_id: int
     execute: ExecuteRequest
     prepare: PrepareRequest
@@ -521,10 +570,13 @@ class MultiplexRequest(_message.Message):
     get_store_info: GetStoreInfoRequest
     get_branch: GetBranchRequest
     forget: ForgetRequest
-    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteRequest, _Mapping]] = ..., prepare: _Optional[_Union[PrepareRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., rollback: _Optional[_Union[RollbackRequest, _Mapping]] = ..., recover: _Optional[_Union[RecoverRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesRequest, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoRequest, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchRequest, _Mapping]] = ..., forget: _Optional[_Union[ForgetRequest, _Mapping]] = ...) -> None: ...
+    create_snapshot: CreateSnapshotRequest
+    advance_snapshot: AdvanceSnapshotRequest
+    release_snapshot: ReleaseSnapshotRequest
+    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteRequest, _Mapping]] = ..., prepare: _Optional[_Union[PrepareRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., rollback: _Optional[_Union[RollbackRequest, _Mapping]] = ..., recover: _Optional[_Union[RecoverRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesRequest, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoRequest, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchRequest, _Mapping]] = ..., forget: _Optional[_Union[ForgetRequest, _Mapping]] = ..., create_snapshot: _Optional[_Union[CreateSnapshotRequest, _Mapping]] = ..., advance_snapshot: _Optional[_Union[AdvanceSnapshotRequest, _Mapping]] = ..., release_snapshot: _Optional[_Union[ReleaseSnapshotRequest, _Mapping]] = ...) -> None: ...
 
 class MultiplexResponse(_message.Message):
-    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "error", "synced_position")
+    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot", "error", "synced_position")
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     EXECUTE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_FIELD_NUMBER: _ClassVar[int]
@@ -536,6 +588,9 @@ class MultiplexResponse(_message.Message):
     GET_STORE_INFO_FIELD_NUMBER: _ClassVar[int]
     GET_BRANCH_FIELD_NUMBER: _ClassVar[int]
     FORGET_FIELD_NUMBER: _ClassVar[int]
+    CREATE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    ADVANCE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     SYNCED_POSITION_FIELD_NUMBER: _ClassVar[int]
     request_id: int
@@ -549,6 +604,9 @@ class MultiplexResponse(_message.Message):
     get_store_info: GetStoreInfoResponse
     get_branch: GetBranchResponse
     forget: ForgetResponse
+    create_snapshot: CreateSnapshotResponse
+    advance_snapshot: AdvanceSnapshotResponse
+    release_snapshot: ReleaseSnapshotResponse
     error: Error
     synced_position: int
-    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteResponse, _Mapping]] = ..., prepare: _Optional[_Union[PrepareResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., rollback: _Optional[_Union[RollbackResponse, _Mapping]] = ..., recover: _Optional[_Union[RecoverResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesResponse, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoResponse, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchResponse, _Mapping]] = ..., forget: _Optional[_Union[ForgetResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., synced_position: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteResponse, _Mapping]] = ..., prepare: _Optional[_Union[PrepareResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., rollback: _Optional[_Union[RollbackResponse, _Mapping]] = ..., recover: _Optional[_Union[RecoverResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesResponse, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoResponse, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchResponse, _Mapping]] = ..., forget: _Optional[_Union[ForgetResponse, _Mapping]] = ..., create_snapshot: _Optional[_Union[CreateSnapshotResponse, _Mapping]] = ..., advance_snapshot: _Optional[_Union[AdvanceSnapshotResponse, _Mapping]] = ..., release_snapshot: _Optional[_Union[ReleaseSnapshotResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., synced_position: _Optional[int] = ...) -> None: ...

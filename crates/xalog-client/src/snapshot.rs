@@ -1,0 +1,163 @@
+//! Snapshots of one store or of a fleet. The stores carry the rule for branches in doubt.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    Stream,
+    future::{join_all, try_join_all},
+    stream,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use xalog_proto::{
+    AdvanceSnapshotRequest, CreateSnapshotRequest, Get, Operation, OperationResult, ReadRequest,
+    ReleaseSnapshotRequest, Request, Response, Scan, operation::Kind,
+};
+
+use crate::{Attempt, Client, ClientError, response_codec::create_malformed_response_error};
+
+/// Makes one attempt to create a snapshot of `request.store_count` stores, and returns its ID on each.
+///
+/// `send_request` takes a store's index. Its request must be sent even if its future is dropped.
+pub async fn create_snapshot_ids<F: Future<Output = Result<Response, ClientError>>>(
+    request: CreateSnapshotRequest,
+    send_request: impl Fn(usize, Request) -> F,
+) -> Result<Vec<u64>, ClientError> {
+    let (store_count, send_request) = (request.store_count as usize, &send_request);
+    let send_to_all =
+        |request: Request| (0..store_count).map(move |index| send_request(index, request.clone()));
+    let refuse_response =
+        || create_malformed_response_error("the response's type does not match the request's");
+    let mut guard = ReleaseGuard(Vec::new(), |index, snapshot_id| {
+        drop(send_request(index, Request::ReleaseSnapshot(ReleaseSnapshotRequest { snapshot_id })));
+    });
+    let (mut messages, mut first_error) = (Vec::new(), None);
+    for (index, result) in
+        join_all(send_to_all(Request::CreateSnapshot(request))).await.into_iter().enumerate()
+    {
+        if let Ok(Response::CreateSnapshot(response)) = result {
+            guard.0.push((index, response.snapshot_id));
+            messages.push(response.message);
+        } else {
+            first_error.get_or_insert_with(|| result.err().unwrap_or_else(refuse_response));
+        }
+    }
+    first_error.map_or(Ok(()), Err)?;
+    while messages.iter().any(|message| !message.is_empty()) {
+        // The first failure returns, so that the releases end the other stores' holds at once.
+        let responses =
+            try_join_all(send_to_all(Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages }))).await?;
+        let get_message = |response| match response {
+            Response::AdvanceSnapshot(response) => Ok(response.message),
+            _ => Err(refuse_response()),
+        };
+        messages = responses.into_iter().map(get_message).collect::<Result<_, _>>()?;
+    }
+    Ok(guard.0.drain(..).map(|(_, snapshot_id)| snapshot_id).collect())
+}
+
+/// Calls its function for each store index and snapshot ID that it still has.
+struct ReleaseGuard<F: Fn(usize, u64)>(Vec<(usize, u64)>, F);
+
+impl<F: Fn(usize, u64)> Drop for ReleaseGuard<F> {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|&(index, snapshot_id)| self.1(index, snapshot_id));
+    }
+}
+
+/// One snapshot's leases on all of its stores.
+struct Leases {
+    stores: Vec<(Client, u64)>,
+    renewal_interval: Duration,
+    renewal_time: Mutex<Instant>,
+    /// The releases need one, wherever the last handle is dropped.
+    runtime: tokio::runtime::Handle,
+}
+
+impl Leases {
+    /// A report may read one store for longer than the timeout before it reads the next.
+    fn renew_if_due(&self) {
+        let mut renewal_time = self.renewal_time.lock();
+        if renewal_time.elapsed() < self.renewal_interval {
+            return;
+        }
+        *renewal_time = Instant::now();
+        for &(ref client, snapshot_id) in &self.stores {
+            let operations = vec![Operation::for_renewal(snapshot_id)];
+            drop(client.read(ReadRequest { operations, lock_timeout_ms: None }));
+        }
+    }
+}
+
+impl Drop for Leases {
+    fn drop(&mut self) {
+        let _guard = self.runtime.enter();
+        for &(ref client, snapshot_id) in &self.stores {
+            drop(client.release_snapshot(ReleaseSnapshotRequest { snapshot_id }));
+        }
+    }
+}
+
+/// One store's rows at one instant. Reads take no lock, and fail with `SNAPSHOT_EXPIRED` once the store no longer has
+/// the snapshot. A fleet's is released when the last of its handles is dropped.
+#[derive(Clone)]
+pub struct Snapshot {
+    leases: Arc<Leases>,
+    store_index: usize,
+}
+
+impl Snapshot {
+    /// The snapshot expires when it has not been read for `timeout`.
+    pub async fn create(client: &Client, timeout: Duration) -> Result<Self, ClientError> {
+        Ok(Self::create_for_fleet(std::slice::from_ref(client), timeout).await?.remove(0))
+    }
+
+    /// Returns one handle for each of `clients`. Together they show each transaction whole or not at all, and a read
+    /// of one keeps all from expiring. Failed attempts are repeated for the first client's `request_timeout`.
+    pub async fn create_for_fleet(clients: &[Client], timeout: Duration) -> Result<Vec<Self>, ClientError> {
+        let first_client =
+            clients.first().ok_or_else(|| ClientError::InvalidArgument("clients is empty".into()))?;
+        let timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into()) as u32;
+        let request =
+            CreateSnapshotRequest { store_count: clients.len() as u32, timeout_ms, exact_prefix: None };
+        let mut attempt = Attempt::new(first_client.get_request_timeout());
+        let snapshot_ids = loop {
+            match create_snapshot_ids(request.clone(), |index, request| clients[index].send_request(request))
+                .await
+            {
+                Err(error) if error.is_retryable() => {
+                    sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
+                }
+                result => break result?,
+            }
+        };
+        let leases = Arc::new(Leases {
+            stores: clients.iter().cloned().zip(snapshot_ids).collect(),
+            renewal_interval: timeout / 4,
+            renewal_time: Mutex::new(Instant::now()),
+            runtime: tokio::runtime::Handle::current(),
+        });
+        Ok((0..clients.len()).map(|store_index| Self { leases: leases.clone(), store_index }).collect())
+    }
+
+    /// The result has `value` and `has_undecided_write`.
+    pub async fn get(&self, key: impl Into<Vec<u8>>) -> Result<OperationResult, ClientError> {
+        self.run_read(|snapshot_id| Kind::Get(Get { key: key.into(), snapshot_id, ..Get::default() })).await
+    }
+
+    /// Yields every page of `scan`, whose `limit` is that of one page.
+    pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<OperationResult, ClientError>> + Unpin {
+        Box::pin(stream::try_unfold(Some(scan), move |scan| async move {
+            let Some(mut scan) = scan else { return Ok(None) };
+            let page = self.run_read(|snapshot_id| Kind::Scan(Scan { snapshot_id, ..scan.clone() })).await?;
+            let has_next_page = page.resume_key.clone().map(|key| scan.apply_resume_key(key)).is_some();
+            Ok(Some((page, has_next_page.then_some(scan))))
+        }))
+    }
+
+    async fn run_read(&self, build_kind: impl FnOnce(u64) -> Kind) -> Result<OperationResult, ClientError> {
+        self.leases.renew_if_due();
+        let (client, snapshot_id) = &self.leases.stores[self.store_index];
+        client.run_read(Operation { kind: Some(build_kind(*snapshot_id)) }, None).await
+    }
+}

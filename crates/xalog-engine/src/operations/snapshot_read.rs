@@ -1,0 +1,200 @@
+//! Gets and scans in a snapshot. They use neither the lock table nor the current index.
+
+use std::sync::Arc;
+
+use itertools::{EitherOrBoth, Itertools};
+use tokio::time::timeout_at;
+use xalog_index::{Entry, Index, Key};
+use xalog_platform::file_system::ReadMode;
+use xalog_proto::{ErrorCode, KeyValue, OperationResult};
+
+use crate::{
+    error::StoreError,
+    format::{
+        keys::{KeyRange, describe_key, to_user_key},
+        records::Reservation,
+    },
+    locks::escrow::COUNTER_LENGTH,
+    node::Node,
+    operations::{
+        OperationExecutor,
+        scan_plan::{ScanPlan, ScanQuery},
+    },
+    request_error::RequestError,
+    snapshots::{
+        refuse_expired,
+        rows::{Blocker, Observations, Row, Snapshot},
+    },
+    state::values::{ReadFailure, ValueReader, get_value_length, parse_counter},
+    tuning::MAX_PAGE_ROW_COUNT,
+};
+
+#[derive(Default)]
+struct SnapshotPlan {
+    scan: ScanPlan,
+    /// Each with the index of its row, whose entry is `None` if the counter is absent from the cut.
+    increments: Vec<(usize, Vec<Reservation>)>,
+    observations: Observations,
+    /// The plan ends before its key.
+    blocker: Option<Blocker>,
+}
+
+struct SnapshotRead {
+    snapshot_id: u64,
+    snapshot: Arc<Snapshot>,
+    query: ScanQuery,
+    /// The range has one key.
+    is_get: bool,
+}
+
+impl SnapshotRead {
+    /// Returns whether the plan continues after `key`.
+    fn add_key(&self, plan: &mut SnapshotPlan, key: Key, entry: Option<Entry>) -> bool {
+        match self.snapshot.resolve_row(&key, entry, &mut plan.observations) {
+            Err(blocker) => plan.blocker = Some(blocker),
+            Ok(Row { entry, increments }) if !increments.is_empty() => {
+                plan.increments.push((plan.scan.rows.len(), increments));
+                plan.scan.add_row(&self.query, (key, entry), COUNTER_LENGTH as usize);
+            }
+            Ok(Row { entry: Some(entry), .. }) => {
+                plan.scan.add_row(&self.query, (key, Some(entry)), get_value_length(entry));
+            }
+            Ok(_) => {}
+        }
+        plan.blocker.is_none() && plan.scan.resume_key.is_none()
+    }
+
+    fn plan_rows(&self, index: &Index, mode: ReadMode) -> Result<SnapshotPlan, ReadFailure> {
+        let (ScanQuery { range, direction, row_limit, .. }, view) = (&self.query, &self.snapshot.cut.view);
+        let mut plan = SnapshotPlan::default();
+        if self.is_get {
+            self.add_key(&mut plan, range.start.clone(), index.get_in_view(view, &range.start, mode)?);
+            return Ok(plan);
+        }
+        let (first_bound, last_bound) = range.get_bounds(*direction);
+        let mut position = first_bound.clone();
+        while position != *last_bound {
+            let limit = (row_limit - plan.scan.rows.len()).min(MAX_PAGE_ROW_COUNT);
+            let KeyRange { start, end } = KeyRange::from_bounds(&position, last_bound, *direction);
+            let entries = index.scan_in_view(Some(view), &start, &end, *direction, limit, mode)?.entries;
+            let page_bound = match entries.get(limit - 1) {
+                Some((key, _)) => direction.get_bound_after(key),
+                None => last_bound.clone(),
+            };
+            let page_range = KeyRange::from_bounds(&position, &page_bound, *direction);
+            let changed_keys = direction.orient_items(self.snapshot.list_changed_keys(&page_range));
+            let compare_keys =
+                |(key, _): &(Key, Entry), changed_key: &&Key| direction.compare_keys(key, changed_key);
+            for item in entries.into_iter().merge_join_by(changed_keys, compare_keys) {
+                let (key, entry) = match item {
+                    EitherOrBoth::Left((key, entry)) | EitherOrBoth::Both((key, entry), _) => {
+                        (key, Some(entry))
+                    }
+                    EitherOrBoth::Right(key) => (key.clone(), None),
+                };
+                if !self.add_key(&mut plan, key, entry) {
+                    return Ok(plan);
+                }
+            }
+            position = page_bound;
+        }
+        Ok(plan)
+    }
+}
+
+fn add_increments(
+    key: &Key,
+    row: Option<KeyValue>,
+    increments: &[Reservation],
+) -> Result<KeyValue, RequestError> {
+    let refuse = |message| RequestError::new(ErrorCode::DataCorrupted, message);
+    let value = parse_counter(key, row.map(|row| row.value.into())).map_err(refuse)?;
+    let sum = (increments.iter().try_fold(value, |sum, reservation| reservation.add_to(sum)))
+        .ok_or_else(|| refuse(format!("counter {} of {value} violates granted bounds", describe_key(key))))?;
+    Ok(KeyValue { key: to_user_key(key).to_vec().into(), value: sum.to_be_bytes().to_vec().into() })
+}
+
+impl OperationExecutor<'_> {
+    pub async fn get_in_snapshot(
+        &mut self,
+        snapshot_id: u64,
+        key: Key,
+    ) -> Result<OperationResult, RequestError> {
+        let mut page = self.read_snapshot(snapshot_id, ScanQuery::for_key(key), true).await?;
+        Ok(OperationResult { value: page.rows.pop().map(|row| row.value.into()), ..page })
+    }
+
+    pub async fn read_snapshot(
+        &mut self,
+        snapshot_id: u64,
+        query: ScanQuery,
+        is_get: bool,
+    ) -> Result<OperationResult, RequestError> {
+        let snapshot = self.node.snapshots.get_snapshot(snapshot_id)?;
+        if query.range.start >= query.range.end {
+            return Ok(OperationResult::default());
+        }
+        let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, is_get });
+        let SnapshotPlan { scan, increments, observations, .. } = loop {
+            let plan_rows = |read: &SnapshotRead, node: &Node, mode| read.plan_rows(&node.state.index, mode);
+            let mut plan = self.run_in_snapshot(&read, 0, plan_rows).await?;
+            let Some(blocker) = plan.blocker.take() else { break plan };
+            self.wait_for_blocker(blocker).await?;
+        };
+        self.durable_at = self.durable_at.max(observations.durable_at);
+        self.add_response_bytes(scan.byte_count)?;
+
+        let scan = Arc::new(scan);
+        let shared_scan = scan.clone();
+        let read_rows = move |_: &SnapshotRead, node: &Node, mode| {
+            ValueReader { is_for_snapshot: true, ..node.get_value_reader() }
+                .read_rows(&shared_scan.rows, mode)
+        };
+        let mut rows = self.run_in_snapshot(&read, scan.byte_count, read_rows).await?;
+        for (index, reservations) in increments {
+            rows[index] = Some(add_increments(&scan.rows[index].0, rows[index].take(), &reservations)?);
+        }
+        Ok(OperationResult {
+            value: None,
+            rows: rows.into_iter().map(|row| row.expect("a snapshot's value does not move")).collect(),
+            resume_key: scan.get_user_resume_key(),
+            has_undecided_write: observations.has_undecided_write,
+        })
+    }
+
+    /// A scan always leaves the request's thread, where a page would delay other requests. The current index
+    /// cannot replace a file that the snapshot has lost, so such a loss ends it.
+    async fn run_in_snapshot<T: Send + 'static>(
+        &mut self,
+        read: &Arc<SnapshotRead>,
+        byte_count: usize,
+        action: impl Fn(&SnapshotRead, &Node, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
+    ) -> Result<T, RequestError> {
+        let (snapshot_id, read) = (read.snapshot_id, read.clone());
+        let run_action = move |node: &Node, mode| {
+            if mode == ReadMode::CachedOnly && !read.is_get {
+                return Err(ReadFailure::WouldBlock);
+            }
+            match (action(&read, node, mode), read.snapshot.cut.segments.check_expiry()) {
+                (Err(_), Err(expiry)) => Ok(Err(expiry.to_string())),
+                (Err(ReadFailure::SegmentRemoved), _) => Ok(Err("one of its segments is missing".into())),
+                (Err(ReadFailure::Store(error @ StoreError::TableDamaged(_))), _) => {
+                    Ok(Err(node.index_repair.refuse_read(&error).error.message))
+                }
+                (result, _) => result.map(Ok),
+            }
+        };
+        let result = self.node.run_value_read(&mut self.read_priority, byte_count, run_action).await?;
+        result.map_err(|reason| refuse_expired(snapshot_id, &reason))
+    }
+
+    async fn wait_for_blocker(&mut self, blocker: Blocker) -> Result<(), RequestError> {
+        if let Some(decision) = blocker.decision.as_ref().filter(|_| self.may_wait())
+            && timeout_at(self.start_lock_timeout(), decision.wait()).await.is_ok()
+        {
+            return Ok(());
+        }
+        self.node.counters.add_lock_conflict();
+        Err(blocker.into_refusal())
+    }
+}

@@ -1,0 +1,327 @@
+//! `CreateSnapshot` and `AdvanceSnapshot`. The client only passes each store's message to every store, so a step
+//! starts after all stores have finished the previous one.
+//!
+//! | Step | Action | Message |
+//! |---|---|---|
+//! | 1 | Waits briefly for the branches that are prepared already | `Created` |
+//! | 2 | Holds commits | `Holding` |
+//! | 3 | Takes the cut, and ends the hold | The cut's branches in doubt |
+//! | 4 | Looks up every store's branches in its own cut | Its evidence |
+//! | 5 | Chooses which of its own branches are shown | None |
+//!
+//! [`crate::xa::commit_hold`] explains why the cuts are consistent. Like any reply, that of step 3 is sent only once
+//! the cut is durable, and the node has confirmed that it still led when the request arrived.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use xalog_log::StoreId;
+use xalog_platform::file_system::ReadMode;
+use xalog_proto::{
+    AdvanceSnapshotRequest, AdvanceSnapshotResponse, CreateSnapshotRequest, CreateSnapshotResponse,
+    ErrorCode, ReleaseSnapshotRequest, ReleaseSnapshotResponse, Response, compute_prefix_end,
+};
+
+use crate::{
+    format::keys::KeyRange,
+    node::Node,
+    reads::ReadPriority,
+    reply::Reply,
+    request_error::RequestError,
+    snapshots::{
+        cut::Cut,
+        evidence::{Evidence, Question, choose_visibility},
+        hold_budget::BudgetedHold,
+        rows::Snapshot,
+    },
+    state::values::ReadFailure,
+};
+
+const MAX_STORE_COUNT: usize = 1024;
+/// Of all stores' messages together.
+const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// A snapshot waits for a prepared branch until it is this old. A stalled branch thus delays no snapshot.
+const MAX_AWAITED_VOTE_AGE: Duration = Duration::from_millis(200);
+
+/// The order of the variants is part of the protocol between members of different releases.
+#[derive(Serialize, Deserialize)]
+enum Content {
+    Created,
+    Holding,
+    Questions(Vec<Question>),
+    /// One element for each question, in the order of the stores' IDs.
+    Evidence(Vec<Evidence>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Message {
+    store_id: StoreId,
+    snapshot_id: u64,
+    content: Content,
+}
+
+pub struct Parameters {
+    exact_range: Option<KeyRange>,
+    store_count: usize,
+    /// The end of the log when `CreateSnapshot` arrived.
+    start_sequence: u64,
+}
+
+pub enum Step {
+    Created,
+    /// A single store needs no hold.
+    Holding(Option<BudgetedHold>),
+    Cut(Arc<Cut>),
+    /// The store's own questions start at `first_question_index`.
+    Answered {
+        cut: Arc<Cut>,
+        first_question_index: usize,
+    },
+}
+
+pub enum Stage {
+    /// A request is running a step, or the step has failed.
+    Running,
+    Incomplete(Parameters, Step),
+    Ready(Arc<Snapshot>),
+}
+
+impl Stage {
+    pub fn get_cut(&self) -> Option<&Arc<Cut>> {
+        match self {
+            Self::Incomplete(_, Step::Cut(cut) | Step::Answered { cut, .. }) => Some(cut),
+            Self::Ready(snapshot) => Some(&snapshot.cut),
+            _ => None,
+        }
+    }
+}
+
+impl Step {
+    fn has_sent(&self, content: &Content) -> bool {
+        match (self, content) {
+            (Self::Created, Content::Created)
+            | (Self::Holding(_), Content::Holding)
+            | (Self::Cut(_), Content::Questions(_)) => true,
+            (Self::Answered { cut, first_question_index }, Content::Evidence(evidence)) => {
+                evidence.len() >= first_question_index + cut.branches.len()
+            }
+            _ => false,
+        }
+    }
+}
+
+/// The messages of one step, by store ID.
+type Contents = BTreeMap<[u8; 16], Content>;
+
+/// Also returns the snapshot ID in the message of `own_id`.
+fn decode_messages(messages: &[Vec<u8>], own_id: StoreId) -> Result<(u64, Contents), RequestError> {
+    RequestError::check_limit(
+        "the size of messages",
+        messages.iter().map(Vec::len).sum(),
+        MAX_MESSAGE_BYTES,
+    )?;
+    let (mut own_snapshot_id, mut contents) = (None, Contents::new());
+    for (index, bytes) in messages.iter().enumerate() {
+        let Message { store_id, snapshot_id, content } = postcard::from_bytes(bytes).map_err(|_| {
+            RequestError::from_invalid_argument(format!("messages[{index}] is not one that a store returned"))
+        })?;
+        if contents.insert(store_id.0, content).is_some() {
+            return Err(RequestError::from_invalid_argument(format!(
+                "the snapshot lists store {store_id} twice"
+            )));
+        }
+        own_snapshot_id = own_snapshot_id.or((store_id == own_id).then_some(snapshot_id));
+    }
+    let refuse = || RequestError::from_invalid_argument(format!("messages has none from store {own_id}"));
+    Ok((own_snapshot_id.ok_or_else(refuse)?, contents))
+}
+
+impl Node {
+    pub async fn create_snapshot(
+        self: &Arc<Self>,
+        request: CreateSnapshotRequest,
+    ) -> Result<Reply, RequestError> {
+        let store_count = request.store_count.max(1) as usize;
+        RequestError::check_limit("store_count", store_count, MAX_STORE_COUNT)?;
+        let prefix_length = request.exact_prefix().len();
+        RequestError::check_limit("exact_prefix length", prefix_length, self.options.limits.max_key_bytes)?;
+        let exact_range = request
+            .exact_prefix
+            .map(|prefix| KeyRange::from_user_keys(&prefix, &compute_prefix_end(&prefix)));
+        if store_count > 1 {
+            // Otherwise the other stores would hold commits in vain.
+            self.snapshots.hold_budget.check_debt()?;
+        }
+        let snapshot_id = self.environment.scheduler.generate_random().max(1);
+        // Scans sort the memtable's keys, and the writes in doubt get a tree.
+        let memory_bytes =
+            2 * (self.state.index.get_memtable_bytes() + self.admission.get_prepared_bytes() as usize);
+        self.snapshots.add_lease(snapshot_id, request.timeout_ms, memory_bytes)?;
+        let parameters =
+            Parameters { exact_range, store_count, start_sequence: self.log.get_end_position().sequence };
+        self.wait_for_recent_votes().await;
+
+        let (mut stage, mut content) = (Stage::Incomplete(parameters, Step::Created), Some(Content::Created));
+        while store_count == 1
+            && let Some(own_content) = content.take()
+            && let Stage::Incomplete(parameters, step) = stage
+        {
+            let contents = [(self.log.get_store_id().0, own_content)].into();
+            (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
+        }
+        let message = self.finish_step(snapshot_id, stage, content)?;
+        Ok(self.reply_at_log_end(Response::CreateSnapshot(CreateSnapshotResponse { snapshot_id, message })))
+    }
+
+    pub async fn advance_snapshot(
+        self: &Arc<Self>,
+        request: AdvanceSnapshotRequest,
+    ) -> Result<Reply, RequestError> {
+        let (snapshot_id, contents) = decode_messages(&request.messages, self.log.get_store_id())?;
+        let (parameters, step) =
+            self.with_stage(snapshot_id, |stage| match std::mem::replace(stage, Stage::Running) {
+                Stage::Incomplete(parameters, step)
+                    if contents.len() == parameters.store_count
+                        && contents.values().all(|content| step.has_sent(content)) =>
+                {
+                    Ok((parameters, step))
+                }
+                other_stage => {
+                    *stage = other_stage;
+                    let message =
+                        "messages must be the latest one of each of store_count stores, and be sent once";
+                    Err(RequestError::new(ErrorCode::InvalidState, message))
+                }
+            })??;
+        let (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
+        // The other stores hold commits meanwhile, so step 2 waits for no sync.
+        let durable_at = stage.get_cut().map_or(0, |cut| cut.sequence);
+        let message = self.finish_step(snapshot_id, stage, content)?;
+        Ok(Reply::new(Response::AdvanceSnapshot(AdvanceSnapshotResponse { message }), durable_at))
+    }
+
+    pub fn release_snapshot(&self, request: ReleaseSnapshotRequest) -> Reply {
+        self.snapshots.release_snapshot(request.snapshot_id);
+        Reply::new(Response::ReleaseSnapshot(ReleaseSnapshotResponse {}), 0)
+    }
+
+    /// The creation can start again, so an expiry is retryable here.
+    fn with_stage<T>(
+        &self,
+        snapshot_id: u64,
+        action: impl FnOnce(&mut Stage) -> T,
+    ) -> Result<T, RequestError> {
+        match self.snapshots.leases.lock().renew_lease(snapshot_id) {
+            Ok(lease) => Ok(action(&mut lease.stage)),
+            Err(mut refusal) => {
+                refusal.error.retryable = true;
+                Err(refusal)
+            }
+        }
+    }
+
+    /// Returns the encoded message.
+    fn finish_step(
+        &self,
+        snapshot_id: u64,
+        stage: Stage,
+        content: Option<Content>,
+    ) -> Result<Vec<u8>, RequestError> {
+        self.with_stage(snapshot_id, |current_stage| *current_stage = stage)?;
+        let message =
+            content.map(|content| Message { store_id: self.log.get_store_id(), snapshot_id, content });
+        Ok(message.map_or(Vec::new(), |message| postcard::to_stdvec(&message).expect("encoding cannot fail")))
+    }
+
+    /// Their managers may have acknowledged them already, so the snapshot would have to flag their keys.
+    async fn wait_for_recent_votes(&self) {
+        let (now, mut waits) = (Instant::now(), Vec::new());
+        for mut shard in self.state.branches.lock_each_shard() {
+            waits.extend(shard.prepared.values_mut().filter_map(|branch| {
+                let deadline = branch.start_time? + MAX_AWAITED_VOTE_AGE;
+                (deadline > now).then(|| (deadline, branch.decision_signal.get_or_insert_default().clone()))
+            }));
+        }
+        for (deadline, decision) in waits {
+            let _ = timeout_at(deadline, decision.wait()).await;
+        }
+    }
+
+    /// A failure ends the lease.
+    async fn run_step(
+        self: &Arc<Self>,
+        snapshot_id: u64,
+        parameters: Parameters,
+        previous_step: Step,
+        contents: Contents,
+    ) -> Result<(Stage, Option<Content>), RequestError> {
+        let run_action = async {
+            let (step, content) = match previous_step {
+                Step::Created => {
+                    let start_hold = || self.snapshots.hold_budget.start_hold(&self.commit_holds);
+                    (
+                        Step::Holding((parameters.store_count > 1).then(start_hold).transpose()?),
+                        Content::Holding,
+                    )
+                }
+                Step::Holding(hold) => {
+                    let cut = self.take_cut(hold).await?;
+                    let questions = cut.branches.iter().map(Question::from_branch).collect();
+                    (Step::Cut(cut), Content::Questions(questions))
+                }
+                Step::Cut(cut) => self.answer_questions(cut, contents).await?,
+                Step::Answered { cut, first_question_index } => {
+                    let build =
+                        move |_: &Self| build_snapshot(cut, parameters, first_question_index, &contents);
+                    return Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None));
+                }
+            };
+            Ok((Stage::Incomplete(parameters, step), Some(content)))
+        };
+        run_action.await.inspect_err(|_| self.snapshots.release_snapshot(snapshot_id))
+    }
+
+    async fn answer_questions(
+        self: &Arc<Self>,
+        cut: Arc<Cut>,
+        contents: Contents,
+    ) -> Result<(Step, Content), RequestError> {
+        let (mut all_questions, mut first_question_index) = (Vec::new(), 0);
+        for (store_id, content) in contents {
+            if store_id == self.log.get_store_id().0 {
+                first_question_index = all_questions.len();
+            }
+            if let Content::Questions(questions) = content {
+                all_questions.extend(questions);
+            }
+        }
+        let shared_cut = cut.clone();
+        let collect_evidence = move |node: &Self, mode| match mode {
+            ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
+            _ => node.collect_evidence(&shared_cut, &all_questions).map_err(ReadFailure::Store),
+        };
+        let evidence = self.run_read(&mut ReadPriority::Admitted, collect_evidence).await?;
+        Ok((Step::Answered { cut, first_question_index }, Content::Evidence(evidence)))
+    }
+}
+
+fn build_snapshot(
+    cut: Arc<Cut>,
+    parameters: Parameters,
+    first_question_index: usize,
+    contents: &Contents,
+) -> Result<Snapshot, RequestError> {
+    let visibilities = cut.branches.iter().zip(first_question_index..).map(|(branch, question_index)| {
+        let reports = contents.values().filter_map(|content| match content {
+            Content::Evidence(evidence) => Some(evidence[question_index]),
+            _ => None,
+        });
+        let evidence = reports.fold(Evidence::Inconclusive, Evidence::max);
+        choose_visibility(branch, evidence, cut.segments.get_manifest(), parameters.start_sequence)
+    });
+    let visibilities = visibilities.collect_vec();
+    let snapshot = Snapshot::new(cut, visibilities);
+    parameters.exact_range.iter().try_for_each(|range| snapshot.check_exact(range)).map(|()| snapshot)
+}

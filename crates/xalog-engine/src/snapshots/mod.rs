@@ -1,0 +1,149 @@
+//! Snapshots, and the leases that bound their time, memory and disk space. See `docs/reads.md`.
+//!
+//! [`creation`] has the protocol, which takes a [`cut`]. [`evidence`] chooses which of the cut's branches in doubt
+//! are shown, and [`rows`] applies their writes.
+
+mod creation;
+mod cut;
+mod evidence;
+mod hold_budget;
+pub mod rows;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xalog_index::Index;
+use xalog_proto::ErrorCode;
+
+use self::{creation::Stage, hold_budget::HoldBudget, rows::Snapshot};
+use crate::request_error::RequestError;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
+/// Between the steps of a creation.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_SNAPSHOT_COUNT: usize = 64;
+/// No snapshot starts while the others take this much memory.
+const MAX_MEMORY_BYTES: usize = 256 << 20;
+
+struct Lease {
+    timeout: Duration,
+    creation_time: Instant,
+    last_use_time: Instant,
+    memory_bytes: usize,
+    stage: Stage,
+}
+
+impl Lease {
+    fn find_expiry_reason(&self) -> Option<String> {
+        let timeout = if matches!(self.stage, Stage::Ready(_)) { self.timeout } else { STEP_TIMEOUT };
+        if self.last_use_time.elapsed() >= timeout {
+            Some(format!("it was not used for {timeout:?}"))
+        } else if self.creation_time.elapsed() >= MAX_AGE {
+            Some(format!("it is older than {MAX_AGE:?}"))
+        } else {
+            Some(self.stage.get_cut()?.segments.check_expiry().err()?.to_string())
+        }
+    }
+}
+
+#[derive(Default)]
+struct Leases {
+    by_id: BTreeMap<u64, Lease>,
+    /// The latest expiries, with their snapshot IDs and reasons.
+    expiries: VecDeque<(u64, String)>,
+}
+
+impl Leases {
+    fn renew_lease(&mut self, snapshot_id: u64) -> Result<&mut Lease, RequestError> {
+        let Some(lease) = self.by_id.get_mut(&snapshot_id) else {
+            let expiry = self.expiries.iter().find(|(expired_id, _)| *expired_id == snapshot_id);
+            let unknown_reason = "this node does not have it, as after a restart, a failover or its release";
+            return Err(refuse_expired(snapshot_id, expiry.map_or(unknown_reason, |(_, reason)| reason)));
+        };
+        if let Some(reason) = lease.find_expiry_reason() {
+            return Err(refuse_expired(snapshot_id, &reason));
+        }
+        lease.last_use_time = Instant::now();
+        Ok(lease)
+    }
+}
+
+pub fn refuse_expired(snapshot_id: u64, reason: &str) -> RequestError {
+    let message = format!("snapshot {snapshot_id:016x} has expired: {reason}");
+    RequestError { reveals_state: false, ..RequestError::new(ErrorCode::SnapshotExpired, message) }
+}
+
+#[derive(Default)]
+pub struct SnapshotTable {
+    leases: Mutex<Leases>,
+    hold_budget: Arc<HoldBudget>,
+}
+
+impl SnapshotTable {
+    fn add_lease(&self, snapshot_id: u64, timeout_ms: u32, memory_bytes: usize) -> Result<(), RequestError> {
+        let leases = &mut self.leases.lock().by_id;
+        let used_bytes: usize = leases.values().map(|lease| lease.memory_bytes).sum();
+        if leases.len() >= MAX_SNAPSHOT_COUNT || used_bytes >= MAX_MEMORY_BYTES {
+            let message = format!(
+                "{} snapshots take {used_bytes} bytes of memory, and the limits are {MAX_SNAPSHOT_COUNT} and \
+                 {MAX_MEMORY_BYTES}; release each snapshot after its last read",
+                leases.len()
+            );
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
+        }
+        let timeout =
+            if timeout_ms == 0 { DEFAULT_TIMEOUT } else { Duration::from_millis(timeout_ms.into()) };
+        let now = Instant::now();
+        let lease =
+            Lease { timeout, creation_time: now, last_use_time: now, memory_bytes, stage: Stage::Running };
+        leases.insert(snapshot_id, lease);
+        Ok(())
+    }
+
+    /// Renews the lease.
+    pub fn get_snapshot(&self, snapshot_id: u64) -> Result<Arc<Snapshot>, RequestError> {
+        match &self.leases.lock().renew_lease(snapshot_id)?.stage {
+            Stage::Ready(snapshot) => Ok(snapshot.clone()),
+            _ => {
+                let message = format!("snapshot {snapshot_id:016x} needs another AdvanceSnapshot");
+                Err(RequestError::new(ErrorCode::InvalidState, message))
+            }
+        }
+    }
+
+    pub fn release_snapshot(&self, snapshot_id: u64) {
+        // Its memory is freed after the mutex.
+        let _lease = self.leases.lock().by_id.remove(&snapshot_id);
+    }
+
+    /// Frees the expired snapshots, and charges the others for the index tables that only they keep.
+    pub fn enforce_budgets(&self, index: &Index) {
+        let mut leases = self.leases.lock();
+        let Leases { by_id, expiries } = &mut *leases;
+        let record_expiry = |snapshot_id: &u64, lease: &mut Lease| {
+            lease.find_expiry_reason().map(|reason| expiries.push_front((*snapshot_id, reason))).is_some()
+        };
+        let _expired_leases: Vec<_> = by_id.extract_if(.., record_expiry).collect();
+        expiries.truncate(MAX_SNAPSHOT_COUNT);
+        let cuts: Vec<_> = by_id.values().filter_map(|lease| lease.stage.get_cut().cloned()).collect();
+        drop(leases);
+        for cut in cuts {
+            cut.segments.set_external_bytes(index.measure_obsolete_tables(&cut.view));
+        }
+    }
+
+    pub fn get_snapshot_count(&self) -> usize {
+        self.leases.lock().by_id.len()
+    }
+
+    /// For how long snapshots have held commits.
+    pub fn get_total_hold_time(&self) -> Duration {
+        self.hold_budget.get_total_time()
+    }
+}

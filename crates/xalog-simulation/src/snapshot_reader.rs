@@ -1,0 +1,88 @@
+//! A client that reads one store's snapshots while the other clients write, clean and fill the disk.
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::{Result, bail};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tokio::time::sleep;
+use xalog_proto::{
+    CreateSnapshotRequest, ErrorCode, Get, Operation, ReleaseSnapshotRequest, Request, Response, Scan,
+    operation::Kind,
+};
+
+use crate::{World, model::Model, process::Process, requests::build_read, workload::choose_one};
+
+impl World {
+    /// The error is a violation.
+    pub fn run_snapshot_schedules(&mut self, seed: u64) -> Result<()> {
+        self.reads_snapshots = true;
+        // The workload decides each branch by itself, so no two may belong to one transaction: a snapshot shows a
+        // branch whose sibling has committed.
+        let mut xids = self.workload.list_xids();
+        xids.iter_mut().filter(|xid| !xid.branch_qualifier.is_empty()).for_each(|xid| xid.format_id ^= 0x10);
+        self.model = Model::new(xids);
+        if seed.is_multiple_of(2) { self.run_schedules(seed) } else { self.run_coordinated_schedules() }
+    }
+}
+
+fn generate_read(random: &mut SmallRng, keys: &[Vec<u8>], snapshot_id: u64) -> Operation {
+    let key = keys.choose(random).cloned().unwrap_or_default();
+    let (limit, reverse) = (choose_one(random, &[0, 0, 1, 3]), random.random());
+    let scan = Scan { limit, reverse, snapshot_id, ..Scan::default() };
+    let kind = match random.random_range(0..4) {
+        0 => Kind::Get(Get { key, snapshot_id, ..Get::default() }),
+        1 => Kind::Scan(Scan { start_key: key, ..scan }),
+        2 => Kind::Scan(Scan { end_key: key, ..scan }),
+        _ => Kind::Scan(scan),
+    };
+    Operation { kind: Some(kind) }
+}
+
+fn check_refusal(process: &Process<'_>, response: Response) -> Result<()> {
+    let model = process.model.borrow();
+    let may_expire = model.may_have_damaged_tables || model.tolerated_codes.contains(&ErrorCode::StorageFull);
+    match &response {
+        Response::Error(error) if model.tolerated_codes.contains(&error.code()) => {}
+        Response::Error(error) if error.code() == ErrorCode::SnapshotExpired && may_expire => {
+            process.coverage.borrow_mut().add_count("snapshot", "expired", 1);
+        }
+        _ => bail!("no fault or limit justifies a snapshot's {response:?}"),
+    }
+    Ok(())
+}
+
+pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) -> Result<Infallible> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    loop {
+        let max_delay_ms = choose_one(random, &[3, 30, 300]);
+        sleep(Duration::from_millis(random.random_range(1..=max_delay_ms))).await;
+        let mut snapshot = process.model.borrow().start_snapshot();
+        let reply = process.handle_request(Request::CreateSnapshot(CreateSnapshotRequest::default())).await?;
+        process.print_trace(|| format!("{reply:?}"));
+        process.model.borrow().finish_snapshot(&mut snapshot, reply.durable_at);
+        process.wait_until_sendable(&reply).await?;
+        let Response::CreateSnapshot(response) = reply.response else {
+            check_refusal(process, reply.response)?;
+            continue;
+        };
+        let snapshot_id = response.snapshot_id;
+        for _ in 0..random.random_range(1..30) {
+            let operation = generate_read(random, keys, snapshot_id);
+            match process.handle_request(build_read(vec![operation.clone()])).await?.response {
+                Response::Read(response) => {
+                    process.model.borrow_mut().check_snapshot_read(
+                        &mut snapshot,
+                        &operation,
+                        &response.results[0],
+                    )?;
+                    let keeps_segments = process.engine.get_log().get_retained_bytes() > 0;
+                    let name = if keeps_segments { "read after cleaning" } else { "read" };
+                    process.coverage.borrow_mut().add_count("snapshot", name, 1);
+                }
+                response => check_refusal(process, response)?,
+            }
+            sleep(Duration::from_millis(random.random_range(0..=max_delay_ms))).await;
+        }
+        process.handle_request(Request::ReleaseSnapshot(ReleaseSnapshotRequest { snapshot_id })).await?;
+    }
+}

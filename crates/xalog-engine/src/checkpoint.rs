@@ -262,7 +262,7 @@ impl Checkpointer {
             |delay: Duration| is_storage_full || published.time.elapsed() >= delay.mul_f64(delay_factor);
         let has_removable_files = || {
             !store.state.segments.lock().retired.is_empty()
-                || store.state.index.get_statistics().obsolete_bytes > 0
+                || store.state.index.has_removable_tables(&published.index_pin)
         };
         store.state.index.get_memtable_bytes() >= store.options.checkpoint_memtable_bytes.max(1)
             || self.get_replay_bytes(store) as f64 >= interval_share * interval_bytes as f64

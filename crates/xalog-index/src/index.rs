@@ -385,6 +385,23 @@ impl Index {
         PinnedState::new(&self.snapshot.load())
     }
 
+    /// Whether replacing `pin` and calling [`Self::delete_obsolete_tables`] may free a file. It is false while only
+    /// other pins and views keep the obsolete tables.
+    pub fn has_removable_tables(&self, pin: &PinnedState) -> bool {
+        let pinned_tables = pin.trees.values().flat_map(|tree| &tree.runs).flat_map(|run| run.tables.iter());
+        let has_unused_file = || self.catalog.lock().files.values().any(|file| Arc::strong_count(file) == 1);
+        self.get_statistics().obsolete_bytes > 0
+            && (has_unused_file() || self.sum_obsolete_bytes(pinned_tables) > 0)
+    }
+
+    /// The bytes of those of `tables` that are no longer current.
+    pub(crate) fn sum_obsolete_bytes<'a>(&self, tables: impl Iterator<Item = &'a Table>) -> u64 {
+        let current_numbers: BTreeSet<u64> =
+            self.snapshot.load().list_tables().map(|table| table.file.metadata.number).collect();
+        let files = tables.map(|table| &table.file.metadata);
+        files.filter(|file| !current_numbers.contains(&file.number)).map(|file| file.get_size()).sum()
+    }
+
     /// Deletes the table files that are not current, pinned or being read.
     pub fn delete_obsolete_tables(&self) -> Result<(), IndexError> {
         let files: Vec<(u64, Arc<TableFile>)> =

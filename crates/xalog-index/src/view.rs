@@ -3,7 +3,7 @@
 //! Tables and frozen memtables are immutable, and are shared. The active memtable is copied, because freezing it
 //! would add a run for each view. Each shard is copied before its next change, so the instant itself copies nothing.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use xalog_platform::file_system::ReadMode;
@@ -81,9 +81,6 @@ impl Index {
 
     /// The bytes of the tables of `view` that are no longer current.
     pub fn measure_obsolete_tables(&self, view: &IndexView) -> u64 {
-        let current_numbers: BTreeSet<u64> =
-            self.snapshot.load().list_tables().map(|table| table.file.metadata.number).collect();
-        let files = view.0.list_tables().map(|table| &table.file.metadata);
-        files.filter(|file| !current_numbers.contains(&file.number)).map(|file| file.get_size()).sum()
+        self.sum_obsolete_bytes(view.0.list_tables())
     }
 }

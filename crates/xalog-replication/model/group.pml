@@ -62,7 +62,7 @@ mtype = {
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
   JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, RETAINED_LOG,
-  SOLE_VOTER_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE
+  SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE
 }
 #ifndef WITHOUT
 #define WITHOUT NO_RULE
@@ -114,6 +114,11 @@ byte last_set = 1;
 hidden byte plan[8] = { VOTER_SETS, 0 };
 
 byte acknowledged, used_counters, loss_count, empty_disk_count;
+/* Of the membership that ended a change to one voter. Every later membership carries it. */
+byte shrink_version;
+/* A sole voter has the only copy, so no disk loses data until several voters have acknowledged a batch after it.
+ * Only the first two voter sets may have one voter. */
+bit is_replicated;
 
 /* The parameters of one step, which are 0 between steps. */
 byte self, peer, chosen_epoch, chosen_version, chosen_log, chosen_members;
@@ -215,7 +220,8 @@ inline admit_member(m) {
 /* ---- Following ---- */
 
 /* SOLE_VOTER_FENCE: a sole voter may be an old image of a member of a larger group. */
-#define REFUSES_SOLE_VOTER (HAS_SOLE_VOTER(chosen_version) && SIZE(NEW_SET) > 1 && !OMITS(SOLE_VOTER_FENCE))
+#define REFUSES_SOLE_VOTER \
+  (HAS_SOLE_VOTER(chosen_version) && SIZE(NEW_SET) > 1 && shrink_version <= SELF.version && !OMITS(SOLE_VOTER_FENCE))
 #define MAY_STORE_MEMBERSHIP (new_set[chosen_version] > 0 && !REFUSES_SOLE_VOTER)
 
 /* MEMBERSHIP_GOSSIP: any later membership may arrive, from any sender. It is also its leader's fence. */
@@ -283,7 +289,8 @@ inline start_change() {
 
 inline end_change() {
   printf("%c ends the change", name[self]);
-  publish_membership(SELF.version + 1, NEW_SET, NEW_SET)
+  publish_membership(SELF.version + 1, NEW_SET, NEW_SET);
+  shrink_version = (HAS_SOLE_VOTER(SELF.version) -> SELF.version : shrink_version)
 }
 
 /* ---- Elections ---- */
@@ -292,7 +299,8 @@ inline end_change() {
   inherited_version[EPOCH_OF(version)] : version)
 #define HAS_LATER_VERSION(m) (RANK(member[m].version) > RANK(SELF.version))
 #define HAS_CONSENT_OF_PEERS (COUNT_MEMBERS(HAS_LATER_VERSION) == 0 || !HAS_PEER_FLAG || OMITS(SOLE_VOTER_PEERS))
-#define MAY_START_CAMPAIGN (!HAS_BIT(used_counters, chosen_epoch) && (!HAS_SOLE_VOTER(SELF.version) || HAS_CONSENT_OF_PEERS))
+#define MAY_START_CAMPAIGN (!HAS_BIT(used_counters, chosen_epoch) && \
+  (SIZE(NEW_SET) > 1 || HAS_CONSENT_OF_PEERS || OMITS(SOLE_VOTER_JOINT_PEERS) && IS_JOINT))
 
 inline count_vote(m) {
   SET_BITS(member[m].supported, SELF.nonce);
@@ -375,7 +383,8 @@ inline answer_clients() {
   :: !CONTAINS(acknowledged, SENT_LOG) && IS_LOG_DURABLE ->
      printf("%c acknowledges log %d\n", name[self], SENT_LOG);
      assert(CONTAINS(SENT_LOG, acknowledged));
-     acknowledged = SENT_LOG
+     acknowledged = SENT_LOG;
+     is_replicated = is_replicated || plan[plan_index[OLD_SET] + 1] != 11
   :: else
   fi;
   if
@@ -398,10 +407,8 @@ inline receive_replies() {
 /* ---- Faults ---- */
 
 #define HAS_LOST_DATA(m) member[m].has_lost_data
-/* The guarantee of a store that begins with one voter begins with the first acknowledgement by several. */
-#define IS_REPLICATED (SIZE(1) > 1 || acknowledged > 1)
 #define MAY_LOSE_DATA \
-  (SELF.has_lost_data || IS_REPLICATED && loss_count != MAX_LOSS_COUNT && COUNT_MEMBERS(HAS_LOST_DATA) == 0)
+  (SELF.has_lost_data || is_replicated && loss_count != MAX_LOSS_COUNT && COUNT_MEMBERS(HAS_LOST_DATA) == 0)
 
 inline restart_member() {
   printf("%c restarts\n", name[self]);
@@ -453,6 +460,7 @@ inline empty_disk() {
 
 inline create_group() {
   old_set[1] = 1; new_set[1] = 1; sent_log[1] = 1; acknowledged = 1;
+  is_replicated = plan[0] != 11 && plan[1] != 11;
   FOR_EACH_MEMBER(i) {
     name[i] = 'A' + i;
     member[i].voter_sets = (i < SIZE(1)) << 1;
@@ -495,7 +503,7 @@ active proctype run_group() {
           select(chosen_version : SELF.version + 1 .. MAX_VERSION);
           TRY_STEP(MAY_STORE_MEMBERSHIP, store_membership())
        :: STEP(MAY_SYNC_LOG, sync_log())
-       :: SELF.promise < MAX_EPOCH && IS_VOTER(self) ->
+       :: SELF.promise < MAX_EPOCH && HAS_BIT(SELF.voter_sets, NEW_SET) ->
           select(chosen_epoch : SELF.promise + 1 .. MAX_EPOCH);
           TRY_STEP(MAY_START_CAMPAIGN, start_campaign())
        :: SELF.role == CANDIDATE ->

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -75,11 +76,11 @@ func injectDamageOfOnlyCopy(member *Member) {
 	member.startProcess()
 }
 
-// requireProgress waits for commits three times while one member is still faulty.
-func requireProgress(fault string) {
+// requireProgress waits for commits three times while faultyCount members are still faulty, if the group tolerates that.
+func requireProgress(fault string, faultyCount int) {
 	for range 3 {
 		sleepRandom(500, 2500)
-		if previous := commitCount.Load(); !waitUntil(25*time.Second, func() bool { return commitCount.Load() > previous+50 }) {
+		if previous := commitCount.Load(); faultyCount <= getToleratedFailureCount() && !waitUntil(25*time.Second, func() bool { return commitCount.Load() > previous+50 }) {
 			var states []string
 			for _, member := range members {
 				states = append(states, member.getStatus().GetState().String())
@@ -88,6 +89,30 @@ func requireProgress(fault string) {
 			return
 		}
 	}
+}
+
+// restartBesideDeadMember restarts some of the other members, one of them perhaps with an old disk.
+func restartBesideDeadMember(dead *Member) bool {
+	if getToleratedFailureCount() == 0 {
+		return false
+	}
+	// Four or five voters tolerate this even before the demotion.
+	if dead.crashProcess(); len(listMembers(roleVoter)) == 3 || sampleChance(0.5) {
+		waitForDemotion(dead)
+	}
+	first := chooseMember(listActiveMembers(), dead)
+	for _, member := range listActiveMembers() {
+		if member == first && sampleChance(0.5) && member.restartWithSavedImage(false) {
+			continue
+		}
+		if member == first || member != dead && sampleChance(0.5) {
+			member.crashProcess()
+			member.startProcess()
+		}
+	}
+	requireProgress("restart-beside-dead", 1)
+	dead.startProcess()
+	return true
 }
 
 func cutPower(targets ...*Member) {
@@ -133,22 +158,44 @@ func damageFile(path string) {
 }
 
 func injectFault(name string) {
-	target := findLeader()
-	if sampleChance(0.3) {
-		target = members[rand.IntN(len(members))]
-	}
-	for _, member := range members {
+	for _, member := range listActiveMembers() {
 		if member.hasExited() {
 			member.startProcess()
 		}
 	}
-	other := members[(target.index+1+rand.IntN(2))%len(members)]
+	target := findLeader()
+	if target.role == roleSpare || sampleChance(0.3) {
+		target = chooseMember(listActiveMembers())
+	}
 	logLine("fault %s member %d", name, target.index)
+	if !applyFault(name, target) {
+		logLine("fault detail %s does not apply to these members", name)
+		return
+	}
 	addCount("fault "+name, 1)
+	injectOverlappingFault()
+	waitUntilHealthy(name)
+}
+
+// injectOverlappingFault may inject a fault before the recovery from the previous one has ended.
+func injectOverlappingFault() {
+	if *overlappingFaults != "" && sampleChance(0.6) && overlapDepth < 3 {
+		names := strings.Split(*overlappingFaults, ",")
+		sleepRandom(0, []int{100, 700}[rand.IntN(2)])
+		overlapDepth++
+		injectFault(names[rand.IntN(len(names))])
+		overlapDepth--
+	}
+}
+
+// applyFault returns false if the fault would exceed the fault model or the bounds of the membership.
+func applyFault(name string, target *Member) bool {
+	activeMembers := listActiveMembers()
+	other := chooseMember(activeMembers, target)
 	switch name {
 	case "kill", "term":
 		target.stopProcess(map[string]syscall.Signal{"kill": syscall.SIGKILL, "term": syscall.SIGTERM}[name])
-		sleepRandom(0, 1200*(len(members)/3))
+		sleepRandom(0, 1200*min(len(activeMembers)-1, 1))
 		target.startProcess()
 	case "kill-in-recovery":
 		for range 2 + rand.IntN(3) {
@@ -157,9 +204,9 @@ func injectFault(name string) {
 			sleepRandom(5, 400)
 		}
 	case "kill-two", "kill-all":
-		targets := members
+		targets := activeMembers
 		if name == "kill-two" {
-			targets = []*Member{target, other}
+			targets = slices.Compact([]*Member{target, other})
 		}
 		for _, member := range targets {
 			member.stopProcess(syscall.SIGKILL)
@@ -173,8 +220,8 @@ func injectFault(name string) {
 		cutPower(target)
 		target.startProcess()
 	case "power-all":
-		cutPower(members...)
-		for _, member := range members {
+		cutPower(activeMembers...)
+		for _, member := range activeMembers {
 			member.startProcess()
 		}
 	case "pause":
@@ -190,7 +237,7 @@ func injectFault(name string) {
 		isolateMember(target)
 		sleepRandom(300, 3000)
 		if name == "isolate-then-kill" {
-			victim := members[rand.IntN(len(members))]
+			victim := chooseMember(activeMembers)
 			victim.stopProcess(syscall.SIGKILL)
 			setPartition(0)
 			sleepRandom(0, 1000)
@@ -203,6 +250,18 @@ func injectFault(name string) {
 			sleepRandom(200, 1200)
 		}
 		setPartition(0)
+	case "split":
+		// It ends about when the larger side demotes the other.
+		splitMembers()
+		sleepRandom(2800, 4200)
+		setPartition(0)
+	case "slow-links":
+		// They last until the next partition ends, and lengthen elections and joint memberships.
+		for sender := range members {
+			for receiver := range members {
+				linkDelays[sender][receiver].Store(int64(rand.N(20 * time.Millisecond)))
+			}
+		}
 	case "lag-then-kill":
 		linkDelays[target.index][other.index].Store(int64(rand.N(80 * time.Millisecond)))
 		blockedLinks[target.index][other.index].Store(sampleChance(0.5))
@@ -241,28 +300,38 @@ func injectFault(name string) {
 			sleepRandom(500, 2000)
 		}
 		os.Remove(target.volume + "/filler")
-	case "rebuild", "lose-table", "wipe", "damage-segment":
+	case "rebuild", "lose-table", "damage-segment":
 		target.stopProcess([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[rand.IntN(2)])
 		if name == "damage-segment" {
 			damageFile(chooseFile(target.directory + "/log/*.segment"))
 		} else {
-			os.RemoveAll(map[string]string{"rebuild": target.directory + "/index", "lose-table": chooseFile(target.directory + "/index/*.table"), "wipe": target.directory}[name])
+			os.RemoveAll(map[string]string{"rebuild": target.directory + "/index", "lose-table": chooseFile(target.directory + "/index/*.table")}[name])
 		}
 		target.startProcess()
 	case "damage-table":
 		damageFile(chooseFile(target.directory + "/index/*.table"))
 	case "old-disk":
 		target.stopProcess(syscall.SIGKILL)
-		requireCommand("cp", "-a", "--sparse=always", target.directory, *outputDirectory+"/old-disk")
+		image := target.saveImage(listMembers(roleVoter, roleLearner)...)
 		target.startProcess()
-		waitUntilHealthy(name)
+		if waitUntilHealthy(name); !target.mayLoseData() {
+			return false
+		}
 		sleepRandom(100, 3000)
+		target.restartWithImage(image)
+	case "older-disk":
 		target.stopProcess(syscall.SIGKILL)
-		os.RemoveAll(target.directory)
-		requireCommand("mv", *outputDirectory+"/old-disk", target.directory)
-		// Otherwise a later power loss would damage the copy.
-		requireCommand("sync", "--file-system", target.directory)
-		target.startProcess()
+		if target.saveImage(listMembers(roleVoter, roleLearner)...); !target.restartWithSavedImage(target.mayLoseDirectoryID()) {
+			target.startProcess()
+		}
+	case "wipe":
+		return target.restartWithEmptyDisk(1)
+	case "wipe-then-crash":
+		return target.restartWithEmptyDisk(2 + rand.IntN(4))
+	case "add-member", "remove-member", "replace-member":
+		return injectMembershipChange(name, target)
+	case "restart-beside-dead":
+		return restartBesideDeadMember(target)
 	case "kill-then-power":
 		target.stopProcess(syscall.SIGKILL)
 		target.startProcess()
@@ -299,15 +368,25 @@ func injectFault(name string) {
 		}
 	case "held-pause":
 		target.command.Process.Signal(syscall.SIGSTOP)
-		requireProgress(name)
+		requireProgress(name, 1)
 		target.command.Process.Signal(syscall.SIGCONT)
 	case "held-kill":
 		target.stopProcess(syscall.SIGKILL)
-		requireProgress(name)
+		requireProgress(name, 1)
 		target.startProcess()
+	case "held-kill-two":
+		if other == target {
+			return false
+		}
+		target.crashProcess()
+		sleepRandom(0, 4000*rand.IntN(2))
+		other.crashProcess()
+		requireProgress(name, 2)
+		target.startProcess()
+		other.startProcess()
 	case "held-freeze":
 		requireCommand("fsfreeze", "--freeze", target.volume)
-		requireProgress(name)
+		requireProgress(name, 1)
 		requireCommand("fsfreeze", "--unfreeze", target.volume)
 	case "held-full-follower":
 		if target == findLeader() {
@@ -316,44 +395,24 @@ func injectFault(name string) {
 		var statistics syscall.Statfs_t
 		syscall.Statfs(target.volume, &statistics)
 		runCommand("fallocate", "-l", fmt.Sprint(int64(statistics.Bavail)*statistics.Bsize), target.volume+"/filler")
-		requireProgress(name)
+		requireProgress(name, 1)
 		os.Remove(target.volume + "/filler")
 	case "held-links":
 		// Any subset of the connections from and to one member.
-		mask := 1 + rand.IntN(15)
-		for bit, peer := range []int{(target.index + 1) % 3, (target.index + 2) % 3} {
-			blockedConnections[target.index][peer].Store(mask>>bit&1 != 0)
-			blockedConnections[peer][target.index].Store(mask>>(bit+2)&1 != 0)
+		mask := rand.IntN(1 << (2 * len(members)))
+		for peer := range members {
+			blockedConnections[target.index][peer].Store(peer != target.index && mask>>(2*peer)&1 != 0)
+			blockedConnections[peer][target.index].Store(peer != target.index && mask>>(2*peer+1)&1 != 0)
 		}
-		requireProgress(fmt.Sprintf("%s with mask %04b, leader %d", name, mask, findLeader().index))
+		requireProgress(fmt.Sprintf("%s with mask %b, leader %d", name, mask, findLeader().index), 1)
 		setPartition(0)
 	case "damage-only-copy":
 		injectDamageOfOnlyCopy(target)
-	case "wipe-then-crash":
-		for index := range 2 + rand.IntN(4) {
-			if target.volume != "" && sampleChance(0.5) {
-				cutPower(target)
-			}
-			if target.stopProcess(syscall.SIGKILL); index == 0 || sampleChance(0.3) {
-				os.RemoveAll(target.directory)
-			}
-			target.startProcess()
-			sleepRandom(10, 900)
-		}
 	case "none":
 	default:
 		failHarness("fault %q is unknown", name)
 	}
-	// A second fault may overlap with the recovery from the first, but only one copy at a time may lose data.
-	// A restart while a member is empty stops the group; see journal/bugs/empty-member-blocks-election.md.
-	if *overlappingFaults != "" && !strings.HasPrefix(name, "wipe") && sampleChance(0.6) && overlapDepth < 3 {
-		names := strings.Split(*overlappingFaults, ",")
-		sleepRandom(0, 700)
-		overlapDepth++
-		injectFault(names[rand.IntN(len(names))])
-		overlapDepth--
-	}
-	waitUntilHealthy(name)
+	return true
 }
 
 func runMaintenance() {

@@ -21,13 +21,20 @@ import (
 	"recordcheck/pb"
 )
 
-// basePort is below the ephemeral range, so no connection takes a port during a restart.
-const basePort = 21000
+const (
+	// basePort is below the ephemeral range, so no connection takes a port during a restart.
+	basePort        = 23000
+	maxLearnerCount = 3
+	// spareCount addresses are free for added members. One always stays free for a replacement.
+	spareCount     = 2
+	maxMemberCount = maxVoterCount + maxLearnerCount + spareCount
+)
 
 var (
 	binaryPath           = flag.String("binary", "xalog", "the xalog executable")
 	outputDirectory      = flag.String("output-directory", "", "new directory for logs and data")
-	memberCount          = flag.Int("members", 1, "1 or 3")
+	voterCount           = flag.Int("voters", 1, "voters at the start, 1 to 5")
+	learnerCount         = flag.Int("learners", 0, "learners at the start, 0 to 3")
 	duration             = flag.Duration("duration", time.Minute, "length of the load")
 	workerCount          = flag.Int("workers", 32, "concurrent clients")
 	bucketCount          = flag.Int("buckets", 1000, "number of keys divided by 16")
@@ -39,7 +46,7 @@ var (
 	longHoldTime         = flag.Duration("long-hold-time", 40*time.Second, "longest deliberate time in doubt")
 	longHoldLimit        = flag.Int("long-hold-limit", 60, "most branches deliberately in doubt")
 	thinkTime            = flag.Duration("think-time", 0, "longest pause of a worker between branches")
-	faultNames           = flag.String("faults", "kill", "comma-separated names from injectFault")
+	faultNames           = flag.String("faults", "kill", "comma-separated names from applyFault")
 	faultInterval        = flag.Duration("fault-interval", 3*time.Second, "longest time between faults")
 	maintenanceInterval  = flag.Duration("maintenance-interval", 3*time.Second, "longest time between calls of WriteCheckpoint or CleanLog")
 	segmentSize          = flag.String("segment-size", "1MiB", "--segment-size")
@@ -87,7 +94,9 @@ func exitWithCleanup(exitCode int) {
 			removeVolume(member.volume)
 		}
 	}
-	os.RemoveAll(*outputDirectory + "/old-disk")
+	if len(members) > 0 {
+		os.RemoveAll(getImageDirectory())
+	}
 	logLine("exit status %d; anomalies: %v", exitCode, history.anomalies)
 	os.Exit(exitCode)
 }
@@ -120,24 +129,18 @@ func mutateHistory() {
 	}
 }
 
-func main() {
-	flag.Parse()
-	debug.SetMaxStack(8 << 30)
-	debug.SetGCPercent(200)
-	for index := range fillerBytes {
-		fillerBytes[index] = byte(rand.Uint32())
+func createMembers() {
+	memberCount := *voterCount + *learnerCount
+	if strings.Contains(*faultNames+*overlappingFaults, "-member") {
+		memberCount += spareCount
 	}
-	createKeys(*bucketCount)
-	lastSeenValues = make([]atomic.Pointer[[]byte], len(keys))
-	requireSuccess(os.Mkdir(*outputDirectory, 0o755))
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
-	go func() { failHarness("received %v", <-signals) }()
-	watchdog := time.AfterFunc(*duration+5*time.Minute, func() { failHarness("the run exceeded its duration by 5 minutes") })
 	// Each run has a loopback address of its own, so that concurrent runs can use the same ports.
 	host := net.IPv4(127, byte(os.Getpid()>>16)+1, byte(os.Getpid()>>8), byte(os.Getpid()))
-	for index := range *memberCount {
-		member := &Member{index: index, address: fmt.Sprintf("%s:%d", host, basePort+index), proxyAddress: fmt.Sprintf("%s:%d", host, basePort+3+index)}
+	for index := range memberCount {
+		member := &Member{index: index, role: roleSpare, address: fmt.Sprintf("%s:%d", host, basePort+index), proxyAddress: fmt.Sprintf("%s:%d", host, basePort+maxMemberCount+index)}
+		if index < *voterCount {
+			member.role = roleVoter
+		}
 		parent := filepath.Join(*outputDirectory, fmt.Sprintf("volume-%d", index))
 		if member.directory = parent + "/data"; *volumeSize != "" {
 			createVolume(parent, *volumeSize)
@@ -146,7 +149,6 @@ func main() {
 		requireSuccess(os.MkdirAll(parent, 0o755))
 		members = append(members, member)
 	}
-	requireCommand(*binaryPath, "init", "--data-directory", members[0].directory)
 	for _, member := range members {
 		if len(members) > 1 {
 			listener, err := net.Listen("tcp", member.proxyAddress)
@@ -155,7 +157,31 @@ func main() {
 			pendingWork.Go(func() { runMemberReader(member.index) })
 		}
 	}
-	for _, member := range members {
+}
+
+func main() {
+	flag.Parse()
+	if *voterCount < 1 || *voterCount > maxVoterCount || *learnerCount < 0 || *learnerCount > maxLearnerCount {
+		failHarness("-voters %d must be 1 to %d, and -learners %d must be 0 to %d", *voterCount, maxVoterCount, *learnerCount, maxLearnerCount)
+	}
+	debug.SetMaxStack(8 << 30)
+	debug.SetGCPercent(200)
+	for index := range fillerBytes {
+		fillerBytes[index] = byte(rand.Uint32())
+	}
+	createKeys(*bucketCount)
+	lastSeenValues = make([]atomic.Pointer[[]byte], len(keys))
+	requireSuccess(os.Mkdir(*outputDirectory, 0o755))
+	requireSuccess(os.Mkdir(getImageDirectory(), 0o755))
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() { failHarness("received %v", <-signals) }()
+	watchdog := time.AfterFunc(*duration+5*time.Minute, func() { failHarness("the run exceeded its duration by 5 minutes") })
+	createMembers()
+	requireCommand(*binaryPath, "init", "--data-directory", members[0].directory)
+	// Every group has this image, in which one voter elects itself.
+	members[0].saveImage()
+	for _, member := range listActiveMembers() {
 		member.startProcess()
 	}
 	if *preloads {
@@ -173,6 +199,9 @@ func main() {
 		}
 	})
 	waitUntilHealthy("the start")
+	for _, member := range members[*voterCount:][:*learnerCount] {
+		addMember(member, roleLearner)
+	}
 	faults := strings.Split(*faultNames, ",")
 	for deadline := time.Now().Add(*duration); time.Now().Before(deadline); {
 		sleepUpTo(*faultInterval)
@@ -183,8 +212,8 @@ func main() {
 	logLine("load ended with %d commits", commitCount.Load())
 	os.WriteFile(*outputDirectory+"/status.txt", []byte(fmt.Sprint(findLeader().getStatus().GetMetrics())), 0o644)
 	auditStore(0.1)
-	if len(members) > 1 {
-		for _, member := range members {
+	if voters := listMembers(roleVoter); len(voters) > 1 {
+		for _, member := range voters {
 			waitUntil(20*time.Second, func() bool {
 				runCommand(*binaryPath, "transfer-leadership", "--endpoint", findLeader().address, "--to", member.proxyAddress, "--timeout", "5s")
 				return findLeader() == member
@@ -193,10 +222,10 @@ func main() {
 			auditStore(0.1)
 		}
 	}
-	for _, member := range members {
+	for _, member := range listActiveMembers() {
 		member.stopProcess(syscall.SIGTERM)
 	}
-	for _, member := range members {
+	for _, member := range listActiveMembers() {
 		if output, exitCode := runCommand(*binaryPath, "verify", "--data-directory", member.directory); exitCode != 0 && !strings.Contains(*faultNames, "damage") {
 			reportAnomaly("VerifyFailed", "member %d exited with %d: %.1500s", member.index, exitCode, output)
 		}
@@ -208,7 +237,7 @@ func main() {
 	if status := findLeader().getStatus(); status.GetState() == pb.NodeState_NODE_STATE_SERVING {
 		logLine("final log_bytes %.0f, live_bytes %.0f", status.Metrics["log_bytes"], status.Metrics["live_bytes"])
 	}
-	for _, member := range members {
+	for _, member := range listActiveMembers() {
 		member.stopProcess(syscall.SIGKILL)
 	}
 	time.Sleep(300 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -23,8 +24,16 @@ type Member struct {
 	processID                                atomic.Int64
 	exited                                   chan struct{}
 	isExitExpected                           atomic.Bool
+	// Only the goroutine that injects faults uses these.
+	role        Role
+	directoryID uint64 // Stands for xalog's own ID, which an emptied directory loses.
+	images      []Image
 }
 
+// recoveryTimeout bounds each recovery without an operator, once the faults have stopped.
+const recoveryTimeout = 60 * time.Second
+
+// members includes the spares.
 var members []*Member
 
 func runCommand(name string, arguments ...string) (string, int) {
@@ -50,12 +59,24 @@ func waitUntil(timeout time.Duration, predicate func() bool) bool {
 	return true
 }
 
+// listPeers returns the other voters. The replacement of a sole voter has none, and names the member that it replaces.
+func (member *Member) listPeers() []*Member {
+	peers := listMembers(roleVoter)
+	if len(peers) == 0 {
+		peers = listMembers(roleLeaving)
+	}
+	peers = slices.DeleteFunc(peers, func(peer *Member) bool { return peer == member })
+	return peers[:min(len(peers), maxVoterCount-1)]
+}
+
 func (member *Member) startProcess() {
 	arguments := append([]string{"serve", "--data-directory", member.directory, "--listen", member.address, "--segment-size", *segmentSize, "--cache-size", *cacheSize, "--threads", *threadCount}, strings.Fields(*serveArguments)...)
-	for _, peer := range members {
-		if peer != member {
-			arguments = append(arguments, "--peer", peer.proxyAddress)
-		}
+	for _, peer := range member.listPeers() {
+		arguments = append(arguments, "--peer", peer.proxyAddress)
+	}
+	// Until a node has had another member, each start without --peer changes its ID.
+	if _, err := os.Stat(member.directory + "/log/replica"); err != nil && len(member.listPeers()) == 0 {
+		member.directoryID = rand.Uint64()
 	}
 	if *retention > 0 {
 		arguments = append(arguments, "--outcome-retention", retention.String())
@@ -103,6 +124,14 @@ func (member *Member) stopProcess(signal syscall.Signal) {
 	}
 }
 
+// crashProcess stops member with a signal or, if it has a volume, a power loss.
+func (member *Member) crashProcess() {
+	if member.volume != "" && sampleChance(0.5) {
+		cutPower(member)
+	}
+	member.stopProcess([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[rand.IntN(3)/2])
+}
+
 func (member *Member) getStatus() *pb.NodeStatus {
 	connection := createConnection(member.address)
 	defer connection.Close()
@@ -110,6 +139,11 @@ func (member *Member) getStatus() *pb.NodeStatus {
 	defer cancel()
 	status, _ := pb.NewAdminClient(connection).GetStatus(timeoutContext, &pb.GetStatusRequest{})
 	return status
+}
+
+func (member *Member) isHealthy() bool {
+	state := member.getStatus().GetState()
+	return state == pb.NodeState_NODE_STATE_SERVING || state == pb.NodeState_NODE_STATE_FOLLOWING
 }
 
 func findLeader() *Member {
@@ -121,27 +155,38 @@ func findLeader() *Member {
 	return members[rand.IntN(len(members))]
 }
 
+// failWithStatuses ends a run that cannot continue.
+func failWithStatuses(anomaly, format string, arguments ...any) {
+	reportAnomaly(anomaly, format, arguments...)
+	for _, member := range listActiveMembers() {
+		status, _ := runCommand(*binaryPath, "status", "--endpoint", member.address, "--timeout", "3s")
+		listing, _ := runCommand(*binaryPath, "members", "--endpoint", member.address, "--timeout", "3s")
+		logLine("member %d (%s): %s%s", member.index, member.role, status, listing)
+	}
+	exitWithCleanup(1)
+}
+
+// waitUntilHealthy requires that one member serves, that every other voter and learner follows, and that commits resume.
 func waitUntilHealthy(fault string) {
-	var states []string
-	isHealthy := waitUntil(60*time.Second, func() bool {
-		states = nil
-		for _, member := range members {
+	isHealthy := waitUntil(recoveryTimeout, func() bool {
+		servingCount, recoveringCount := 0, 0
+		for _, member := range listActiveMembers() {
 			if member.hasExited() {
 				time.Sleep(500 * time.Millisecond)
 				member.startProcess()
 			}
-			states = append(states, member.getStatus().GetState().String())
+			if state := member.getStatus().GetState(); state == pb.NodeState_NODE_STATE_SERVING {
+				servingCount++
+			} else if state != pb.NodeState_NODE_STATE_FOLLOWING && !member.isChanging() {
+				recoveringCount++
+			}
 		}
-		text := strings.Join(states, " ")
-		return strings.Count(text, "SERVING") == 1 && strings.Count(text, "FOLLOWING") == len(members)-1
+		return servingCount == 1 && recoveringCount == 0
 	})
-	if previous := commitCount.Load(); !isHealthy || !isStopping.Load() && !waitUntil(60*time.Second, func() bool { return commitCount.Load() > previous+5 }) {
-		reportAnomaly("NoProgress", "60 s after %s: %v", fault, states)
-		for _, member := range members {
-			output, _ := runCommand(*binaryPath, "status", "--endpoint", member.address, "--timeout", "3s")
-			mirrors, _ := runCommand(*binaryPath, "mirrors", "--endpoint", member.address, "--timeout", "3s")
-			logLine("member %d: %s%s", member.index, output, mirrors)
-		}
-		exitWithCleanup(1)
+	if previous := commitCount.Load(); !isHealthy || !isStopping.Load() && !waitUntil(recoveryTimeout, func() bool { return commitCount.Load() > previous+5 }) {
+		failWithStatuses("NoProgress", "%v after %s", recoveryTimeout, fault)
+	}
+	if memberWithLostData != nil && !memberWithLostData.isChanging() {
+		memberWithLostData = nil
 	}
 }

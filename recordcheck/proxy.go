@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -10,9 +11,9 @@ import (
 )
 
 var (
-	blockedLinks       [3][3]atomic.Bool
-	blockedConnections [3][3]atomic.Bool
-	linkDelays         [3][3]atomic.Int64
+	blockedLinks       [maxMemberCount][maxMemberCount]atomic.Bool
+	blockedConnections [maxMemberCount][maxMemberCount]atomic.Bool
+	linkDelays         [maxMemberCount][maxMemberCount]atomic.Int64
 	peerConnections    sync.Map
 )
 
@@ -70,6 +71,16 @@ func setPartition(probability float64) {
 			blockedLinks[sender][receiver].Store(sender != receiver && sampleChance(probability))
 			blockedConnections[sender][receiver].Store(false)
 			linkDelays[sender][receiver].Store(0)
+		}
+	}
+}
+
+// splitMembers partitions the members into two random sides.
+func splitMembers() {
+	sides := rand.Uint64()
+	for sender := range members {
+		for receiver := range members {
+			blockedLinks[sender][receiver].Store(sides>>sender&1 != sides>>receiver&1)
 		}
 	}
 }

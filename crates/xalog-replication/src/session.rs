@@ -109,6 +109,8 @@ impl Session<'_> {
         // Only a memory snapshot takes the log of a process back.
         if status.reached_tip < self.inspect(|follower| follower.highest_tip) {
             link.run_command(ControlRequest::ReportLostRecords(())).await?;
+            self.update(|follower| follower.highest_tip = None);
+            fail!(Unreachable, "it has lost records that it had confirmed, and must be admitted again");
         }
         self.update(|follower| (follower.highest_tip, follower.session_error) = (status.reached_tip, None));
         Ok(status)

@@ -207,6 +207,7 @@ impl Machine {
         (membership.voters, membership.old_voters) = (VoterSet::new(vec![new_id], 1), None);
         membership.version = Version { epoch, change_count: 0 };
         membership.shrink_version = membership.version;
+        self.config.peer_addresses.clear();
         self.store_state(StoredState { id: new_id, store_id, promised_epoch: epoch, membership });
         Ok(())
     }

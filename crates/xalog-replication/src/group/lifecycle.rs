@@ -120,9 +120,10 @@ impl GroupMember {
         Ok(engine)
     }
 
-    /// An action that the last leadership has left must not replace a later promise.
+    /// An action that the last leadership has left must not take effect after a later promise.
     fn report_opening(self: &Arc<Self>, event: Event) {
         self.directory_action.modify(Option::take);
+        self.next_plan.modify(Option::take);
         self.report_event(event);
     }
 

@@ -5,7 +5,8 @@ use self::cluster::{Cluster, Disk};
 use super::*;
 use crate::tuning::{
     CHECKPOINT_TIMEOUT_TICKS, DEMOTION_TIMEOUT_TICKS, ELECTION_TIMEOUT_TICKS, FULL_LEADER_TICKS,
-    OUTRANKED_LEADER_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS,
+    OUTRANKED_LEADER_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, STALLED_FOLLOWER_TICKS,
+    SYNC_TIMEOUT_TICKS,
 };
 
 /// One second.
@@ -77,6 +78,37 @@ fn five_voters_survive_any_two_failures_and_a_dead_member_beside_an_old_disk() {
             cluster.wait_for_commit(FAILOVER_TICKS);
         }
     }
+}
+
+#[test]
+fn a_replaced_leader_commits_nothing_with_a_voter_that_is_rolled_back_to_its_epoch() {
+    for (voter_count, minority) in [(3, &[0][..]), (5, &[0, 4])] {
+        let mut cluster = Cluster::new(1, voter_count, voter_count);
+        cluster.split_network(minority);
+        let image = cluster.nodes[1].disk.clone();
+        cluster.nodes[0].is_paused = true;
+        cluster.wait_for_commit(FAILOVER_TICKS);
+        cluster.split_network(&[minority, &[1]].concat());
+        (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
+        cluster.restart_node(1);
+        assert_no_commit(&mut cluster);
+        assert!(cluster.get_machine(0).is_leader() && !cluster.get_machine(1).is_admitted);
+        cluster.cut_links.clear();
+        cluster.wait_until_healthy();
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_with_the_new_member_cannot_end_a_replacement() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.run_command(cluster.create_addition(3, true)).unwrap();
+    cluster.wait_until_healthy();
+    cluster.split_network(&[0, 3]);
+    cluster.run_command(cluster.create_replacement(2, 3)).unwrap();
+    cluster.run_ticks(100);
+    assert!(cluster.nodes[0].disk.stored.membership.old_voters.is_some());
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
 }
 
 #[test]
@@ -266,6 +298,28 @@ fn a_leader_with_an_overdue_checkpoint_steps_down_only_if_the_followers_can_repl
     assert_eq!(count_elections(&cluster), 1);
     cluster.restart_node(2);
     cluster.wait_until(FAILOVER_TICKS, |cluster| count_elections(cluster) == 2);
+}
+
+#[test]
+fn a_leader_with_a_stalled_sync_steps_down() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[0].log_phase = Some(LogPhase::Syncing);
+    cluster.run_ticks(SYNC_TIMEOUT_TICKS - 1);
+    assert!(cluster.get_machine(0).is_leader());
+    cluster.wait_until(ELECTION_TIMEOUT_TICKS, |cluster| count_elections(cluster) > 1);
+}
+
+#[test]
+fn an_admitted_follower_whose_log_stalls_is_reported_as_catching_up() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let get_phase = |cluster: &Cluster| cluster.list_members()[2].phase();
+    cluster.nodes[2].log_phase = Some(LogPhase::Syncing);
+    cluster.run_ticks(STALLED_FOLLOWER_TICKS - 1);
+    assert_eq!(get_phase(&cluster), MemberPhase::Counting);
+    cluster.wait_until(ELECTION_TIMEOUT_TICKS, |cluster| get_phase(cluster) == MemberPhase::CatchingUp);
+    assert!(cluster.get_machine(2).is_admitted && cluster.get_machine(1).find_stop_objection().is_some());
+    cluster.nodes[2].log_phase = None;
+    cluster.wait_until_healthy();
 }
 
 #[test]

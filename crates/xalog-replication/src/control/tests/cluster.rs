@@ -49,6 +49,9 @@ pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub config: Config,
+    /// Its tasks and messages wait, so a leader does not notice that it was replaced.
+    pub is_paused: bool,
+    /// While it is set, the log has stalled in that phase.
     pub log_phase: Option<LogPhase>,
     pub is_checkpoint_overdue: bool,
     pub lacks_space: bool,
@@ -187,7 +190,9 @@ impl Cluster {
         while let Some(entry) = self.tasks.first_entry().filter(|entry| entry.key().0 <= end_ms) {
             let ((time_ms, _), (index, process_id, task)) = entry.remove_entry();
             self.time_ms = time_ms;
-            if self.nodes[index].process.is_some()
+            if self.nodes[index].is_paused {
+                self.schedule_task(TICK_MS, index, process_id, task);
+            } else if self.nodes[index].process.is_some()
                 && process_id.is_none_or(|id| id == self.nodes[index].config.process_id)
             {
                 self.run_task(index, task);
@@ -271,7 +276,9 @@ impl Cluster {
         } else {
             Disk::default()
         };
-        let Node { disk, process: Some(process), config, .. } = &mut self.nodes[index] else { return };
+        let Node { disk, process: Some(process), config, log_phase, .. } = &mut self.nodes[index] else {
+            return;
+        };
         let process_id = config.process_id;
         let event = match task {
             Task::Step(event) => event,
@@ -322,6 +329,7 @@ impl Cluster {
                 process.engine = Some(Engine { sent_log: disk.log.clone(), ..Engine::default() });
                 return;
             }
+            Task::Append { .. } if log_phase.is_some() => return,
             Task::Append { leader, log } => {
                 let tip = get_tip(&log).unwrap();
                 if process.is_follower_open
@@ -377,8 +385,13 @@ impl Cluster {
 
     /// Syncs the last batch, acknowledges what a quorum has, and sends the next batch.
     fn replicate_log(&mut self, index: usize) {
-        let Node { disk, process: Some(Process { engine: Some(engine), plan, .. }), config, .. } =
-            &mut self.nodes[index]
+        let Node {
+            disk,
+            process: Some(Process { engine: Some(engine), plan, .. }),
+            config,
+            log_phase: None,
+            ..
+        } = &mut self.nodes[index]
         else {
             return;
         };
@@ -414,6 +427,14 @@ impl Cluster {
                 Task::Append { leader, log: log.clone() },
             );
         }
+    }
+
+    /// Cuts only the links between `indexes` and the other nodes.
+    pub fn split_network(&mut self, indexes: &[usize]) {
+        let other_indexes = (0..self.nodes.len()).filter(|index| !indexes.contains(index));
+        let links = other_indexes
+            .flat_map(|other| indexes.iter().flat_map(move |index| [(*index, other), (other, *index)]));
+        self.cut_links = links.collect();
     }
 
     pub fn isolate_node(&mut self, index: usize) {

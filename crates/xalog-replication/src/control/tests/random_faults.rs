@@ -61,11 +61,8 @@ impl Schedule {
             3 => cluster.isolate_node(index),
             4 => cluster.cut_links.push((index, other_index)),
             5 => {
-                let sides: [bool; NODE_COUNT] = cluster.random.random();
-                let links = (0..NODE_COUNT)
-                    .flat_map(|sender| (0..NODE_COUNT).map(move |recipient| (sender, recipient)));
-                cluster.cut_links =
-                    links.filter(|(sender, recipient)| sides[*sender] != sides[*recipient]).collect();
+                let indexes = Vec::from_iter((0..NODE_COUNT).filter(|_| cluster.random.random()));
+                cluster.split_network(&indexes);
             }
             6 | 7 => self.repair_faults(),
             8..=10 => {

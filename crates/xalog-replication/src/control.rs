@@ -41,7 +41,7 @@ pub struct Config {
     pub process_id: u64,
     /// Empty if the other members could not connect to it.
     pub own_address: String,
-    /// Those of `--peer`, until a change to several voters has ended.
+    /// Those of `--peer`, until this process is admitted among several voters.
     pub peer_addresses: Vec<String>,
     pub leader_priority: u32,
 }
@@ -235,6 +235,10 @@ impl Machine {
         self.serial_number += 1;
         let urgent_state = self.get_urgent_state();
         self.apply_event(event);
+        // Until then, the disk may be old, and lead back to a time with one voter.
+        if self.is_admitted && self.stored.membership.has_several_voters() {
+            self.config.peer_addresses.clear();
+        }
         match self.phase {
             Phase::Follower => self.campaign_if_due(),
             Phase::Leader(_) => self.lead_group(),
@@ -317,9 +321,6 @@ impl Machine {
         if stored.promised_epoch != self.stored.promised_epoch {
             self.timers.leaderless_tick_count = 0;
         }
-        if stored.membership.has_several_voters() {
-            self.config.peer_addresses.clear();
-        }
         self.is_admitted &= stored.membership.contains_id(stored.id);
         (self.stored, self.pending_state) = (stored, None);
     }
@@ -346,7 +347,12 @@ impl Machine {
 
     /// A directory that is no longer a member still asks the members for their leader.
     fn broadcast_heartbeat(&mut self) {
-        let addresses = self.list_other_members().map(|member| member.address.clone()).collect();
+        let addresses = self
+            .list_other_members()
+            .map(|member| &member.address)
+            .chain(self.list_awaited_peers())
+            .cloned()
+            .collect();
         self.peers.set_addresses(&addresses);
         self.announced_tip = self.log.tip;
         for address in addresses {
@@ -411,6 +417,11 @@ impl Machine {
 
     fn list_other_members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.stored.membership.members.iter().filter(|member| member.id != self.stored.id)
+    }
+
+    /// `SOLE_VOTER_PEERS`: the addresses from which this member must hear, because it is or becomes the sole voter.
+    fn list_awaited_peers(&self) -> &[String] {
+        if self.stored.membership.voters.ids == [self.stored.id] { &self.config.peer_addresses } else { &[] }
     }
 
     /// The latest heartbeats of the other members that answer.

@@ -74,8 +74,19 @@ impl ReplicaState {
         Self { role, stored: StoredState { id, membership, ..StoredState::default() } }
     }
 
-    /// Of a single node without state files. Its ID follows from its manifest, so that a later group recognizes an image
-    /// from that time as the old disk of a member.
+    /// A group must recognize the last image of a single node as the old disk of its member, but not one that has led
+    /// alone since: that one's later epoch would win an election. So the ID depends on `last_epoch`, that of the log's tip.
+    pub(crate) fn into_stored_state(self, last_epoch: u64) -> StoredState {
+        if self.role != Role::Node {
+            return self.stored;
+        }
+        let id = self.stored.id ^ last_epoch;
+        let membership =
+            Membership { version: self.stored.membership.version, ..Membership::from_sole_voter(id) };
+        StoredState { id, membership, ..self.stored }
+    }
+
+    /// Of a single node without state files.
     pub(crate) fn from_manifest(manifest: &Manifest) -> Self {
         let id = u128::from_le_bytes(manifest.store_id.0) as u64 ^ manifest.timelines.get_current_id();
         Self {

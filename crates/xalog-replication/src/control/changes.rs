@@ -98,9 +98,10 @@ impl Machine {
                 "it has another member's directory, or a copy of it; start it on an empty one".into(),
             );
         }
-        let is_led_by_other = peer.role() == MemberRole::Leader || !self.can_be_followed_by(peer);
-        let reason =
-            "it leads this store, or follows a later leader; start it with --peer on an empty directory";
+        let is_led_by_other = peer.role() == MemberRole::Leader
+            || !self.can_be_followed_by(peer)
+            || peer.tip.is_some_and(|tip| tip.epoch > self.stored.promised_epoch);
+        let reason = "it leads this store, or has a later epoch than the leader; start it with --peer on an empty directory";
         self.find_foreign_history(peer).or_else(|| is_led_by_other.then(|| reason.into()))
     }
 
@@ -169,9 +170,13 @@ impl Machine {
             false => self.peers.find_responsive(member).is_some_and(|peer| self.has_own_view(peer)),
         };
         let ids: Vec<u64> = intended_voters.clone().filter(is_available).map(|member| member.id).collect();
-        // A demotion never lowers the write quorum.
-        let write_quorum =
-            (intended_voters.count() / 2 + 1).min(ids.len().max(current.write_quorum as usize));
+        // A demotion never lowers the write quorum. Nor does an emptied voter, which is joining.
+        let is_joining =
+            |member: &&Member| member.kind() == MemberKind::Joining && member.replaced_address.is_none();
+        let (intended_count, joining_count) =
+            (intended_voters.count(), planned.members.iter().filter(is_joining).count());
+        let kept_quorum = (current.write_quorum as usize).min((intended_count + joining_count) / 2 + 1);
+        let write_quorum = (intended_count / 2 + 1).min(ids.len()).max(kept_quorum);
         VoterSet::new(ids, write_quorum)
     }
 

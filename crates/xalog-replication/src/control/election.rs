@@ -110,13 +110,11 @@ impl Machine {
 
     fn may_campaign(&self) -> bool {
         let StoredState { id, membership, .. } = &self.stored;
+        if self.list_awaited_peers().iter().any(|address| self.find_peer_objection(address).is_some()) {
+            return false;
+        }
         if membership.is_sole_voter(*id) {
-            return self.timers.rival_tick_count == 0
-                && self
-                    .config
-                    .peer_addresses
-                    .iter()
-                    .all(|address| self.find_peer_objection(address).is_none());
+            return self.timers.rival_tick_count == 0;
         }
         if self.is_record_missing(
             self.list_responsive_peers().map(|peer| peer.lost_record).fold(self.log.lost_record, Ord::max),

@@ -128,7 +128,9 @@ impl Machine {
         let mut admissions =
             leader.admissions.iter().filter(|admission| admission.process_id == self.config.process_id);
         self.is_admitted |= leader.stored.get_view() == self.stored.get_view()
-            && admissions.any(|admission| self.log.tip >= Some(admission.tip));
+            && admissions.any(|admission| {
+                self.log.tip.is_some_and(|tip| tip.epoch == admission.tip.epoch && tip >= admission.tip)
+            });
     }
 
     pub(super) fn is_current_leader(&self, peer: &Heartbeat) -> bool {

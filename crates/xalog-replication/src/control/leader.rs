@@ -118,7 +118,12 @@ impl Machine {
 
     pub(super) fn needs_second_voter(&self) -> bool {
         let find_kind = |address| self.stored.membership.find_by_address(address).map(Member::kind);
-        self.config.peer_addresses.iter().any(|address| find_kind(address) != Some(MemberKind::Learner))
+        !self.stored.membership.has_several_voters()
+            && self
+                .config
+                .peer_addresses
+                .iter()
+                .any(|address| find_kind(address) != Some(MemberKind::Learner))
     }
 
     pub(super) fn has_own_view(&self, peer: &Heartbeat) -> bool {

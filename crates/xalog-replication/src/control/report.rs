@@ -142,11 +142,13 @@ impl Machine {
     /// Returns why `member`, whose latest heartbeat is `peer` if it answers, makes no progress.
     fn find_obstacle(&self, member: &Member, peer: Option<&Heartbeat>) -> Option<String> {
         let membership = &self.stored.membership;
-        if !self.is_leader()
-            && self.stored.is_sole_voter()
-            && self.config.peer_addresses.contains(&member.address)
-        {
+        if !self.is_leader() && self.list_awaited_peers().contains(&member.address) {
             return self.find_peer_objection(&member.address);
+        }
+        if !membership.contains_id(member.id) {
+            return Some(
+                "it is no member, but the sole voter waits for it; restart that without --peer".into(),
+            );
         }
         let Some(peer) = peer else {
             return match self.peers.find_responsive_at(&member.address) {
@@ -200,8 +202,12 @@ impl Machine {
                 last_error,
             }
         };
+        let unlisted_peers =
+            self.list_awaited_peers().iter().filter(|address| membership.find_by_address(address).is_none());
+        let unlisted_peers =
+            Vec::from_iter(unlisted_peers.map(|address| Member::new(address, 0, MemberKind::Joining)));
         MemberList {
-            members: membership.members.iter().map(describe_member).collect(),
+            members: membership.members.iter().chain(&unlisted_peers).map(describe_member).collect(),
             is_from_leader: self.is_leader(),
         }
     }

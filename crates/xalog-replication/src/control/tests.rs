@@ -231,6 +231,35 @@ fn an_image_of_the_sole_voter_with_peers_follows_its_group() {
 }
 
 #[test]
+fn an_image_from_before_a_time_as_the_sole_voter_waits_for_its_peers() {
+    let mut cluster = Cluster::new(1, 2, 3);
+    let image = cluster.nodes[0].disk.clone();
+    cluster.run_command(Command::RemoveMember { address: "1".into() }).unwrap();
+    cluster.wait_until_healthy();
+    let shrunk_membership = cluster.nodes[0].disk.stored.membership.clone();
+    cluster.run_command(cluster.create_addition(2, false)).unwrap();
+    cluster.wait_until_healthy();
+    cluster.isolate_node(2);
+    (cluster.nodes[0].disk, cluster.nodes[0].config.peer_addresses) = (image, vec!["2".into()]);
+    // The removed member has missed the later changes.
+    cluster.nodes[1].disk.stored.membership = shrunk_membership;
+    (0..2).for_each(|index| cluster.restart_node(index));
+    assert_no_commit(&mut cluster);
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn an_emptied_voter_does_not_lower_the_write_quorum() {
+    let mut cluster = Cluster::new(1, 4, 4);
+    (cluster.nodes[3].disk, cluster.nodes[3].log_phase) = (Disk::default(), Some(LogPhase::Syncing));
+    cluster.restart_node(3);
+    cluster.run_ticks(100);
+    assert_eq!(list_roles(&cluster)[3], VotingRole::Joining);
+    assert_eq!(cluster.nodes[0].disk.stored.membership.voters.write_quorum, 3);
+}
+
+#[test]
 fn a_member_is_safe_to_stop_only_while_the_others_are_a_write_quorum() {
     let mut cluster = Cluster::new(1, 3, 3);
     let is_safe = |cluster: &Cluster, index| cluster.get_machine(index).find_stop_objection().is_none();

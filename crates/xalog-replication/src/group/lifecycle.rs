@@ -95,7 +95,6 @@ impl GroupMember {
         options: EngineOptions,
         progress: Arc<RecoveryProgress>,
     ) -> Result<Engine> {
-        let stored = state.stored.clone();
         let job = move |member: &Self| {
             // The log's first batch stands for the next promise.
             let promised_epoch = has_state_files.then_some(state.stored.promised_epoch);
@@ -104,9 +103,9 @@ impl GroupMember {
             if has_state_files {
                 state.repair_files(engine.get_environment(), &member.options.data_directory)?;
             }
-            Ok(engine)
+            Ok((state.into_stored_state(engine.get_log().get_incarnation()), engine))
         };
-        let engine = self.run_job(job).await?;
+        let (stored, engine) = self.run_job(job).await?;
         let log = engine.get_log();
         self.report_opening(Event::EngineOpenedAlone {
             stored: StoredState {
@@ -154,7 +153,8 @@ impl GroupMember {
                     .or(state.stored.get_store_id())
                     .or(member.options.expected_store_id);
                 state.stored.store_id = store_id.map_or_else(Vec::new, |store_id| store_id.0.into());
-                Ok((state.stored, follower.describe_log(), follower))
+                let log = follower.describe_log();
+                Ok((state.into_stored_state(log.tip.map_or(0, |tip| tip.epoch)), log, follower))
             })
         };
         let (stored, log, follower) = retry_while_exhausted(open_directory).await?;

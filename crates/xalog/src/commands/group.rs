@@ -165,12 +165,15 @@ pub struct AddArguments {
 }
 
 pub async fn run_add(AddArguments { address, learner, connection }: AddArguments) -> Result<()> {
-    let (request, role) = match learner {
-        true => (ControlRequest::AddLearner(address.clone()), "learner"),
-        false => (ControlRequest::AddVoter(address.clone()), "voter"),
+    let (request, result) = match learner {
+        true => (ControlRequest::AddLearner(address.clone()), "a learner and has caught up"),
+        false => (
+            ControlRequest::AddVoter(address.clone()),
+            "a voter and counts; give each voter all others in --peer before its next start",
+        ),
     };
     change_members(&connection, request, None, Some(&address)).await?;
-    Ok(print_line(format_args!("{address} is a {role} and has caught up"))?)
+    Ok(print_line(format_args!("{address} is {result}"))?)
 }
 
 /// Remove a member from a group

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use xalog_client::Client;
 use xalog_harness::cluster::LocalNode;
+use xalog_proto::NodeState;
 
 use crate::support::{group::TestGroup, *};
 
@@ -101,5 +102,36 @@ async fn a_disk_from_the_time_as_a_single_node_waits_for_its_peers() {
     restart_on_image(&mut group.members[0]);
     assert_nothing_is_served(&group).await;
     group.members[1..].iter().for_each(|member| member.resume().unwrap());
+    assert_row_is_new(&group).await;
+}
+
+#[tokio::test]
+async fn a_single_nodes_image_that_has_served_alone_is_not_the_member_that_it_was() {
+    let mut group = TestGroup::create(3);
+    let serve_arguments = std::mem::take(&mut group.members[0].serve_arguments);
+    group.restart_members();
+    commit_row(&group.connect_to_leader().await, "old").await;
+    save_image(&group.members[0]);
+    group.members[0].resume().unwrap();
+    for index in [1, 2] {
+        group.run_command(0, &["add-member", &group.members[index].get_endpoint()]).assert_success();
+    }
+    commit_row(&group.create_client(), "new").await;
+
+    group.members[1..].iter().for_each(|member| member.pause().unwrap());
+    restart_on_image(&mut group.members[0]);
+    // Its epoch then exceeds the group's next one.
+    for _ in 0..5 {
+        group.wait_for_state(0, NodeState::Serving).await;
+        group.members[0].restart().unwrap();
+    }
+    group.members[0].serve_arguments = serve_arguments;
+    group.members[0].restart().unwrap();
+    group.members[1..].iter().for_each(|member| member.resume().unwrap());
+    let is_refused =
+        async || group.run_command(1, &["members"]).stdout.contains("later epoch than the leader");
+    wait_until("the leader refuses the image", is_refused).await;
+    group.lose_disk(0);
+    group.members[0].start().unwrap();
     assert_row_is_new(&group).await;
 }

@@ -25,6 +25,7 @@
     <module>spring-boot-starter</module>
     <module>example</module>
     <module>benchmark</module>
+    <module>record-check</module>
   </modules>
 
   <properties>
@@ -111,6 +112,19 @@
         <groupId>io.agroal</groupId>
         <artifactId>agroal-narayana</artifactId>
         <version>${agroal.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.atomikos</groupId>
+        <artifactId>transactions-jdbc</artifactId>
+        <version>6.0.0</version>
+        <classifier>jakarta</classifier>
+        <!-- It would add the javax variant. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.atomikos</groupId>
+            <artifactId>transactions-jta</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
     </dependencies>
   </dependencyManagement>

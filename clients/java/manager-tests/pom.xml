@@ -78,16 +78,8 @@
     <dependency>
       <groupId>com.atomikos</groupId>
       <artifactId>transactions-jdbc</artifactId>
-      <version>6.0.0</version>
       <classifier>jakarta</classifier>
       <scope>test</scope>
-      <!-- It would add the javax variant. -->
-      <exclusions>
-        <exclusion>
-          <groupId>com.atomikos</groupId>
-          <artifactId>transactions-jta</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.h2database</groupId>

@@ -32,7 +32,7 @@ public final class XalogNode implements AutoCloseable {
     }
 
     /** The XALOG_BINARY variable, or else the debug build in a test and the release build in the benchmark. */
-    private static String getBinary() throws IOException {
+    public static String getBinary() throws IOException {
         String defaultPath = System.getProperty("xalog.defaultBinary", "target/release/xalog");
         Path binary = Path.of(System.getenv().getOrDefault("XALOG_BINARY", defaultPath)).toAbsolutePath();
         if (!Files.isExecutable(binary)) {

@@ -1,0 +1,20 @@
+package io.xalog.recordcheck;
+
+import java.util.List;
+
+/**
+ * The argument of {@link BookingProcess}.
+ *
+ * @param runName is unique to the process, and starts the IDs of its attempts
+ */
+record JvmSettings(Manager manager, Mode mode, String managerName, String runName, String logDirectory,
+        String historyFile, List<String> endpoints, List<String> storeIds, String jdbcUrl, int threadCount, long seed) {
+    enum Mode {
+        /** One resource, with neither a name nor a directory. */
+        DISKLESS,
+        /** One resource, with a directory that is deleted when the JVM ends. */
+        DISPOSABLE,
+        /** Any resources. The JVM restarts with its name and its decision log. */
+        PERSISTENT,
+    }
+}

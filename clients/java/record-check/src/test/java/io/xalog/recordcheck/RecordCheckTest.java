@@ -1,0 +1,17 @@
+package io.xalog.recordcheck;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecordCheckTest {
+    /** The run also fails unless every JVM commits before and after the faults. */
+    @Test
+    void historyUnderEveryFaultHasNoViolation(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        assertEquals(0, RecordCheck.runCommand("--stores=2", "--concurrent-faults=3", directory.toString()),
+                "the test's output lists the violations, and the history is in " + directory);
+    }
+}

@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import java.util.List;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
 /** For the managers' adapters: what they need to know about the XAResource of a {@link FleetSession}. */
 public final class FleetResources {
@@ -16,6 +17,11 @@ public final class FleetResources {
     /** The clients of the stores on which the resource has prepared any branch. Empty for any other resource. */
     public static List<XalogClient> listPreparedClients(XAResource resource) {
         return resource instanceof FleetXaResource fleetResource ? fleetResource.listPreparedClients() : List.of();
+    }
+
+    /** Whether a fleet's one-phase commit of managerXid has recently reported an unknown outcome. */
+    public static boolean isUnknownOneSyncCommit(Xid managerXid) {
+        return OneSyncCommit.findUnknownCommit(XalogXid.copyOf(managerXid)) != null;
     }
 
     /** A resource that repeats the decision of any fleet's branch, through the registered clients. */

@@ -13,6 +13,7 @@ import io.xalog.testing.PostgresServer;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import jakarta.transaction.Status;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -27,6 +28,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FleetManagerTest extends FleetProcessFixture {
     private static final int ORDERED_FORMAT_ID = 0x78616c33;
 
+    /** The file also has the records that were removed. */
+    private void assertLogHasNoTransaction(Manager manager, String directoryName) throws IOException {
+        String log = Files.readString(manager.resolveLogFile(directory.resolve(directoryName + "/log")), ISO_8859_1);
+        assertFalse(log.contains("transaction/") || log.contains("object/"), "the manager has logged a transaction");
+    }
+
     @ParameterizedTest
     @EnumSource
     void anotherJvmFinishesTheCommitsOfKilledOnesWithoutTheirLogs(Manager manager) throws Exception {
@@ -38,8 +45,7 @@ class FleetManagerTest extends FleetProcessFixture {
         // Under Narayana, the vote is the branch's only request before the caller's answer.
         assertEquals(manager == Manager.NARAYANA ? 1 : 2,
                 proxies.get(0).listRequests(request -> request.hasExecute() || request.hasPrepare()).size());
-        String log = Files.readString(manager.resolveLogFile(directory.resolve("first-jvm/log")), ISO_8859_1);
-        assertFalse(log.contains("transaction/") || log.contains("object/"), "the manager has logged a decision");
+        assertLogHasNoTransaction(manager, "first-jvm");
         proxies.forEach(RequestProxy::endFaults);
         jvm = startJvm(manager, "second-jvm");
         assertFinalCount(1);
@@ -95,6 +101,7 @@ class FleetManagerTest extends FleetProcessFixture {
         }
         assertEquals(COMMITTED, runCommand(jvm, "increment"));
         assertFinalCount(hasEveryVote ? 3 : 2);
+        assertLogHasNoTransaction(manager, "jvm");
     }
 
     @ParameterizedTest

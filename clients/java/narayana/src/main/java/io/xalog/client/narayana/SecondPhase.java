@@ -6,6 +6,7 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.RecordList;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseOutcome;
 import com.arjuna.ats.internal.jta.resources.arjunacore.XAResourceRecord;
+import io.xalog.client.FleetResources;
 import io.xalog.client.log.DecisionLog;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -41,10 +42,20 @@ final class SecondPhase {
         if ((status == ActionStatus.ABORTING || status == ActionStatus.ABORTED) && tryFinishRollback()) {
             return;
         }
+        if (status == ActionStatus.H_HAZARD && (log.isDiskless() || isOneSyncCommit())) {
+            return;
+        }
         log.writeRecords(Map.of(recordKey, record));
         if (status == ActionStatus.COMMITTING) {
             interceptCommits();
         }
+    }
+
+    /** The stores settle its unknown outcome. A record would decide nothing, and Narayana would keep it for ever. */
+    private boolean isOneSyncCommit() {
+        List<AbstractRecord> records = listRecords(fields.getHeuristicList(action));
+        return records.size() == 1 && records.get(0) instanceof XAResourceRecord branch
+                && FleetResources.isUnknownOneSyncCommit(branch.getXid());
     }
 
     private static List<AbstractRecord> listRecords(RecordList list) {

@@ -4,7 +4,6 @@ import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.coordinator.ActionManager;
-import com.arjuna.ats.arjuna.coordinator.ActionStatus;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
 import com.arjuna.ats.arjuna.objectstore.ObjectStoreAPI;
@@ -110,10 +109,6 @@ public final class XalogObjectStore implements ObjectStoreAPI {
     public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
         try {
             BasicAction action = isTransactionType(type) ? ActionManager.manager().get(uid) : null;
-            // No branch was prepared, so this record of a one-phase commit's unknown outcome decides nothing.
-            if (log.isDiskless() && action != null && action.status() == ActionStatus.H_HAZARD) {
-                return true;
-            }
             if (action == null) {
                 log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
             } else {

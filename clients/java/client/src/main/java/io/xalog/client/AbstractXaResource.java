@@ -32,6 +32,10 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
     /** The in-doubt and the heuristically decided branches. Throws XalogException unless the list is complete. */
     abstract Stream<XalogXid> listRecoverableXids() throws XAException;
 
+    /** For a subclass whose {@link #findBranch} also finds the branches of other resource managers. */
+    void checkCanJoin(B branch) throws XAException {
+    }
+
     final B getCurrentBranch() {
         B branch = sessionBranches.findCurrentBranch();
         if (branch == null) {
@@ -67,6 +71,7 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
 
     private B joinBranch(XalogXid xid) throws XAException {
         B branch = getStartedBranch(xid);
+        checkCanJoin(branch);
         if (branch.getFailure() != null) {
             throw convertBranchFailure(branch);
         }

@@ -32,6 +32,8 @@ final class Branch extends XaBranch {
     private static final AtomicLong NEXT_LOCK_RANK = new AtomicLong();
 
     private final XalogClient client;
+    /** Null outside a fleet. */
+    private final FleetBranch parent;
     /** The XID under which the node knows the branch until an unmarked vote. It differs only in a FleetBranch. */
     private final XalogXid initialXid;
     /** Null unless the manager's adapter reports one. */
@@ -41,7 +43,6 @@ final class Branch extends XaBranch {
     private final long lockRank = NEXT_LOCK_RANK.getAndIncrement();
     private final WriteBuffer buffer;
     private ByteString token = ByteString.EMPTY;
-    private boolean isRenaming;
 
     // The fields below are written under the monitor, which is never held during a request.
     /** The node may hold locks for this branch. */
@@ -88,7 +89,7 @@ final class Branch extends XaBranch {
             try {
                 response = call.getResponse();
             } catch (XalogException exception) {
-                XalogException failure = convertTakeover(exception);
+                XalogException failure = parent == null ? exception : parent.convertRefusal(exception);
                 recordFailure(failure);
                 throw failure;
             }
@@ -98,14 +99,6 @@ final class Branch extends XaBranch {
             }
             reportedState = response.hasExecute() ? response.getExecute().getState() : response.getPrepare().getState();
             return response;
-        }
-
-        /** An ordered ID is unique, so only a resolver's rollback can have preceded its start. A retry may succeed. */
-        private XalogException convertTakeover(XalogException exception) {
-            boolean isTakeover = exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID
-                    && exception.hasEndedBranch() && !initialXid.equals(getXid()) && !isRenaming;
-            return !isTakeover ? exception : new XalogException(
-                    exception.getError().toBuilder().setCode(ErrorCode.ERROR_CODE_ALREADY_DECIDED).build(), true, null);
         }
 
         private void recordFailure(XalogException exception) {
@@ -128,6 +121,7 @@ final class Branch extends XaBranch {
     Branch(XalogClient client, XalogXid xid, Duration timeout, boolean isLocal) {
         super(xid, timeout);
         this.client = client;
+        parent = null;
         initialXid = xid;
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
         siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
@@ -144,6 +138,7 @@ final class Branch extends XaBranch {
     Branch(XalogClient client, FleetBranch parent, XalogXid initialXid, boolean mayDeferLocks) {
         super(parent);
         this.client = client;
+        this.parent = parent;
         this.initialXid = initialXid;
         siblingGroup = null;
         buffer = new WriteBuffer(mayDeferLocks ? chooseDeferral() : WriteBuffer.Deferral.NONE);
@@ -370,13 +365,12 @@ final class Branch extends XaBranch {
     /** The vote has the manager's XID, and the manager's log decides it. */
     Request startUnmarkedVote(boolean mayVoteReadOnly, boolean completesBranch) {
         ByteString context = ManagerAdapter.buildCoordinatorContext(this);
-        isRenaming = !initialXid.equals(getXid());
-        return startVote(mayVoteReadOnly, context, completesBranch);
+        return startVote(mayVoteReadOnly, context, parent != null, completesBranch);
     }
 
     /** The transaction is committed once every store in context has such a vote. */
     Request startMarkedVote(boolean mayVoteReadOnly, ByteString context) {
-        return startVote(mayVoteReadOnly, context, true);
+        return startVote(mayVoteReadOnly, context, false, true);
     }
 
     Request startOnePhaseCommit() {
@@ -384,14 +378,14 @@ final class Branch extends XaBranch {
         return new Request(List.of(), true, () -> client.getNode().startExecute(request));
     }
 
-    private Request startVote(boolean mayVoteReadOnly, ByteString context, boolean completesBranch) {
+    private Request startVote(boolean mayVoteReadOnly, ByteString context, boolean renames, boolean completesBranch) {
         // Only Prepare repeats a vote.
         if (isCompleting || mayVoteReadOnly && buffer.getOperations().isEmpty()) {
             PrepareRequest.Builder request = PrepareRequest.newBuilder()
                     .setXid(initialXid.message())
                     .setBranchToken(token)
                     .setCoordinatorContext(context);
-            if (isRenaming) {
+            if (renames) {
                 request.setNewXid(getXid().message());
             }
             MultiplexRequest.Builder prepare = MultiplexRequest.newBuilder().setPrepare(request);
@@ -399,9 +393,9 @@ final class Branch extends XaBranch {
         }
         ExecuteRequest.Builder request =
                 buildExecute(List.of()).setCompletion(Completion.COMPLETION_PREPARE).setCoordinatorContext(context);
-        if (isRenaming && token.isEmpty()) {
+        if (renames && token.isEmpty()) {
             request.setXid(getXid().message());
-        } else if (isRenaming) {
+        } else if (renames) {
             request.setNewXid(getXid().message());
         }
         return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request));

@@ -70,6 +70,10 @@ final class FleetBranch extends XaBranch {
         return isCompleting;
     }
 
+    XalogFleet getFleet() {
+        return fleet;
+    }
+
     /** Returns null unless the manager has asked for a one-phase commit. */
     OneSyncCommit findOneSyncCommit() {
         return oneSyncCommit;
@@ -244,11 +248,21 @@ final class FleetBranch extends XaBranch {
         if (!branches.isEmpty()) {
             fleet.getReleaser().addFinishedTransaction(id, branches);
         }
-        if (hasFailed() && getFailure() instanceof XalogException failure
-                && (failure.getCode() == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED
-                        || failure.getCode() == ErrorCode.ERROR_CODE_CLOCK_MISMATCH)) {
-            fleet.getTransactionIds().renewSeriesEarly();
+    }
+
+    /** Makes a refusal of the ordered ID itself retryable, if the next ID may be accepted. */
+    XalogException convertRefusal(XalogException refusal) {
+        ErrorCode code = refusal.getCode();
+        // The ID is unique, so only a resolver's rollback can have preceded its start.
+        if (code == ErrorCode.ERROR_CODE_DUPLICATE_XID && refusal.hasEndedBranch() && oneSyncCommit != null) {
+            return new XalogException(
+                    refusal.getError().toBuilder().setCode(ErrorCode.ERROR_CODE_ALREADY_DECIDED).build(), true, null);
         }
+        if ((code == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED || code == ErrorCode.ERROR_CODE_CLOCK_MISMATCH)
+                && fleet.getTransactionIds().tryReplaceSeries(id.series())) {
+            return new XalogException(refusal.getError().toBuilder().setRetryable(true).build(), true, null);
+        }
+        return refusal;
     }
 
     /** For the end of the manager's last call. The delivery of a one-phase commit may continue. */

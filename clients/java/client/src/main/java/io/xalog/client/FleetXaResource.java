@@ -55,6 +55,14 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
         return FleetBranch.findBranch(xid);
     }
 
+    /** No fleet's resolver need reach all the stores of a branch that two fleets share. */
+    @Override
+    void checkCanJoin(FleetBranch branch) throws XAException {
+        if (branch.getFleet() != fleet) {
+            throw createException(XAException.XAER_NOTA, "XID " + branch.getXid() + " belongs to another XalogFleet");
+        }
+    }
+
     @Override
     Duration getDefaultTimeout() throws XAException {
         return getFleet().getBranchTimeout();

@@ -54,9 +54,10 @@ final class TransactionIds {
         return new TransactionId(series, series.nextSequence().getAndIncrement());
     }
 
-    /** For a node that has refused the start time of an ID. */
-    void renewSeriesEarly() {
+    /** For a node that has refused the start time of series. Returns whether later IDs have another one. */
+    boolean tryReplaceSeries(Series series) {
         renewSeries(MIN_SERIES_AGE_MILLIS);
+        return currentSeries.get() != series;
     }
 
     /** The clock may have stepped back. */

@@ -173,6 +173,8 @@ class FleetTwoPhaseTest extends FleetFixture {
         resource.start(xid, XAResource.TMNOFLAGS);
         resource.end(xid, XAResource.TMSUSPEND);
         assertThrows(IllegalStateException.class, () -> getSession(0).put(OTHER_KEY, VALUE));
+        XAResource foreign = startOtherFleet().createSession().getXAResource();
+        assertXaError(XAException.XAER_NOTA, () -> foreign.start(xid, XAResource.TMJOIN));
         other.getXAResource().start(xid, XAResource.TMJOIN);
         other.getSession(fleet.getClients().get(1)).put(KEY, VALUE);
         other.getXAResource().end(xid, XAResource.TMSUCCESS);

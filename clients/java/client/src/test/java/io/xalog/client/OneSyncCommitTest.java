@@ -363,25 +363,43 @@ class OneSyncCommitTest extends FleetFixture {
         assertThrows(IllegalArgumentException.class, () -> startOtherFleet().createSession().getSession(client));
     }
 
+    private Void incrementAll() throws XAException {
+        FleetSession booking = fleet.createSession();
+        Xid branchXid = createXid();
+        booking.getXAResource().start(branchXid, XAResource.TMNOFLAGS);
+        try {
+            fleet.getClients().forEach(store -> booking.getSession(store).increment(KEY, 1));
+        } catch (XalogException exception) {
+            booking.getXAResource().rollback(branchXid);
+            throw exception;
+        }
+        booking.getXAResource().end(branchXid, XAResource.TMSUCCESS);
+        booking.getXAResource().commit(branchXid, true);
+        return null;
+    }
+
+    @Test
+    void bookingIsRetriedUnderANewSeriesOnceANodeRefusesTheStartTime() throws Exception {
+        RequestProxy proxy = closeAfterTest(
+                new RequestProxy(startNode("short-retention", "--ordered-id-retention=20s").getEndpoint()));
+        fleet = closeAfterTest(new XalogFleet(client, closeAfterTest(configureClient(proxy.getEndpoint()).build())));
+        AtomicInteger commitCount = new AtomicInteger();
+        waitUntil("the node has seen a second series", () -> {
+            Retries.callTransaction(LONG_TIMEOUT, this::incrementAll);
+            commitCount.incrementAndGet();
+            return proxy.listRequests(MultiplexRequest::hasExecute).stream()
+                    .map(request -> request.getExecute().getXid().getGlobalTransactionId().substring(0, Long.BYTES))
+                    .distinct().count() > 1;
+        });
+        assertEquals(commitCount.get(), ByteBuffer.wrap(fleet.getClients().get(1).get(KEY)).getLong());
+    }
+
     @Test
     void everyRetriedBookingCommitsExactlyOnceThroughFailovers() throws Exception {
         XalogGroup group = closeAfterTest(new XalogGroup(directory.resolve("group")));
         XalogClient groupClient = closeAfterTest(XalogClient.newBuilder(group.getEndpoint()).build());
         fleet = closeAfterTest(new XalogFleet(groupClient, client));
-        long commitCount = group.runThroughFailovers(() -> Retries.callTransaction(LONG_TIMEOUT, () -> {
-            FleetSession booking = fleet.createSession();
-            Xid branchXid = createXid();
-            booking.getXAResource().start(branchXid, XAResource.TMNOFLAGS);
-            try {
-                fleet.getClients().forEach(store -> booking.getSession(store).increment(KEY, 1));
-            } catch (XalogException exception) {
-                booking.getXAResource().rollback(branchXid);
-                throw exception;
-            }
-            booking.getXAResource().end(branchXid, XAResource.TMSUCCESS);
-            booking.getXAResource().commit(branchXid, true);
-            return null;
-        }));
+        long commitCount = group.runThroughFailovers(() -> Retries.callTransaction(LONG_TIMEOUT, this::incrementAll));
         fleet.close();
         for (XalogClient store : fleet.getClients()) {
             assertEquals(commitCount, ByteBuffer.wrap(store.get(KEY)).getLong());

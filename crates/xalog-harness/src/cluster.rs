@@ -20,7 +20,7 @@ use rustix::{
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_platform::file_system::OsFileSystem;
 
-use self::group::LocalGroup;
+use self::group::{GroupSize, LocalGroup};
 use crate::{
     memory_limit::MemoryLimit,
     process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread, stop_child},
@@ -46,6 +46,7 @@ pub struct ClusterOptions {
     pub memory_limit_bytes: Option<u64>,
     /// Starts a [`LocalGroup`] in place of each node.
     pub has_failover: bool,
+    pub group_size: GroupSize,
     /// Several nodes together get one request thread for this many of the machine's cores.
     pub cores_per_thread: usize,
 }
@@ -62,6 +63,7 @@ impl ClusterOptions {
             cpu_list: None,
             memory_limit_bytes: None,
             has_failover: false,
+            group_size: GroupSize::DEFAULT,
             // Log writers and clients need the rest.
             cores_per_thread: 2,
         }

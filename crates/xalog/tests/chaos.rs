@@ -60,7 +60,7 @@ fn promises_hold_under_process_and_network_faults() {
 
 #[test]
 fn promises_hold_under_failovers_and_a_lost_decision_log() {
-    let coverage = check_chaos_run("--failover --fault-count 21 --concurrent-faults 3", 21);
+    let coverage = check_chaos_run("--failover --fault-count 22 --concurrent-faults 3", 22);
     // Each store has one at its start, one after `kill-all`, and three in the audit.
     assert!(coverage["incarnations that served"].as_u64() > Some(15), "{coverage}");
 }

@@ -40,7 +40,7 @@ pub enum FaultKind {
     OldDisk,
     /// SIGKILL a node and delete or garble a file of its log (needs --failover)
     Corruption,
-    /// Cut a member off from one or both of the others
+    /// Cut a member off from all others, or all but one
     Partition,
     /// The same, in one direction only
     OneWayPartition,
@@ -50,6 +50,8 @@ pub enum FaultKind {
     DiskStall,
     /// Kill, pause or cut off the leader while a follower catches up
     CatchUpElection,
+    /// Keep a minority of the voters down until it is demoted, and restart another voter
+    Demotion,
     /// Run `xalog transfer-leadership`
     Transfer,
     /// Run `xalog replace-member`, for a lost member or a running one
@@ -86,8 +88,13 @@ impl FaultKind {
         }
     }
 
-    pub fn needs_group(self) -> bool {
-        (Self::DiskLoss..=Self::Replacement).contains(&self)
+    pub fn get_min_voter_count(self) -> usize {
+        match self {
+            // Of two voters, the survivor of either needs an operator.
+            Self::DiskLoss | Self::Demotion => 3,
+            kind if (Self::OldDisk..=Self::Replacement).contains(&kind) => 2,
+            _ => 1,
+        }
     }
 
     pub(super) fn get_crash(self) -> Crash {

@@ -1,6 +1,6 @@
 //! The members of one store, with their volumes and the network between them.
 
-use std::{process::Command, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 
@@ -12,17 +12,14 @@ use super::{
 use crate::{
     cluster::{
         ClusterOptions, LocalNode,
-        group::{MEMBER_COUNT, wait_for_redundancy},
+        group::{GroupSize, wait_for_redundancy},
     },
     history::Recorder,
-    process::run_command,
 };
 
-/// The process that is down until it replaces a member.
-pub const SPARE_INDEX: usize = MEMBER_COUNT;
-
 pub struct ChaosGroup {
-    /// The members, and then the spare.
+    pub size: GroupSize,
+    /// The voters, the learners, and a spare that is down until it replaces a member.
     pub nodes: Vec<ChaosNode>,
     /// By which `nodes` know each other.
     pub relay_addresses: Vec<String>,
@@ -30,16 +27,19 @@ pub struct ChaosGroup {
 }
 
 impl ChaosGroup {
-    /// Does not wait for the group to form.
     pub fn start(
         options: &ChaosOptions,
         cluster: &ClusterOptions,
         store_index: usize,
         recorder: &Arc<Recorder>,
     ) -> Result<Self> {
-        let mut group =
-            Self { nodes: Vec::new(), relay_addresses: Vec::new(), network: PeerNetwork::default() };
-        for index in 0..=SPARE_INDEX {
+        let mut group = Self {
+            size: cluster.group_size,
+            nodes: Vec::new(),
+            relay_addresses: Vec::new(),
+            network: PeerNetwork::default(),
+        };
+        for index in 0..=group.size.count_members() {
             let name = format!("node-{store_index}-member-{index}");
             let (directory, volume) =
                 create_storage(options, &name, &[FaultKind::PowerLoss, FaultKind::DiskStall])?;
@@ -50,6 +50,9 @@ impl ChaosGroup {
         }
         group.nodes[0].process.create_store()?;
         group.start_members()?;
+        group.nodes[0]
+            .process
+            .add_learners(&group.relay_addresses[group.size.voter_count..group.size.count_members()])?;
         Ok(group)
     }
 
@@ -60,30 +63,28 @@ impl ChaosGroup {
 
     pub fn start_member(&mut self, index: usize) -> Result<()> {
         let process = &mut self.nodes[index].process;
-        process.set_member_addresses(&self.relay_addresses[index], &self.relay_addresses[..MEMBER_COUNT]);
+        process.set_member_addresses(
+            &self.relay_addresses[index],
+            &self.relay_addresses[..self.size.voter_count],
+        );
         process.start()
     }
 
     pub fn start_members(&mut self) -> Result<()> {
-        (0..MEMBER_COUNT).try_for_each(|index| self.start_member(index))
+        (0..self.size.count_members()).try_for_each(|index| self.start_member(index))
     }
 
     /// Only this certainly ends the active branches, because leadership can change at any moment.
     pub fn crash_members(&mut self, crash: Crash) -> Result<()> {
-        self.nodes[1..MEMBER_COUNT].iter_mut().try_for_each(|node| node.end_process(crash))?;
+        self.nodes[1..self.size.count_members()].iter_mut().try_for_each(|node| node.end_process(crash))?;
         self.nodes[0].crash(crash)
     }
 
     /// Returns the leader's index.
     pub fn wait_for_redundancy(&mut self) -> Result<usize> {
-        wait_for_redundancy(self.nodes[..MEMBER_COUNT].iter_mut().map(|node| &mut node.process).collect())
-    }
-
-    /// Runs `xalog` with `arguments` and the address of member `index`.
-    pub fn run_command(&self, index: usize, arguments: &[&str]) -> Result<()> {
-        let process = &self.nodes[index].process;
-        let mut command = Command::new(&process.executable);
-        run_command(command.args(arguments).args(["--endpoint", &process.get_endpoint()])).map(drop)
+        wait_for_redundancy(
+            self.nodes[..self.size.count_members()].iter_mut().map(|node| &mut node.process).collect(),
+        )
     }
 
     pub fn create_flow(&self, caller_index: usize, callee_index: usize, is_response: bool) -> Result<Flow> {

@@ -13,16 +13,18 @@ use super::{
     FaultKind, RESOLUTION_TIMEOUT,
     disk_faults::{copy_directory, damage_log},
     faults::{MAX_PAUSE, MAX_RECOVERY_TIME},
-    group::{ChaosGroup, SPARE_INDEX},
+    group::ChaosGroup,
     peer_network::Flow,
     system::Crash,
 };
-use crate::cluster::group::{MEMBER_COUNT, read_member_statuses};
+use crate::cluster::group::read_member_statuses;
 
 /// About an election timeout, so that some interruptions end just as an election starts.
 const MAX_FLAP_DURATION: Duration = Duration::from_millis(600);
 const FLAP_COUNT: usize = 4;
 const MAX_CATCH_UP_TIME: Duration = Duration::from_millis(150);
+/// Longer than a failover and a demotion usually take.
+const DEMOTION_TIME: Duration = Duration::from_secs(5);
 const COMMAND_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 struct GroupFault<'a> {
@@ -37,6 +39,7 @@ pub fn inject_group_fault(group: &mut ChaosGroup, kind: FaultKind, random: &mut 
     let index = if fault.random.random_ratio(2, 3) { leader_index } else { follower_index };
     match kind {
         FaultKind::CatchUpElection => fault.elect_during_catch_up(leader_index, follower_index),
+        FaultKind::Demotion => fault.restart_beside_dead_voters(index),
         FaultKind::Transfer => fault.transfer_leadership(),
         FaultKind::Replacement => fault.replace_member(),
         kind => fault.inject_member_fault(kind, index),
@@ -56,7 +59,8 @@ fn retry_command(mut attempt: impl FnMut() -> Result<Result<()>>) -> Result<()> 
 
 impl GroupFault<'_> {
     fn choose_other_member(&mut self, index: usize) -> usize {
-        (index + self.random.random_range(1..MEMBER_COUNT)) % MEMBER_COUNT
+        let member_count = self.group.size.count_members();
+        (index + self.random.random_range(1..member_count)) % member_count
     }
 
     fn sleep_up_to(&mut self, max_duration: Duration) {
@@ -134,13 +138,15 @@ impl GroupFault<'_> {
         self.group.start_member(index)
     }
 
-    /// Those between member `index` and one or both of the others.
+    /// Those between member `index` and all others, or all but one.
     fn choose_flows(&mut self, index: usize, is_one_way: bool) -> Result<Vec<Flow>> {
         let spared_index =
             if self.random.random_ratio(1, 3) { self.choose_other_member(index) } else { index };
         let (is_outgoing, blocks_responses): (bool, bool) = self.random.random();
         let mut flows = Vec::new();
-        for other_index in (0..MEMBER_COUNT).filter(|other| ![index, spared_index].contains(other)) {
+        for other_index in
+            (0..self.group.size.count_members()).filter(|other| ![index, spared_index].contains(other))
+        {
             let (sender, receiver) = if is_outgoing { (index, other_index) } else { (other_index, index) };
             flows.push(self.group.create_flow(sender, receiver, false)?);
             // With neither, the receiver's own connections still work, as through a stateful firewall.
@@ -166,53 +172,71 @@ impl GroupFault<'_> {
 
     fn elect_during_catch_up(&mut self, leader_index: usize, follower_index: usize) -> Result<()> {
         use FaultKind::{DiskLoss, Kill, OldDisk, Partition, Pause};
-        let kind = self.inject_one_of(&[Kill, Pause, OldDisk, DiskLoss], follower_index)?;
+        let mut kinds = vec![Kill, Pause, OldDisk, DiskLoss];
+        kinds.retain(|kind| kind.get_min_voter_count() <= self.group.size.voter_count);
+        let kind = self.inject_one_of(&kinds, follower_index)?;
         self.sleep_up_to(MAX_CATCH_UP_TIME);
         // An empty disk has no vote, so a restart beside it needs an operator.
         let kinds: &[_] = if kind == DiskLoss { &[Pause, Partition] } else { &[Pause, Partition, Kill] };
         self.inject_one_of(kinds, leader_index).map(drop)
     }
 
+    fn restart_beside_dead_voters(&mut self, first_index: usize) -> Result<()> {
+        let voter_count = self.group.size.voter_count;
+        let indexes = Vec::from_iter((0..voter_count).map(|offset| (first_index + offset) % voter_count));
+        let (dead_indexes, surviving_indexes) = indexes.split_at((voter_count - 1) / 2);
+        self.group.nodes[0].record_note(format!("demotion of the members {dead_indexes:?}"));
+        dead_indexes.iter().try_for_each(|index| self.group.nodes[*index].end_process(Crash::Kill))?;
+        sleep(DEMOTION_TIME);
+        self.inject_member_fault(FaultKind::Kill, surviving_indexes[0])?;
+        self.sleep_up_to(MAX_PAUSE);
+        dead_indexes.iter().try_for_each(|index| self.group.start_member(*index))
+    }
+
     fn transfer_leadership(&mut self) -> Result<()> {
         retry_command(|| {
             let leader_index = self.group.wait_for_redundancy()?;
-            let successor_index = self.choose_other_member(leader_index);
+            let voter_count = self.group.size.voter_count;
+            let successor_index = (leader_index + self.random.random_range(1..voter_count)) % voter_count;
             let arguments = ["transfer-leadership", "--to", &self.group.relay_addresses[successor_index]];
-            Ok(self.group.run_command(self.random.random_range(0..MEMBER_COUNT), &arguments))
+            Ok(self.group.nodes[self.random.random_range(0..self.group.size.count_members())]
+                .process
+                .run_command(&arguments))
         })
     }
 
     /// Member 0 stays, because the run samples its files. The replaced member keeps running for a while.
     fn replace_member(&mut self) -> Result<()> {
         let index = self.choose_other_member(0);
+        let spare_index = self.group.size.count_members();
         let group = &mut *self.group;
-        group.nodes.swap(index, SPARE_INDEX);
-        group.relay_addresses.swap(index, SPARE_INDEX);
+        group.nodes.swap(index, spare_index);
+        group.relay_addresses.swap(index, spare_index);
         let is_old_member_lost = self.random.random();
         if is_old_member_lost {
-            group.nodes[SPARE_INDEX].end_process(Crash::Kill)?;
+            group.nodes[spare_index].end_process(Crash::Kill)?;
         }
         group.start_member(index)?;
         let [first_address, new_address, old_address] =
-            [0, index, SPARE_INDEX].map(|index| &*group.relay_addresses[index]);
+            [0, index, spare_index].map(|index| &*group.relay_addresses[index]);
         retry_command(|| {
             let statuses = read_member_statuses(&group.list_client_addresses())?;
             if statuses[index].is_some_and(|status| status.is_admitted) {
                 return Ok(Ok(()));
             }
-            let result = match statuses[SPARE_INDEX].is_some_and(|status| status.is_serving()) {
-                true => group.run_command(0, &["transfer-leadership", "--to", first_address]),
-                false => group.run_command(0, &["replace-member", old_address, new_address]),
+            let result = match statuses[spare_index].is_some_and(|status| status.is_serving()) {
+                true => group.nodes[0].process.run_command(&["transfer-leadership", "--to", first_address]),
+                false => group.nodes[0].process.run_command(&["replace-member", old_address, new_address]),
             };
             Ok(result.and_then(|()| bail!("the new member is not admitted: {statuses:?}")))
         })?;
         if !is_old_member_lost {
             let leader_index = self.group.wait_for_redundancy()?;
             self.inject_member_fault(FaultKind::Pause, leader_index)?;
-            let status = read_member_statuses(&self.group.list_client_addresses())?[SPARE_INDEX];
+            let status = read_member_statuses(&self.group.list_client_addresses())?[spare_index];
             ensure!(!status.is_some_and(|status| status.is_serving()), "the replaced member serves");
-            self.group.nodes[SPARE_INDEX].process.kill()?;
+            self.group.nodes[spare_index].process.kill()?;
         }
-        Ok(fs::remove_dir_all(&self.group.nodes[SPARE_INDEX].process.data_directory)?)
+        Ok(fs::remove_dir_all(&self.group.nodes[spare_index].process.data_directory)?)
     }
 }

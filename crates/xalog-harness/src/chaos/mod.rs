@@ -34,6 +34,7 @@ use faults::Target;
 pub use maintenance::MaintenanceActivity;
 pub use run::run_chaos;
 
+use crate::cluster::group::GroupSize;
 use crate::{history::checker::Report, power_loss::PowerLossVolume};
 
 pub const HISTORY_FILE_NAME: &str = "history";
@@ -60,8 +61,8 @@ fn wait_for_exit(mut poll_exit: impl FnMut() -> Result<Option<ExitStatus>>) -> R
 pub enum Nodes {
     Local {
         count: usize,
-        /// Each node is a group of three members.
-        has_failover: bool,
+        /// Set if each node is a group.
+        group_size: Option<GroupSize>,
         serve_arguments: Vec<String>,
     },
     /// Empty stores that nothing else uses. Their processes and disks are not under the run's control.
@@ -100,22 +101,32 @@ impl Nodes {
     /// The kinds that apply to these nodes.
     pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
         let is_local = matches!(self, Self::Local { .. });
-        let has_failover = matches!(self, Self::Local { has_failover: true, .. });
+        let voter_count = match self {
+            Self::Local { group_size: Some(size), .. } => size.voter_count,
+            _ => 1,
+        };
         FaultKind::value_variants()
             .iter()
             .copied()
             .filter(move |kind| is_local || kind.get_target() != Target::Node)
-            .filter(move |kind| has_failover || !kind.needs_group())
+            .filter(move |kind| kind.get_min_voter_count() <= voter_count)
     }
 }
 
 impl ChaosOptions {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.fault_kinds.is_empty(), "the list of faults is empty");
+        let has_sole_voters =
+            matches!(self.nodes, Nodes::Local { group_size: Some(GroupSize { voter_count: 1, .. }), .. });
+        ensure!(
+            !has_sole_voters,
+            "the faults of a group need --voters 2 or more; omit --failover for single nodes"
+        );
         for kind in &self.fault_kinds {
-            let reason = match kind.needs_group() {
-                true => "needs --failover",
-                false => "cannot be injected into nodes given by their endpoints",
+            let reason = match kind.get_min_voter_count() {
+                3 => "needs --failover with three or more voters",
+                2 => "needs --failover",
+                _ => "cannot be injected into nodes given by their endpoints",
             };
             ensure!(
                 self.nodes.list_fault_kinds().any(|applicable| applicable == *kind),

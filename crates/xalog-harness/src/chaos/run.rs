@@ -217,7 +217,7 @@ impl Run<'_> {
             self.runtime.block_on(try_join_all(reads)).context("the audit failed")
         };
         read_nodes()?;
-        let Nodes::Local { has_failover, .. } = self.options.nodes else { return Ok(()) };
+        let Nodes::Local { group_size, .. } = self.options.nodes else { return Ok(()) };
         for should_delete_index in [false, true] {
             for group in &self.system.groups {
                 let group = &mut *group.lock();
@@ -237,7 +237,7 @@ impl Run<'_> {
             }
             read_nodes()?;
         }
-        if has_failover {
+        if group_size.is_some_and(|size| size.voter_count >= FaultKind::DiskLoss.get_min_voter_count()) {
             for group in &self.system.groups {
                 let mut group = group.lock();
                 let leader_index = group.wait_for_redundancy()?;

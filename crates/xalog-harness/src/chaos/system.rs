@@ -64,12 +64,13 @@ impl System {
         let (mut nodes, mut groups) = (Vec::new(), Vec::new());
         let node_endpoints: Vec<String> = match options.nodes {
             Nodes::Remote { ref endpoints } => endpoints.clone(),
-            Nodes::Local { count, has_failover, ref serve_arguments } => {
+            Nodes::Local { count, group_size, ref serve_arguments } => {
                 let cluster = ClusterOptions {
                     serve_arguments: serve_arguments.clone(),
                     ..ClusterOptions::new(&options.executable, &options.directory, count)
                 };
-                if has_failover {
+                if let Some(group_size) = group_size {
+                    let cluster = ClusterOptions { group_size, ..cluster };
                     let start_group = |index| ChaosGroup::start(options, &cluster, index, &recorder);
                     groups = (0..count).map(start_group).collect::<Result<_>>()?;
                     groups.iter().map(|group| group.list_client_addresses().join("+")).collect()

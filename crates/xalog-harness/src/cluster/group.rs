@@ -1,24 +1,48 @@
-//! Three `xalog serve --peer` processes that keep one store.
+//! The `xalog serve --peer` processes that keep one store.
 
 use std::{
-    fs, thread,
+    fs,
+    process::Command,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::{Args, builder::RangedU64ValueParser};
 use futures::future::join_all;
 use tokio::runtime::Builder;
 use xalog_client::{AdminClient, ClientOptions};
 use xalog_proto::NodeState;
 
 use super::{ClusterOptions, LocalNode};
+use crate::process::run_command;
 
-pub const MEMBER_COUNT: usize = 3;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REDUNDANCY_TIMEOUT: Duration = Duration::from_secs(90);
 
+#[derive(Args, Clone, Copy, Debug)]
+pub struct GroupSize {
+    /// Voters in each group
+    #[arg(long = "voters", value_name = "COUNT", requires = "failover")]
+    #[arg(default_value_t = Self::DEFAULT.voter_count, value_parser = RangedU64ValueParser::<usize>::from(1..=5))]
+    pub voter_count: usize,
+    /// Learners in each group
+    #[arg(long = "learners", value_name = "COUNT", requires = "failover")]
+    #[arg(default_value_t = Self::DEFAULT.learner_count, value_parser = RangedU64ValueParser::<usize>::from(0..=5))]
+    pub learner_count: usize,
+}
+
+impl GroupSize {
+    pub const DEFAULT: Self = Self { voter_count: 3, learner_count: 0 };
+
+    pub fn count_members(self) -> usize {
+        self.voter_count + self.learner_count
+    }
+}
+
 pub struct LocalGroup {
+    /// The voters, and then the learners.
     pub members: Vec<LocalNode>,
 }
 
@@ -38,15 +62,18 @@ impl LocalGroup {
     /// Returns once every member is admitted.
     pub fn start(options: &ClusterOptions, store_index: usize) -> Result<Self> {
         let create_member = |member_index| LocalNode::create_member(options, store_index, member_index);
-        let mut members: Vec<LocalNode> = (0..MEMBER_COUNT).map(create_member).collect::<Result<_>>()?;
+        let mut members: Vec<LocalNode> =
+            (0..options.group_size.count_members()).map(create_member).collect::<Result<_>>()?;
         if !members.iter().any(|member| member.data_directory.join("log").exists()) {
             members[0].create_store()?;
         }
         let addresses: Vec<String> = members.iter().map(LocalNode::get_endpoint).collect();
+        let (voter_addresses, learner_addresses) = addresses.split_at(options.group_size.voter_count);
         for (member, address) in members.iter_mut().zip(&addresses) {
-            member.set_member_addresses(address, &addresses);
+            member.set_member_addresses(address, voter_addresses);
             member.start()?;
         }
+        members[0].add_learners(learner_addresses)?;
         let mut group = Self { members };
         group.wait_for_redundancy()?;
         Ok(group)
@@ -64,12 +91,12 @@ impl LocalGroup {
 
 impl LocalNode {
     /// Member `j` of store `i` uses the directory of node `i` with the suffix `-member-j`, and the port
-    /// `first_port + 3 i + j`. A later run reuses the port, because the group has stored its addresses.
+    /// `first_port + member_count * i + j`. A later run reuses the port, because the group has stored its addresses.
     pub fn create_member(options: &ClusterOptions, store_index: usize, member_index: usize) -> Result<Self> {
         let suffix = format!("-member-{member_index}");
         let mut directory = options.data_directories[store_index].clone().into_os_string();
         directory.push(&suffix);
-        let port_index = store_index * MEMBER_COUNT + member_index;
+        let port_index = store_index * options.group_size.count_members() + member_index;
         let name = format!("node-{store_index}{suffix}");
         let port_path = options.log_directory.join(format!("{name}.port"));
         if let Some(port) = fs::read_to_string(&port_path).ok().and_then(|text| text.parse().ok()) {
@@ -80,6 +107,17 @@ impl LocalNode {
         fs::write(&port_path, member.address.port().to_string())
             .with_context(|| format!("cannot write {port_path:?}"))?;
         Ok(member)
+    }
+
+    /// Returns once they have caught up with the group of this member.
+    pub fn add_learners(&self, addresses: &[String]) -> Result<()> {
+        addresses.iter().try_for_each(|address| self.run_command(&["add-member", "--learner", address]))
+    }
+
+    /// Runs `xalog` with `arguments` and this member's address.
+    pub fn run_command(&self, arguments: &[&str]) -> Result<()> {
+        run_command(Command::new(&self.executable).args(arguments).args(["--endpoint", &self.get_endpoint()]))
+            .map(drop)
     }
 
     /// Takes effect at the next start. `addresses` may include `own_address`.

@@ -1,5 +1,6 @@
 //! Followers and conversions on real processes. The simulation and `xalog chaos` cover the interleavings.
 
+mod bookings;
 mod conversion;
 mod followers;
 mod membership;

@@ -20,7 +20,12 @@ use crate::{
 
 impl TestGroup {
     /// Runs `xalog ARGUMENTS ADDRESS...` against member `index`.
-    fn change_members(&self, index: usize, arguments: &[&str], subject_indexes: &[usize]) -> CommandResult {
+    pub fn change_members(
+        &self,
+        index: usize,
+        arguments: &[&str],
+        subject_indexes: &[usize],
+    ) -> CommandResult {
         let addresses =
             Vec::from_iter(subject_indexes.iter().map(|index| self.members[*index].get_endpoint()));
         self.run_command(
@@ -29,7 +34,7 @@ impl TestGroup {
         )
     }
 
-    async fn wait_for_role(&self, index: usize, role: &str) {
+    pub async fn wait_for_role(&self, index: usize, role: &str) {
         let address = self.members[index].get_endpoint();
         let has_role = async || {
             let listing = self.run_command(self.wait_for_leader().await, &["members", "--json"]).stdout;

@@ -3,6 +3,8 @@
 // Each test binary uses a part of this module.
 #![allow(dead_code)]
 
+pub mod bookings;
+pub mod delaying_proxy;
 pub mod failing_link;
 pub mod group;
 

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use serde::{Deserialize, Serialize};
+use xalog_harness::cluster::group::GroupSize;
 use xalog_harness::{
     bench::{
         Bench, BenchOptions,
@@ -69,9 +70,11 @@ pub struct Arguments {
     /// Use these nodes instead of starting any; writes keys that start with "xb/"
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "NodeArguments")]
     endpoints: Vec<String>,
-    /// Make each node a group of three members with automatic failover
+    /// Make each node a group with automatic failover
     #[arg(long, conflicts_with = "endpoints")]
     failover: bool,
+    #[command(flatten)]
+    member_counts: GroupSize,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -151,6 +154,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
     cluster_options.cores_per_thread = estimate_cores_per_thread(&workload);
     cluster_options.has_failover = arguments.failover;
+    cluster_options.group_size = arguments.member_counts;
     let machine = Machine::measure(directory)?;
     let default_cpus = find_default_cpus(directory);
     cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);

@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use xalog_engine::ownership::{LOST_AND_FOUND_NAME, check_entries};
+use xalog_harness::cluster::group::GroupSize;
 use xalog_harness::{
     chaos::{ChaosOptions, FaultKind, HISTORY_FILE_NAME, Nodes, run_chaos, run_coordinator_load},
     history::{History, checker::check_history, read_events},
@@ -52,9 +53,11 @@ pub struct Arguments {
     /// Number of nodes to start
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = create_count_parser(100))]
     nodes: usize,
-    /// Make each node a group of three members with automatic failover
+    /// Make each node a group with automatic failover
     #[arg(long, conflicts_with = "endpoints")]
     failover: bool,
+    #[command(flatten)]
+    group_size: GroupSize,
     /// Use these running nodes, whose stores must be empty, instead of starting any
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["nodes", "segment_size", "cache_size", "serve_arguments"])]
@@ -112,7 +115,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ];
         Nodes::Local {
             count: arguments.nodes,
-            has_failover: arguments.failover,
+            group_size: arguments.failover.then_some(arguments.group_size),
             serve_arguments: [&sizes, &arguments.serve_arguments[..]].concat(),
         }
     } else {

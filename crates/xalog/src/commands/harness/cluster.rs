@@ -7,7 +7,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use serde_json::json;
-use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode, group::GroupSize};
 
 use super::local_nodes::{NodeArguments, register_stop_signals};
 
@@ -22,12 +22,14 @@ pub struct Arguments {
     /// Node I keeps its data in DIRECTORY/node-I and its messages in DIRECTORY/node-I.log
     #[arg(long)]
     directory: PathBuf,
-    /// Node I listens on loopback port PORT + I, or its member J on PORT + 3 I + J [default: free ports]
+    /// Node I listens on loopback port PORT + I, or member J of its N on PORT + N I + J [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     first_port: Option<u16>,
-    /// Make each node a group of three members with automatic failover
+    /// Make each node a group with automatic failover
     #[arg(long)]
     failover: bool,
+    #[command(flatten)]
+    group_size: GroupSize,
     /// Print the nodes as one line of JSON
     #[arg(long)]
     json: bool,
@@ -43,6 +45,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let mut cluster = LocalCluster::start(&ClusterOptions {
             first_port: arguments.first_port,
             has_failover: arguments.failover,
+            group_size: arguments.group_size,
             ..options
         })?;
         print_nodes(&cluster, arguments.json)?;

@@ -8,20 +8,14 @@ mod many_jvms;
 mod ordered_ids;
 mod timelines;
 
-use std::{
-    io::{Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
-    path::PathBuf,
-    thread,
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
 use xalog_client::{Branch, Client, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::Xid;
 
-use crate::support::*;
+use crate::support::{delaying_proxy::start_delaying_proxy, *};
 
 /// The highest that a node accepts, for a machine of any speed.
 const LONG_HOLD_FLAG: &str = "--hold-timeout=30s";
@@ -96,29 +90,4 @@ impl Fleet {
     fn run_command(&self, arguments: &[&str]) -> CommandResult {
         run_xalog(&[arguments, &["--endpoints", &self.cluster.get_endpoints().join(",")]].concat())
     }
-}
-
-/// Returns the endpoint of a proxy that delays what it forwards to `endpoint`.
-fn start_delaying_proxy(endpoint: String, delay: Duration) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let proxy_endpoint = listener.local_addr().unwrap().to_string();
-    let forward_bytes = |input: &TcpStream, output: &TcpStream, delay: Duration| {
-        let (mut input, mut output) = (input.try_clone().unwrap(), output.try_clone().unwrap());
-        thread::spawn(move || {
-            let (mut buffer, _) = (vec![0; 64 << 10], output.set_nodelay(true));
-            while let Ok(length @ 1..) = input.read(&mut buffer) {
-                thread::sleep(delay);
-                output.write_all(&buffer[..length])?;
-            }
-            output.shutdown(Shutdown::Both)
-        });
-    };
-    thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            let Ok(node) = TcpStream::connect(&endpoint) else { continue };
-            forward_bytes(&client, &node, delay);
-            forward_bytes(&node, &client, Duration::ZERO);
-        }
-    });
-    proxy_endpoint
 }

@@ -38,19 +38,21 @@ tests:
       - {series: 'xalog_request_errors_total{instance="overloaded",code="OVERLOADED"}', values: 0+10x40}
       - {series: 'xalog_serving{instance="unconfirmed"}', values: 0x40}
       - {series: 'xalog_blocked{instance="unconfirmed"}', values: 1x40}
-      - {series: 'xalog_counting_mirrors{instance="unconfirmed"}', values: 0x40}
-      - {series: 'xalog_mirrors{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_serving{instance="blocked"}', values: 0x40}
       - {series: 'xalog_member_leader{instance="blocked"}', values: 1x40}
       - {series: 'xalog_counting_mirrors{instance="blocked"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="blocked"}', values: 2x40}
-      - {series: 'xalog_serving{instance="unmirrored"}', values: 1x40}
-      - {series: 'xalog_mirrors{instance="unmirrored"}', values: 0x40}
-      - {series: 'xalog_counting_mirrors{instance="unmirrored"}', values: 0x40}
-      - {series: 'xalog_mirrors{instance="healthy"}', values: 2x40}
+      - {series: 'xalog_following_learners{instance="blocked"}', values: 0x40}
+      - {series: 'xalog_member_voters{instance="blocked"}', values: 3x40}
+      - {series: 'xalog_serving{instance="single"}', values: 1x40}
+      - {series: 'xalog_mirrors{instance="single"}', values: 0x40}
+      - {series: 'xalog_counting_mirrors{instance="single"}', values: 0x40}
+      - {series: 'xalog_mirrors{instance="healthy"}', values: 3x40}
+      - {series: 'xalog_following_learners{instance="healthy"}', values: 1x40}
       - {series: 'xalog_counting_mirrors{instance="healthy"}', values: 2x40}
       - {series: 'xalog_failing_mirrors{instance="healthy"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="degraded"}', values: 2x40}
+      - {series: 'xalog_following_learners{instance="degraded"}', values: 0x40}
       - {series: 'xalog_counting_mirrors{instance="degraded"}', values: 1x40}
       - {series: 'xalog_serving{instance="follower"}', values: 0x40}
       - {series: 'xalog_following{instance="follower"}', values: 1x40}
@@ -79,9 +81,7 @@ tests:
           - {labels: '{alertname="XalogNoMirrorCounts",instance="blocked"}', value: 1}
           - {labels: '{alertname="XalogGroupDegraded",instance="blocked"}', value: 1}
           - {labels: '{alertname="XalogNodeNotServing",instance="unconfirmed"}', value: 1}
-          - {labels: '{alertname="XalogNoMirrorCounts",instance="unconfirmed"}', value: 1}
-          - {labels: '{alertname="XalogMirrorDegraded",instance="unconfirmed"}', value: 1}
-          - {labels: '{alertname="XalogMirrorDegraded",instance="degraded"}', value: 1}
+          - {labels: '{alertname="XalogGroupDegraded",instance="degraded"}', value: 1}
           - {labels: '{alertname="XalogBranchInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogBranchStuckInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogHeuristicDecision",instance="heuristic"}', value: 1}
@@ -93,7 +93,7 @@ tests:
           - {labels: '{alertname="XalogThrottled",instance="throttled"}', value: 1}
           - {labels: '{alertname="XalogOverloaded",instance="overloaded"}', value: 1}
           - {labels: '{alertname="XalogCorruption",instance="misread"}', value: 1}
-          - {labels: '{alertname="XalogNoSecondCopy",instance="unmirrored"}', value: 1}
+          - {labels: '{alertname="XalogNoSecondCopy",instance="single"}', value: 1}
           - {labels: '{alertname="XalogOldActiveBranch",instance="old-branch"}', value: 1}
           - {labels: '{alertname="XalogOutcomesGrowing",instance="retaining"}', value: 1}
           - {labels: '{alertname="XalogCertificateExpiring",instance="expiring"}', value: 1}

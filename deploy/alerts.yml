@@ -15,7 +15,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is still recovering, joining its group, without a quorum or blocked"
-          description: xalog status shows which, and the progress of an index rebuild. A blocked node waits for its disk or for a mirror.
+          description: xalog status shows which, and the progress of an index rebuild. A blocked node waits for its disk or for its followers.
       - alert: XalogStoreStale
         expr: xalog_stale == 1
         labels: {severity: critical}
@@ -23,33 +23,26 @@ groups:
           summary: "{{ $labels.instance }} lacks records that it acknowledged"
           description: It runs on an old copy of its disk and refuses every request.
       - alert: XalogNoMirrorCounts
-        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and (xalog_serving == 1 or xalog_blocked == 1 or xalog_member_leader == 1)
+        expr: xalog_counting_mirrors == 0 and xalog_member_voters > 1 and xalog_member_leader == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no mirror that can confirm records"
-          description: Unless its first mirror is still being added, it answers nothing. xalog mirrors shows why.
-      - alert: XalogMirrorDegraded
-        expr: (xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors) unless xalog_member_leader
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has a mirror that is failing or catching up"
-          description: The node cannot restart without hearing from it. Repair it, or run xalog drop-mirror.
+          summary: "{{ $labels.instance }} has no follower that can confirm records"
+          description: It answers nothing. xalog members shows why.
       - alert: XalogGroupDegraded
-        expr: (xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors) and xalog_member_leader
+        expr: xalog_failing_mirrors > 0 or xalog_counting_mirrors + xalog_following_learners < xalog_mirrors
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a peer that is failing or catching up"
-          description: The failure or restart of another member would stop the group. Start the peer, or run xalog replace-member.
+          description: The group tolerates fewer failures, or a learner lags. Start the peer, or run xalog replace-member.
       - alert: XalogNoSecondCopy
         expr: xalog_mirrors == 0 and xalog_serving == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has the only copy of its store"
-          description: Losing its disk loses acknowledged commits. Run xalog add-mirror, or serve the store with --peer.
+          description: Losing its disk loses acknowledged commits. Run xalog add-member.
       - alert: XalogOldActiveBranch
         # Clients time a branch out after 60 s by default.
         expr: xalog_oldest_active_age_seconds > 30

@@ -10,4 +10,4 @@ Scripts: core9/second-client-sees-stale-mark-early
 - **Fix:** a replicated store also writes the mark as a row, and every refusal waits until the log is durable, as for any reply that reveals state. Elections, catch-up and replacement already preserve a confirmed record, so the protocol needs no new rule. The row's key has its incarnation, and an accepted loss voids the rows of earlier ones. A single node writes no row, so a catch-up from a mirror can still replace its mark; every refusal waits for its manifest.
 - **Cost:** a new kind of key in format 3. A stale copy of a replicated store has a record of its own, so it must be emptied before it follows a newer disk, as the runbook says.
 - **Option that lost:** votes that carry the property. Readmission, replacement and the drop of a mirror would each have needed a rule too.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_stale_mark.rs`, and the tests with `stale` in their names in `crates/xalog-simulation/src/group/directed_tests/old_disks.rs`.
+- **Test:** `crates/xalog-simulation/tests/simulation/followers/stale_mark.rs`, and the tests with `stale` in their names in `crates/xalog-simulation/src/group/directed_tests/old_disks.rs`.

@@ -17,4 +17,4 @@ Scripts: core7/healthy-follower-discards-its-copy
   | 400 ms | 1, 1 | 9,034, 7,852 | 27, 36 |
 
 - **Still open:** A follower whose snapshots take over 10 s is left behind like a failed one, and discards its copy. Waiting without a limit was built, and kept the copy at 150 ms. It lost: commits stayed at a tenth of their rate, and refusals had begun after 50 s, so one bad disk would stop the group. On volumes without room for two copies, the leader must choose between the two. Left to try: a rule of elections that lets a member vote while it replaces its copy.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_space.rs`: `late_snapshots_interrupt_neither_of_two_mirrors`, `a_mirror_with_slower_snapshots_than_the_other_keeps_its_copy`, and the expected failure `a_mirror_whose_snapshots_take_over_ten_seconds_keeps_its_copy`.
+- **Test:** `crates/xalog-simulation/tests/simulation/followers/space.rs`: `late_snapshots_interrupt_neither_of_two_followers`, `a_follower_with_slower_snapshots_than_the_other_keeps_its_copy`, and the expected failure `a_follower_whose_snapshots_take_over_ten_seconds_keeps_its_copy`.

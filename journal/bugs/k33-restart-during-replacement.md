@@ -13,4 +13,4 @@ A restart of [the leader](leader-crash-during-replacement-blocks-election.md) or
 
 f21de63 fixed the restarts that remain, and [was undone](elected-version-lets-new-member-join.md). `election_does_not_let_the_new_member_join` in `directed_tests/replacement.rs` runs the schedule in which it lost commits.
 
-A model tester also showed (groups13/leader-lost-before-join-has-no-remedy) that the group stops if the leader is lost for good after the retained follower has stored the new membership, and that `admit-member` is then refused on the members that are `joining`. 0.2.0 does the same. The group still does not recover by itself, but the refusal now names [a procedure](../../docs/runbook.md#an-interrupted-replacement) that starts a new group from the retained follower. That follower has every commit: `RETAINED_LOG` gives it those before the change, and it alone confirms those after. `retained_follower_starts_a_new_group_with_every_commit_after_the_leader_is_lost` in the same file follows the procedure. On real processes, with a proxy that withheld the membership from the new member, both of its rows served the commits from before and after the change.
+A model tester also showed (groups13/leader-lost-before-join-has-no-remedy) that the group stops if the leader is lost for good after the retained follower has stored the new membership, and that `admit-member` is then refused on the members that are `joining`. 0.2.0 does the same. The group still does not recover by itself, but the refusal now names a procedure that starts a new group from the retained follower. That follower has every commit: `RETAINED_LOG` gives it those before the change, and it alone confirms those after. `retained_follower_starts_a_new_group_with_every_commit_after_the_leader_is_lost` in the same file follows the procedure. On real processes, with a proxy that withheld the membership from the new member, both of its rows served the commits from before and after the change.

@@ -1,13 +1,13 @@
 # A store whose only mirror has a damaged last batch waits for the operator
 
-Status: open
+Status: fixed; [mirror mode is withdrawn](../mirror-withdrawal.md)
 Scripts: none (K37)
 
 - **Found by:** the simulation before 0.2.0.
 - **Symptom:** the only mirror stops, and its last confirmed batch is damaged. When it returns, requests wait until the operator drops it with `--accept-split-brain-risk` and adds it again, although 0.2.0 promised that a damaged mirror is repaired. Nothing is lost.
 - **Cause:** it looks like a rolled-back mirror, which may have forgotten its promise to a successor.
 - **Tried:** 0.2.0 took remains of the batch for evidence, and needed the operator only if none were left. That [let a replaced node serve old rows](k6-image-with-torn-batch.md), so now any damage to that batch needs the operator. A second mirror that counts avoids it.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `the_only_mirror_is_repaired_after_damage_to_its_last_batch`, which is expected to fail.
+- **Test:** `the_only_follower_is_repaired_after_damage_to_its_last_batch` in `crates/xalog-simulation/tests/simulation/followers/damage.rs`. Of two voters, a successor needs both votes, so the proof below does not apply.
 
 ## Proof
 

@@ -1,13 +1,13 @@
 # A replaced node serves again if its mirror is rolled back to the moment of the replacement
 
-Status: open
+Status: fixed; [mirror mode is withdrawn](../mirror-withdrawal.md)
 Scripts: mirrors/known-k8-mirror-rolled-back-to-replacement (K8)
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** a paused or cut-off node is replaced, and its only mirror is then rolled back to an image that has everything that it confirmed to that node. The old node serves old rows and acknowledges writes. Neither history overwrites the other.
 - **Cause:** the mirror's promise was the only record of the successor that the old node can reach.
 - **Tried:** [the rule of evidence](old-mirror-is-witness-after-restart.md) refuses every earlier image. No rule can refuse this one, short of refusing ordinary restarts.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `an_only_mirror_that_is_rolled_back_to_the_replacement_is_refused`, which is expected to fail.
+- **Test:** `a_replaced_leader_does_not_serve_with_a_follower_that_is_rolled_back_to_the_replacement` in `crates/xalog/tests/replication/outdated_copies.rs` runs the schedule on a group, which refuses.
 
 ## Proof
 

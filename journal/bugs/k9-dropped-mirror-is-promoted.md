@@ -1,13 +1,13 @@
 # A mirror that has been unreachable since its drop can be promoted
 
-Status: open
+Status: fixed; [mirror mode is withdrawn](../mirror-withdrawal.md)
 Scripts: mirrors/known-k9-dropped-mirror-is-promoted (K9)
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** the only mirror is stopped, dropped with `--accept-split-brain-risk`, and not emptied. The store goes on. `promote` accepts that directory, which serves old rows until a client's history point marks it stale.
 - **Cause:** nothing has reached the directory since before the drop.
 - **Tried:** the cases in which something can reach it are fixed: [a full volume](full-mirror-is-not-told-of-drop.md) and [a successor](successor-forgets-dropped-mirror.md). One of two mirrors must hear from the other before it serves.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `a_mirror_that_has_been_stopped_since_its_drop_cannot_be_promoted`, which is expected to fail.
+- **Test:** In `crates/xalog/tests/replication/`, `a_mirror_that_was_dropped_while_it_was_stopped_never_serves` and `a_member_that_was_replaced_while_it_was_stopped_never_serves`.
 
 ## Proof
 

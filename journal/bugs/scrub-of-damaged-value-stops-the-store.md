@@ -9,4 +9,4 @@ Scripts: storage17/scrub-of-damaged-value-stops-the-store
 - **Fix:** For different batches. A damaged copy answers `ReadBatch` if that batch is intact. The node applies the same checks as to any other mirror's batch, repairs its segment, and sends it. The rules for counting, admission and elections are unchanged. The tester's script with `--distinct` then passed in 8 of 8 runs, 4 with a mirror and 4 with a group.
 - **Still open:** A batch that is damaged on every copy. The script still shows the outage with that fix, for a mirror and for a group. Two options were rejected without an implementation, because both let a copy with known damage count: a scrub that tolerates damaged values, and a snapshot that accepts the source's damaged segment. The first also removes the only trigger for the repair of a follower. Left to try: a follower that reports the batch and stays counting only once the source has shown that it lacks the same batch.
 - **Workaround:** [The runbook's procedure](../../docs/runbook.md#a-value-that-is-damaged-on-every-copy) worked on real processes for a mirror and for a group, with live and dead values, and in the segment that the node appends to. The stores had under 100 MiB. Afterwards the next scrub passed, every row was correct, and `backup` and `verify` succeeded. Damage to [a value and its checksum](damaged-value-on-every-copy-blocks-backups.md) needed the steps without followers.
-- **Test:** In `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, `a_store_commits_after_the_scrub_finds_a_segment_with_a_different_damaged_batch_on_each_copy`, and the expected failure `a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_on_every_copy`.
+- **Test:** In `crates/xalog-simulation/tests/simulation/followers/damage.rs`, `a_store_commits_after_the_scrub_finds_a_segment_with_a_different_damaged_batch_on_each_copy`, and the expected failure `a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_on_every_copy`.

@@ -7,7 +7,7 @@ Scripts: replication/snapshot-shortens-follower-log, core1/read-error-lets-repla
 - **Symptom:** a follower could not open its current head segment during a routine snapshot, or had lost the file. It took the snapshot's copy, which ends earlier, stayed admitted, and could win an election without 5 to 23 acknowledged commits.
 - **Cause:** a file that did not open counted as absent, and the two guards against a shorter log applied only to an installation that discards the tail.
 - **Fix:** one guard for every installation: the segment in which a snapshot ends is replaced only if the copy has never reached a later tip, and the reopened log must reach the previous tip. A copy that has lost a segment of its tail is marked as damaged at once, so it stops confirming into a deleted file. A lack of descriptors or memory fails the request.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, `a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one`. My first version passed without the fix, because a preallocated segment's listed length revealed the loss. It needs a segment that arrived in a snapshot.
+- **Test:** `crates/xalog-simulation/tests/simulation/followers/damage.rs`, `a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one`. My first version passed without the fix, because a preallocated segment's listed length revealed the loss. It needs a segment that arrived in a snapshot.
 
 ## The other sites in `xalog-mirror`
 

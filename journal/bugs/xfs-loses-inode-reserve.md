@@ -9,8 +9,8 @@ Scripts: core15/xfs-loses-inode-reserve
 - **Fix:** After deleting a reserved file, the operation is repeated each millisecond until the volume reports a free inode, at most 100 times in all. On a loaded machine, deletes stopped in 5 of 7 runs before the fix, and in 0 of 7 after it, with 54 to 56 reserved inodes left.
 - **Cost:** On a volume without a free inode, the creation of a file can take 100 ms longer.
 - **Test:** `an_operation_deletes_one_file_if_its_inode_is_released_late` in `crates/xalog-engine/src/space/inode_reserve.rs`.
-- **Second fix:** A release that took longer still consumed the reserve. A new file now [is a renamed reserved file](only-mirror-still-runs-out-of-inodes.md#a-process-that-keeps-creating-files), so only a new directory waits for a release. `a_delayed_release_of_inodes_does_not_consume_the_reserve` in `crates/xalog-simulation/tests/simulation/mirror_space.rs` tests it.
+- **Second fix:** A release that took longer still consumed the reserve. A new file now [is a renamed reserved file](only-mirror-still-runs-out-of-inodes.md#a-process-that-keeps-creating-files), so only a new directory waits for a release. `a_delayed_release_of_inodes_does_not_consume_the_reserve` in `crates/xalog-simulation/tests/simulation/followers/space.rs` tests it.
 
 ## What remains
 
-XFS does not return every inode of a deleted segment: in one run the store's inodes fell from about 290 to about 143 while its rows were deleted. After the second fix, deletes were refused in 1 of 27 runs, with 29 reserved inodes left. Before it, none of 27 runs stopped, and the fewest left were 37. In concurrent runs of a model tester, deletes stopped in 7 of 63 before it and in 0 of 63 after it. `rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_mirror` shows the effect of a lost reserve, and is expected to fail.
+XFS does not return every inode of a deleted segment: in one run the store's inodes fell from about 290 to about 143 while its rows were deleted. After the second fix, deletes were refused in 1 of 27 runs, with 29 reserved inodes left. Before it, none of 27 runs stopped, and the fewest left were 37. In concurrent runs of a model tester, deletes stopped in 7 of 63 before it and in 0 of 63 after it. `rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_follower` shows the effect of a lost reserve, and is expected to fail.

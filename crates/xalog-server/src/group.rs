@@ -39,12 +39,12 @@ pub(crate) fn add_member_addresses(member: &GroupMember, response: &mut Response
 
 pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
     let (report, followers, progress) = (member.get_report(), member.list_followers(), &member.progress);
-    let counting_count =
-        followers.iter().filter(|follower| follower.phase() == MemberPhase::Counting).count();
+    let count_followers = |phase| followers.iter().filter(|follower| follower.phase() == phase).count();
     let max_lag = followers.iter().map(|follower| follower.lag_record_count).max().unwrap_or(0);
     let mut metrics = list_metrics! {
         mirrors = followers.len(), "Followers that this leader has";
-        counting_mirrors = counting_count, "Followers that are connected and can confirm records";
+        counting_mirrors = count_followers(MemberPhase::Counting), "Other voters that keep up and can confirm records";
+        following_learners = count_followers(MemberPhase::Following), "Learners that keep up";
         failing_mirrors = followers.iter().filter(|follower| follower.last_error.is_some()).count(), "Followers that are unreachable or refuse checkpoints";
         mirror_lag_records = max_lag, "Records that the slowest follower has not confirmed";
         catch_up_remaining_bytes = progress.get_total_bytes().saturating_sub(progress.get_completed_bytes()), "Bytes left of a file transfer to or from another member";

@@ -79,7 +79,7 @@ fn list_notes(status: &NodeStatus) -> String {
         ("storage_full", "storage is full".into()),
         (
             "failing_mirrors",
-            format!("failing mirrors: {} (see `xalog members`)", get_value("failing_mirrors")),
+            format!("failing followers: {} (see `xalog members`)", get_value("failing_mirrors")),
         ),
         ("throttled", "throttled".into()),
         ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),

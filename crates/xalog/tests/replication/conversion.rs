@@ -120,6 +120,16 @@ async fn a_node_and_its_mirrors_serve_only_as_a_group() {
 }
 
 #[tokio::test]
+async fn a_mirror_whose_first_copy_was_interrupted_is_filled() {
+    let group = load_fixture("one-mirror", 2);
+    let paths = compute_file_checksums(&group.members[1].data_directory).into_keys();
+    paths
+        .filter(|path| path.file_stem() != Some("replica".as_ref()))
+        .for_each(|path| fs::remove_file(path).unwrap());
+    check_conversion(group).await;
+}
+
+#[tokio::test]
 async fn a_group_keeps_its_members() {
     check_conversion(load_fixture("group", 3)).await;
 }

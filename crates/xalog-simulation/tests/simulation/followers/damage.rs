@@ -620,3 +620,18 @@ fn damage_to_a_cleaner_output_that_no_follower_has_is_repaired() {
         setup.audit_rows(setup.get_engine()).await;
     });
 }
+
+#[test]
+fn the_only_follower_is_repaired_after_damage_to_its_last_batch() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows([1], Some(1)).await;
+        setup.stop_follower(0);
+        let log = setup.get_engine().get_log();
+        let batch = log.get_tip().last_batch;
+        setup.follower_disks[0].flip_bit(log.get_segment_path(batch.segment), batch.offset.into(), 0);
+        setup.start_follower(0);
+        setup.write_rows([2], Some(1)).await;
+        setup.audit_follower().await;
+    });
+}

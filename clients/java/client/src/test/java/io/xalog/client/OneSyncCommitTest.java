@@ -15,6 +15,7 @@ import io.xalog.v1.BranchState;
 import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -219,6 +220,8 @@ class OneSyncCommitTest extends FleetFixture {
             }
         });
         assertEquals(hasEveryVote, client.resolveOutcome(orderedXid));
+        // Atomikos replays through this resource.
+        resource = FleetResources.createReplayResource();
         if (hasEveryVote) {
             resource.commit(xid, false);
             assertXaError(XAException.XA_HEURCOM, () -> resource.rollback(xid));
@@ -239,6 +242,23 @@ class OneSyncCommitTest extends FleetFixture {
             resource.commit(xid, true);
         }));
         assertEquals(1, attemptCount.get());
+    }
+
+    /** Narayana would report the exception itself as a commit. */
+    @Test
+    void uncheckedExceptionAfterTheVotesIsAnUnknownOutcome() throws Exception {
+        useFleet(SHORT_TIMEOUT);
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.LOSE_RESPONSE));
+        Field timeout = XalogFleet.class.getDeclaredField("requestTimeout");
+        timeout.setAccessible(true);
+        timeout.set(fleet, null);
+        XAException exception = assertThrows(XAException.class, () -> resource.commit(xid, true));
+        timeout.set(fleet, SHORT_TIMEOUT);
+        assertEquals(XAException.XAER_RMFAIL, exception.errorCode);
+        assertInstanceOf(NullPointerException.class, exception.getCause().getCause());
+        startOtherFleet();
+        assertFinalValue(VALUE);
     }
 
     @Test

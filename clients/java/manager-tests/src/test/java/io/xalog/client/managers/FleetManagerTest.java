@@ -104,6 +104,20 @@ class FleetManagerTest extends FleetProcessFixture {
         assertLogHasNoTransaction(manager, "jvm");
     }
 
+    /** The reason why an unknown outcome must be XAER_RMFAIL. */
+    @ParameterizedTest
+    @EnumSource
+    void managerReportsTheErrorsOfAOnePhaseCommitAsTheClientAssumes(Manager manager) throws Exception {
+        ChildProcess jvm = startJvm(manager, "jvm");
+        String unknown = "HeuristicMixedException attempts=1 status=-1";
+        assertEquals(unknown, runCommand(jvm, "XAER_RMFAIL"));
+        assertEquals(unknown, runCommand(jvm, "XA_HEURMIX"));
+        assertEquals(ROLLED_BACK, runCommand(jvm, "XA_RBCOMMFAIL"));
+        assertEquals(manager == Manager.NARAYANA ? ROLLED_BACK : unknown, runCommand(jvm, "XAER_RMERR"));
+        assertEquals(manager == Manager.NARAYANA ? ROLLED_BACK : unknown, runCommand(jvm, "XA_RETRY"));
+        assertEquals(manager == Manager.NARAYANA ? COMMITTED : unknown, runCommand(jvm, "unchecked"));
+    }
+
     @ParameterizedTest
     @EnumSource
     void lostVoteIsRolledBackAndRetried(Manager manager) throws Exception {

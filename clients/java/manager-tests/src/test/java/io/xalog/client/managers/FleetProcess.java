@@ -22,6 +22,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -65,6 +66,7 @@ final class FleetProcess {
         }
         others.add(new ReadOnlyResource(null));
         others.add(new VetoResource());
+        others.add(new FailingResource(null));
         manager = Boolean.getBoolean("xalog.diskless") ? startWithoutSettings(kind)
                 : kind.start(Path.of("log"), clients, others);
         fleet = new XalogFleet(clients);
@@ -95,6 +97,23 @@ final class FleetProcess {
         @Override
         public int prepare(Xid xid) throws XAException {
             throw new XAException(XAException.XA_RBROLLBACK);
+        }
+    }
+
+    /** Fails its commit with errorCode, or with an unchecked exception if that is null. */
+    private static final class FailingResource extends HookResource {
+        private static final long serialVersionUID = 1L;
+
+        private final Integer errorCode;
+
+        FailingResource(Integer errorCode) {
+            super(null, null);
+            this.errorCode = errorCode;
+        }
+
+        @Override
+        public void commit(Xid xid, boolean onePhase) throws XAException {
+            throw new XAException(Objects.requireNonNull(errorCode));
         }
     }
 
@@ -207,6 +226,9 @@ final class FleetProcess {
                 System.out.println("result voting");
                 return System.in.read();
             }));
+            case "XAER_RMFAIL", "XAER_RMERR", "XA_RETRY", "XA_HEURMIX", "XA_RBCOMMFAIL" ->
+                    enlistResource(new FailingResource(XAException.class.getField(step).getInt(null)));
+            case "unchecked" -> enlistResource(new FailingResource(null));
             case "veto" -> enlistResource(new VetoResource());
             case "crash-in-prepare" -> enlistResource(new HookResource(HookResource.CRASH, null));
             case "crash-in-commit" -> enlistResource(new HookResource(null, HookResource.CRASH));

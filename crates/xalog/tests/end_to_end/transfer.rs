@@ -4,6 +4,7 @@ mod formats;
 mod lost_response;
 mod restored_store;
 mod resumption;
+mod snapshots;
 
 use std::{
     collections::BTreeMap,
@@ -160,32 +161,6 @@ async fn import_does_not_resume_a_changed_file() {
 }
 
 #[tokio::test]
-async fn export_waits_at_a_key_in_doubt_and_resumes_after_kills() {
-    let mut node = TestNode::start();
-    let (text, mut expected_rows) = generate_rows();
-    node.run_command(&["import", &write_input(&node, text)]).assert_success();
-    prepare_branch(&node.create_client(), "blocker", vec![operation::put("row/015000x", "new")]).await;
-    expected_rows.insert(15_001, json!({ "key": "row/015000x", "value": "new" }).to_string());
-    let output = get_path(&node, "output.jsonl");
-
-    node.run_command(&["export", &output, "--retry-timeout", "0s"]).assert_failure(5, "1:blocker:");
-    let mut child = spawn_command(&node, &["export", &output]);
-    wait_for_retry(&mut child);
-    child.kill().unwrap();
-    child.wait().unwrap();
-    assert!(!Path::new(&output).exists());
-    let partial_path = format!("{output}.partial");
-    fs::write(&partial_path, fs::read_to_string(&partial_path).unwrap() + "{\"key\":\"torn").unwrap();
-
-    let mut child = spawn_command(&node, &["export", &output, "--connections", "3"]);
-    wait_for_retry(&mut child);
-    node.crash_and_restart().commit(create_commit("blocker")).await.unwrap();
-    let summary = CommandResult::from(child.wait_with_output().unwrap()).parse_json();
-    assert!(summary["resumed_row_count"].as_u64().unwrap() > 0);
-    assert!(sort_lines(&fs::read_to_string(&output).unwrap()) == expected_rows);
-}
-
-#[tokio::test]
 async fn import_does_not_resume_another_file_of_equal_length_and_time() {
     let node = TestNode::start();
     let (client, (text, expected_rows)) = (node.create_client(), generate_rows());
@@ -271,7 +246,7 @@ async fn a_transfer_that_began_on_a_restored_copy_does_not_mark_the_original_sta
     let expected_message = "resumes only on a store that has its earlier work";
     CommandResult::from(child.wait_with_output().unwrap()).assert_failure(8, expected_message);
     node.run_command(&["import", &input]).assert_failure(8, expected_message);
-    node.run_command(&["export", &output]).assert_failure(8, expected_message);
+    node.run_command(&["export", &output, "--retry-timeout=0s"]).assert_failure(5, "LOCK_CONFLICT");
     client.commit(create_commit("blocker")).await.unwrap();
     fs::remove_file(format!("{output}.partial")).unwrap();
     assert_eq!(node.run_command(&["export", &output, "--json"]).parse_json()["row_count"], 20_000);

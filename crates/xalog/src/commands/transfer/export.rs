@@ -1,240 +1,306 @@
-//! The key space is a set of ranges, each read page by page. While connections are idle, a range
-//! that has more pages is split, so the work spreads without knowing how the keys are distributed.
+//! `export`. A run resumes only in the snapshot of the previous one, and otherwise starts again.
+
+mod files;
+mod ranges;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    fs::{self, File},
+    collections::BTreeMap,
+    ffi::OsString,
+    fs,
     io::Write,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    os::unix::ffi::OsStringExt,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::{join_all, try_join_all};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tokio::task::JoinSet;
-use xalog_client::{Client, operation};
-use xalog_platform::file_system::{FileSystem, OsFileSystem};
-use xalog_proto::ReadRequest;
-
-use super::{
-    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
-    get_parent_directory, print_summary, progress_file::ProgressFile,
+use xalog_client::{Client, ClientError, ClientOptions, create_snapshot_ids};
+use xalog_proto::{
+    CreateSnapshotRequest, ErrorCode, GetStoreInfoRequest, Operation, ReleaseSnapshotRequest,
+    compute_prefix_end,
 };
-use crate::{exit_status::ExitStatus, output::insert_json_bytes};
 
-const PAGE_ROW_COUNT: u32 = 4096;
-/// Keys that share a longer prefix are read by one connection.
-const MAX_SPLIT_KEY_LENGTH: usize = 256;
+use self::{
+    files::{
+        OutputFile, check_directory_unused, check_path_unused, get_store_path, publish_file, withdraw_file,
+    },
+    ranges::{RangeQueue, StoreProgress},
+};
+use super::{
+    Retries, SAVE_INTERVAL, Totals, TransferArguments, append_suffix, print_summary,
+    progress_file::ProgressFile, retry_request,
+};
+use crate::{exit_status::ExitStatus, fleet::FleetArguments};
 
-/// Write every committed row of a node to a JSON Lines file
+/// An interrupted export can resume for this long.
+const SNAPSHOT_TIMEOUT_MS: u32 = 3_600_000;
+/// Each attempt holds a fleet's commits.
+const CREATION_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Earlier progress files name no snapshot.
+const MIN_PROGRESS_VERSION: u32 = 4;
+
+/// Write a snapshot of a store, or of a fleet, as JSON Lines
 ///
-/// Each page of rows is consistent, but the file is a snapshot only if nothing writes meanwhile. A
-/// key that a branch in doubt has written is awaited, never skipped. Rows are in key order only with
-/// --connections 1. Repeating an interrupted command resumes it.
+/// A key that a branch in doubt has written is awaited, never skipped. Rows are in key order only with
+/// --connections 1. Repeating an interrupted command resumes it, or starts again if its snapshot has expired.
 #[derive(Args)]
 pub struct Arguments {
-    /// Must not exist; it is named FILE.partial until it is complete
-    file: PathBuf,
+    /// A file that does not exist, or with --endpoints a directory for the files STORE_ID.jsonl
+    path: PathBuf,
+    /// Export only the keys that start with this
+    #[arg(long)]
+    prefix: Option<OsString>,
+    /// Do not wait for a two-phase branch in doubt: leave its transaction out, with a warning
+    #[arg(long)]
+    last_committed: bool,
     #[command(flatten)]
-    transfer: TransferArguments,
+    transfer: TransferArguments<FleetArguments>,
 }
+
+/// By store ID. Every list of stores has this order.
+type Stores<T> = BTreeMap<Vec<u8>, T>;
 
 #[derive(Serialize, Deserialize)]
 struct Progress {
-    point: SavedPoint,
-    /// What is in the file. Later bytes are cut off on resumption.
-    totals: Totals,
-    /// The ranges that remain, as start key and end key. An empty end key means no upper bound.
-    ranges: BTreeMap<Vec<u8>, Vec<u8>>,
+    prefix: Vec<u8>,
+    is_last_committed: bool,
+    stores: Stores<StoreProgress>,
 }
 
-struct Page {
-    lines: Vec<u8>,
-    row_count: u64,
-    resume_key: Option<Vec<u8>>,
-}
-
-/// Returns a key about halfway between `start` and `end`, and strictly between them.
-fn find_midpoint(start: &[u8], end: &[u8]) -> Option<Vec<u8>> {
-    let length = (start.len().max(end.len()) + 1).min(MAX_SPLIT_KEY_LENGTH);
-    let get_digit = |key: &[u8], index: usize| u16::from(key.get(index).copied().unwrap_or(0));
-    let mut midpoint = vec![0u8; length];
-    // The keys are base-256 fractions, and an empty `end` is 1. Add them, then halve the sum.
-    let mut carry = 0;
-    for index in (0..length).rev() {
-        let sum = get_digit(start, index) + get_digit(end, index) + carry;
-        (midpoint[index], carry) = (sum as u8, sum >> 8);
+impl Progress {
+    fn sum_totals(&self) -> Totals {
+        self.stores.values().fold(Totals::default(), |sum, store| Totals {
+            row_count: sum.row_count + store.totals.row_count,
+            byte_count: sum.byte_count + store.totals.byte_count,
+        })
     }
-    carry += u16::from(end.is_empty());
-    for digit in &mut midpoint {
-        (*digit, carry) = (((carry << 8 | u16::from(*digit)) >> 1) as u8, u16::from(*digit & 1));
-    }
-    (start < &midpoint[..] && (end.is_empty() || &midpoint[..] < end)).then_some(midpoint)
 }
 
-async fn read_page(client: &Client, start: &[u8], end: &[u8], retry_timeout: Duration) -> Result<Page> {
-    let mut retries = Retries::new(retry_timeout);
-    let mut row_limit = PAGE_ROW_COUNT;
-    let result = loop {
-        let operations = vec![operation::scan(start, end, row_limit)];
-        match client.read(ReadRequest { operations, lock_timeout_ms: None }).await {
-            Ok(mut response) => break response.results.pop().context("the node's response has no result")?,
-            Err(error) => retries.wait_after(error).await?,
-        }
-        // A shorter page needs fewer keys to be unlocked at the same time.
-        row_limit = row_limit.div_ceil(4);
+/// Does not retry, so that a wrong address is reported at once.
+async fn connect_stores(transfer: &TransferArguments<FleetArguments>) -> Result<Stores<Vec<Client>>> {
+    let fleet = &transfer.connection;
+    let (endpoints, options) = match fleet.is_fleet() {
+        true => (fleet.list_endpoints()?, fleet.build_client_options()?),
+        false => (vec![&fleet.connection.endpoint[..]], fleet.connection.build_client_options()?),
     };
-    let mut lines = Vec::new();
-    for row in &result.rows {
-        let mut object = json!({});
-        insert_json_bytes(&mut object, "key", &row.key);
-        insert_json_bytes(&mut object, "value", &row.value);
-        serde_json::to_writer(&mut lines, &object)?;
-        lines.push(b'\n');
+    let mut stores = Stores::new();
+    for endpoint in endpoints {
+        let response =
+            Client::new(endpoint, options.clone())?.get_store_info(GetStoreInfoRequest::default()).await?;
+        let store_id = response.point.unwrap_or_default().store_id;
+        let options = ClientOptions { expected_store_id: Some(store_id.clone()), ..options.clone() };
+        let clients = (0..transfer.connections).map(|_| Client::new(endpoint, options.clone()));
+        if stores.insert(store_id.clone(), clients.collect::<Result<_, _>>()?).is_some() {
+            let message = format!("--endpoints lists store {} twice", hex::encode(store_id));
+            return Err(ExitStatus::InvalidArgument.with_message(message));
+        }
     }
-    Ok(Page { lines, row_count: result.rows.len() as u64, resume_key: result.resume_key })
+    Ok(stores)
 }
 
 struct Export {
-    clients: Vec<Client>,
-    output: File,
-    progress: Progress,
+    clients: Stores<Vec<Client>>,
+    outputs: Vec<OutputFile>,
     progress_file: ProgressFile,
+    retry_timeout: Duration,
 }
 
 impl Export {
-    fn save_progress(&mut self) -> Result<()> {
-        self.output.sync_data()?;
-        self.progress.point.advance(&self.clients);
-        self.progress_file.save(&self.progress)
+    /// Fails rather than discard rows that another command has exported.
+    fn check_ownership(&self, saved: Option<&Progress>, requested: &Progress) -> Result<()> {
+        let Some(output) = self.outputs.iter().find(|output| output.initial_length > 0) else {
+            return Ok(());
+        };
+        let problem = match saved {
+            None => format!("exists without {:?}", self.progress_file.path),
+            Some(saved) if !saved.stores.keys().eq(self.clients.keys()) => {
+                "belongs to another store or fleet".into()
+            }
+            Some(saved)
+                if (&saved.prefix, saved.is_last_committed)
+                    != (&requested.prefix, requested.is_last_committed) =>
+            {
+                "was started with another --prefix or --last-committed".into()
+            }
+            Some(_) => return Ok(()),
+        };
+        let message = format!("{:?} {problem}; delete it or choose another name", output.partial_path);
+        Err(ExitStatus::InvalidArgument.with_message(message))
     }
 
-    async fn copy_ranges(&mut self, retry_timeout: Duration) -> Result<()> {
+    async fn can_resume(&self, saved: &Progress) -> Result<bool> {
+        let has_rows =
+            |(store, output): (&StoreProgress, &OutputFile)| store.totals.byte_count <= output.initial_length;
+        let row_count = saved.sum_totals().row_count;
+        if row_count == 0
+            || !saved.stores.keys().eq(self.clients.keys())
+            || !saved.stores.values().zip(&self.outputs).all(has_rows)
+        {
+            return Ok(false);
+        }
+        let renewals =
+            saved.stores.iter().filter(|(_, store)| !store.ranges.is_empty()).map(|(store_id, store)| {
+                let client = &self.clients[store_id][0];
+                retry_request(self.retry_timeout, || {
+                    client.run_read(Operation::for_renewal(store.snapshot_id), None)
+                })
+            });
+        match try_join_all(renewals).await {
+            Err(error) if error.get_code() == Some(ErrorCode::SnapshotExpired) => {
+                eprintln!("note: discarding {row_count} rows, and starting again in a new snapshot: {error}");
+                return Ok(false);
+            }
+            result => result?,
+        };
+        eprintln!(
+            "note: resuming the earlier snapshot after {row_count} rows; delete the .partial files to start again"
+        );
+        Ok(true)
+    }
+
+    async fn create_snapshot(&self, progress: &mut Progress) -> Result<()> {
+        let request = CreateSnapshotRequest {
+            store_count: self.clients.len() as u32,
+            timeout_ms: SNAPSHOT_TIMEOUT_MS,
+            exact_prefix: (!progress.is_last_committed).then(|| progress.prefix.clone()),
+        };
+        let (clients, mut retries) =
+            (Vec::from_iter(self.clients.values()), Retries::new(self.retry_timeout));
+        let snapshot_ids = loop {
+            match create_snapshot_ids(request.clone(), |index, request| {
+                clients[index][0].send_request(request)
+            })
+            .await
+            {
+                Ok(snapshot_ids) => break snapshot_ids,
+                Err(error) => retries.wait_after(error).await.context("cannot create a snapshot")?,
+            }
+            tokio::time::sleep(CREATION_RETRY_INTERVAL).await;
+        };
+        for (store_id, snapshot_id) in self.clients.keys().zip(snapshot_ids) {
+            let ranges = [(progress.prefix.clone(), compute_prefix_end(&progress.prefix))].into();
+            let store =
+                StoreProgress { snapshot_id, totals: Totals::default(), ranges, has_undecided_write: false };
+            progress.stores.insert(store_id.clone(), store);
+        }
+        Ok(())
+    }
+
+    /// A store that is not reached releases its part at the timeout.
+    async fn release_snapshot(&self, progress: &Progress) {
+        let releases = progress.stores.iter().filter_map(|(store_id, store)| {
+            let client = self.clients.get(store_id)?[0].with_request_timeout(RELEASE_TIMEOUT);
+            Some(client.release_snapshot(ReleaseSnapshotRequest { snapshot_id: store.snapshot_id }))
+        });
+        join_all(releases).await;
+    }
+
+    fn save_progress(&mut self, progress: &Progress) -> Result<()> {
+        self.outputs.iter().try_for_each(|output| output.file.sync_data())?;
+        self.progress_file.save(progress)
+    }
+
+    async fn copy_ranges(&mut self, progress: &mut Progress) -> Result<()> {
         let style = ProgressStyle::with_template("{spinner} {bytes} {bytes_per_sec}")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-        let mut idle_clients = self.clients.clone();
-        let mut waiting_starts: VecDeque<Vec<u8>> = self.progress.ranges.keys().cloned().collect();
-        let mut reads = JoinSet::new();
-        let mut save_time = Instant::now();
+        let stores = self.clients.values().zip(progress.stores.values());
+        let mut queues = Vec::from_iter(stores.map(|(clients, store)| RangeQueue::new(clients, store)));
+        let (mut reads, mut save_time) = (JoinSet::new(), Instant::now());
         loop {
-            while !idle_clients.is_empty()
-                && let Some(start) = waiting_starts.pop_front()
-            {
-                let (client, end) = (idle_clients.remove(0), self.progress.ranges[&start].clone());
-                reads.spawn(
-                    async move { (read_page(&client, &start, &end, retry_timeout).await, start, client) },
-                );
+            for (store_index, (queue, store)) in queues.iter_mut().zip(progress.stores.values()).enumerate() {
+                while let Some(read) = queue.start_read(store, self.retry_timeout) {
+                    reads.spawn(async move { read.await.map(|page| (store_index, page)) });
+                }
             }
             let Some(result) = reads.join_next().await else { return Ok(()) };
-            let (page, start, client) = result?;
-            let page = page?;
-            idle_clients.push(client);
-            self.output.write_all(&page.lines).context("cannot write the file")?;
-            self.progress.totals.row_count += page.row_count;
-            self.progress.totals.byte_count += page.lines.len() as u64;
-            bar.set_position(self.progress.totals.byte_count);
-
-            let mut end =
-                self.progress.ranges.remove(&start).expect("a range stays until its page is written");
-            if let Some(start) = page.resume_key.filter(|start| end.is_empty() || *start < end) {
-                while waiting_starts.len() + 1 < idle_clients.len()
-                    && let Some(midpoint) = find_midpoint(&start, &end)
-                {
-                    self.progress
-                        .ranges
-                        .insert(midpoint.clone(), std::mem::replace(&mut end, midpoint.clone()));
-                    waiting_starts.push_back(midpoint);
-                }
-                self.progress.ranges.insert(start.clone(), end);
-                waiting_starts.push_front(start);
-            }
+            let (store_index, page) = result??;
+            let OutputFile { file, partial_path, .. } = &mut self.outputs[store_index];
+            file.write_all(&page.lines).with_context(|| format!("cannot write {partial_path:?}"))?;
+            let store = progress.stores.values_mut().nth(store_index).expect("each store has a queue");
+            queues[store_index].finish_read(store, page);
+            bar.set_position(progress.sum_totals().byte_count);
             if save_time.elapsed() >= SAVE_INTERVAL {
-                self.save_progress()?;
+                self.save_progress(progress)?;
                 save_time = Instant::now();
             }
         }
     }
-}
 
-fn check_path_unused(path: &Path) -> Result<()> {
-    if path.symlink_metadata().is_ok() {
-        let message = format!("{path:?} exists; delete it or choose another name");
-        return Err(ExitStatus::InvalidArgument.with_message(message));
+    async fn explain_failure(&self, progress: &Progress, error: anyhow::Error) -> anyhow::Error {
+        let next_step = match error.downcast_ref().and_then(ClientError::get_code) {
+            Some(ErrorCode::SnapshotExpired) => "repeating the command starts again in a new snapshot",
+            Some(ErrorCode::DataCorrupted) => {
+                "starts again once you overwrite or delete each key that `xalog verify` lists as a damaged \
+                 `live_value`, or another member repairs it"
+            }
+            _ => return error.context("the export stopped, and repeating the command resumes it"),
+        };
+        self.release_snapshot(progress).await;
+        error.context(format!("the export stopped, and {next_step}"))
     }
-    Ok(())
 }
 
 #[tokio::main]
-pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
-    let start_time = Instant::now();
-    let refuse = |message: String| Err(ExitStatus::InvalidArgument.with_message(message));
-    check_path_unused(&path)?;
-    let point = transfer.fetch_point().await?;
-    let (partial_path, progress_path) =
-        (append_suffix(&path, ".partial"), append_suffix(&path, ".partial.progress"));
-    let output = File::options().create(true).append(true).open(&partial_path);
-    let output = output.with_context(|| format!("cannot create {partial_path:?}"))?;
-    output.try_lock().with_context(|| format!("another export is writing {partial_path:?}"))?;
-    let metadata = output.metadata()?;
-    if metadata.nlink() > 1 {
-        return refuse(format!("{partial_path:?} has another hard link; replace it by a copy, or delete it"));
+pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments) -> Result<()> {
+    let (start_time, is_fleet) = (Instant::now(), transfer.connection.is_fleet());
+    if !is_fleet {
+        check_path_unused(&path)?;
     }
-    let (progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path, 1)?;
-    let progress = match saved_progress {
-        None if metadata.len() > 0 => {
-            return refuse(format!(
-                "{partial_path:?} exists without {progress_path:?}; delete it or choose another name"
-            ));
-        }
-        Some(progress) if metadata.len() > 0 && progress.point.store_id != point.store_id => {
-            return refuse(format!("{partial_path:?} belongs to another store; delete it to start again"));
-        }
-        Some(progress) if (1..=metadata.len()).contains(&progress.totals.byte_count) => {
-            eprintln!(
-                "note: resuming after {} rows; delete {partial_path:?} to start again",
-                progress.totals.row_count
-            );
-            progress
-        }
-        _ => Progress { point, totals: Totals::default(), ranges: [Default::default()].into() },
+    let clients = connect_stores(&transfer).await?;
+    let (paths, progress_path) = if is_fleet {
+        fs::create_dir_all(&path).with_context(|| format!("cannot create {path:?}"))?;
+        (
+            clients.keys().map(|store_id| get_store_path(&path, store_id)).collect(),
+            path.join("export.progress"),
+        )
+    } else {
+        (vec![path.clone()], append_suffix(&path, ".partial.progress"))
     };
-    output.set_len(progress.totals.byte_count)?;
-
-    let resumed = progress.totals;
-    let clients = transfer.create_clients(
-        transfer.connection.build_client_options()?,
-        &vec![progress.point.clone(); transfer.connections.into()],
-    )?;
-    let mut export = Export { clients, output, progress, progress_file };
-    export.save_progress()?;
-    let result = export.copy_ranges(transfer.retry_timeout).await;
-    result.and(export.save_progress()).map_err(|error| {
-        let next_step = describe_next_step(&error, &partial_path);
-        error.context(format!("the export stopped, and {next_step}"))
-    })?;
-    check_path_unused(&path)?;
-    fs::rename(&partial_path, &path).with_context(|| format!("cannot rename {partial_path:?}"))?;
-    OsFileSystem.sync_directory(&get_parent_directory(&path)?)?;
-    // Progress that a crash leaves here is ignored, because its partial file is gone.
-    export.progress_file.delete()?;
-    print_summary("exported", resumed, export.progress.totals, start_time, transfer.json)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn midpoint_lies_strictly_inside_its_range() {
-        assert_eq!(find_midpoint(b"", b""), Some(vec![0x80]));
-        assert_eq!(find_midpoint(b"a", b"b"), Some(b"a\x80".into()));
-        assert_eq!(find_midpoint(b"\xff", b""), Some(b"\xff\x80".into()));
-        assert_eq!(find_midpoint(b"\xfe\xff", b"\xff\x01"), Some(b"\xff\0\0".into()));
-        assert_eq!(find_midpoint(b"a", b"a\0"), None);
-        assert_eq!(find_midpoint(&[7; 300], &[7; 301]), None);
+    let (progress_file, saved_progress) =
+        ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
+    if is_fleet {
+        let is_complete = |saved: &&Progress| saved.stores.values().all(|store| store.ranges.is_empty());
+        for (store_id, store) in saved_progress.iter().filter(is_complete).flat_map(|saved| &saved.stores) {
+            withdraw_file(&get_store_path(&path, store_id), store.totals.byte_count)?;
+        }
+        check_directory_unused(&path)?;
     }
+    let outputs = paths.iter().map(|path| OutputFile::open(path)).collect::<Result<_>>()?;
+    let mut export = Export { clients, outputs, progress_file, retry_timeout: transfer.retry_timeout };
+
+    let prefix = prefix.unwrap_or_default().into_vec();
+    let mut progress = Progress { prefix, is_last_committed: last_committed, stores: Stores::new() };
+    export.check_ownership(saved_progress.as_ref(), &progress)?;
+    match saved_progress {
+        Some(saved) if export.can_resume(&saved).await? => progress = saved,
+        saved => {
+            join_all(saved.iter().map(|saved| export.release_snapshot(saved))).await;
+            export.create_snapshot(&mut progress).await?;
+        }
+    }
+    for (output, store) in export.outputs.iter().zip(progress.stores.values()) {
+        output.file.set_len(store.totals.byte_count)?;
+    }
+    let resumed = progress.sum_totals();
+    export.save_progress(&progress)?;
+    let result = export.copy_ranges(&mut progress).await;
+    if let Err(error) = result.and(export.save_progress(&progress)) {
+        return Err(export.explain_failure(&progress, error).await);
+    }
+    export.release_snapshot(&progress).await;
+    paths.iter().try_for_each(|path| publish_file(path))?;
+    export.progress_file.delete()?;
+    for (path, _) in paths.iter().zip(progress.stores.values()).filter(|(_, store)| store.has_undecided_write)
+    {
+        eprintln!(
+            "warning: {path:?} lacks the writes of a branch in doubt, whose commit may be acknowledged already"
+        );
+    }
+    print_summary("exported", resumed, progress.sum_totals(), start_time, transfer.json)
 }

@@ -32,7 +32,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
-struct TransferArguments {
+struct TransferArguments<C: Args = ConnectionArguments> {
     /// Connections to the node, each with one request in flight
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
     connections: u8,
@@ -43,7 +43,7 @@ struct TransferArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    connection: C,
 }
 
 impl TransferArguments {

@@ -1,0 +1,118 @@
+//! An export is one snapshot, of a store or of a fleet.
+
+use xalog_client::{Branch, Client};
+use xalog_proto::{COORDINATOR_FORMAT_ID, StoreKey, Voter, Xid, encode_marked_context};
+
+use super::*;
+
+/// A snapshot's reads wait for this one-sync transaction, so it stops an export at `key`.
+async fn prepare_blocker(client: &Client, key: &str) -> Branch {
+    let point = client.get_store_info(Default::default()).await.unwrap().point.unwrap();
+    let store = StoreKey::from_store_id(point.store_id[..].try_into().unwrap());
+    let voter = Voter { store, incarnation: point.incarnation, synced_position: point.synced_position };
+    let mut branch = Branch::new(client, Xid { format_id: COORDINATOR_FORMAT_ID, ..create_xid("blocker") });
+    branch
+        .execute_and_prepare(vec![operation::put(key, "new")], encode_marked_context([voter].into_iter()))
+        .await
+        .unwrap();
+    branch
+}
+
+fn format_row(key: &str, value: &str) -> String {
+    json!({ "key": key, "value": value }).to_string()
+}
+
+fn read_rows(path: impl AsRef<Path>) -> Vec<String> {
+    sort_lines(&fs::read_to_string(path).unwrap())
+}
+
+/// Returns the blocker, the output path, and the sorted rows of the export's snapshot.
+async fn start_blocked_export(node: &TestNode) -> (Branch, String, Vec<String>) {
+    let (text, mut expected_rows) = generate_rows();
+    node.run_command(&["import", &write_input(node, text)]).assert_success();
+    let blocker = prepare_blocker(&node.create_client(), "row/015000x").await;
+    expected_rows.insert(15_001, format_row("row/015000x", "new"));
+    let output = get_path(node, "output.jsonl");
+    node.run_command(&["export", &output, "--retry-timeout=0s"]).assert_failure(5, ":blocker:");
+    for key in ["row/000000", "row/015001"] {
+        try_put(&node.create_client(), key, "later").await.unwrap();
+    }
+    (blocker, output, expected_rows)
+}
+
+#[tokio::test]
+async fn export_waits_at_a_key_in_doubt_and_resumes_its_snapshot_after_a_kill() {
+    let node = TestNode::start();
+    let (blocker, output, expected_rows) = start_blocked_export(&node).await;
+    node.run_command(&["export", &output, "--prefix=row/01"]).assert_failure(2, "another --prefix");
+    let mut child = spawn_command(&node, &["export", &output]);
+    wait_for_retry(&mut child);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(!Path::new(&output).exists());
+    let partial_path = format!("{output}.partial");
+    fs::write(&partial_path, fs::read_to_string(&partial_path).unwrap() + "{\"key\":\"torn").unwrap();
+
+    let mut child = spawn_command(&node, &["export", &output, "--connections", "3"]);
+    wait_for_retry(&mut child);
+    blocker.commit().await.unwrap();
+    let summary = CommandResult::from(child.wait_with_output().unwrap()).parse_json();
+    assert!(summary["resumed_row_count"].as_u64().unwrap() > 0);
+    assert!(read_rows(&output) == expected_rows);
+    assert_eq!(node.run_command(&["status", "--json"]).parse_json()[0]["snapshots"], 0);
+}
+
+#[tokio::test]
+async fn export_starts_again_after_a_restart_has_ended_its_snapshot() {
+    let mut node = TestNode::start();
+    let (blocker, output, _) = start_blocked_export(&node).await;
+    let mut child = spawn_command(&node, &["export", &output]);
+    wait_for_retry(&mut child);
+    let request = xalog_proto::CommitRequest { xid: Some(blocker.get_xid().clone()), ..Default::default() };
+    node.crash_and_restart().commit(request).await.unwrap();
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(5, "SNAPSHOT_EXPIRED");
+
+    let result = node.run_command(&["export", &output, "--json"]);
+    assert!(result.stderr.contains("starting again in a new snapshot"), "{result:?}");
+    assert_eq!(result.parse_json()["resumed_row_count"], 0);
+    assert!(read_rows(&output) == scan_rows(&node));
+}
+
+#[tokio::test]
+async fn fleet_export_has_whole_transactions_and_omits_an_undecided_one_only_on_request() {
+    let nodes = [TestNode::start(), TestNode::start()];
+    for client in nodes.each_ref().map(TestNode::create_client) {
+        prepare_branch(&client, "half", vec![operation::put("invoice/1", "")]).await;
+        prepare_branch(&client, "stalled", vec![operation::put("shipment/1", "")]).await;
+    }
+    nodes[0].create_client().commit(create_commit("half")).await.unwrap();
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint()).join(",");
+    let run_export =
+        |name, flag| run_xalog(&["export", "--endpoints", &endpoints, flag, &get_path(&nodes[0], name)]);
+
+    run_export("all", "--retry-timeout=0s").assert_failure(5, "1:stalled:");
+    let result = run_export("all", "--last-committed");
+    assert_eq!(result.stderr.matches("lacks the writes of a branch in doubt").count(), 2, "{result:?}");
+    result.assert_success();
+    run_export("invoices", "--prefix=invoice/").assert_success();
+    run_export("invoices", "--prefix=invoice/").assert_failure(2, ".jsonl\" exists");
+    for directory in ["all", "invoices"].map(|name| get_path(&nodes[0], name)) {
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+        for store_id in nodes.iter().map(|node| node.process.read_store_id().unwrap()) {
+            assert_eq!(read_rows(format!("{directory}/{store_id}.jsonl")), [format_row("invoice/1", "")]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn get_and_scan_print_the_last_committed_rows_with_a_warning() {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "key", "old").await.unwrap();
+    prepare_branch(&node.create_client(), "stalled", vec![operation::put("key", "new")]).await;
+    for subcommand in ["get", "scan"] {
+        let result =
+            node.run_command(&[subcommand, "key", "--last-committed", "--lock-timeout=0s", "--json"]);
+        assert!(result.stderr.contains("undecided write"), "{result:?}");
+        assert_eq!(result.parse_json(), json!({ "key": "key", "value": "old", "has_undecided_write": true }));
+    }
+}

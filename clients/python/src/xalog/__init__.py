@@ -9,12 +9,14 @@ from xalog._errors import (
     HeuristicError,
     LockConflictError,
     OutcomeUnknownError,
+    SnapshotExpiredError,
     StaleStoreError,
     UnavailableError,
     UndeliveredDecisionError,
     XalogError,
 )
 from xalog._retry import run_with_retries
+from xalog._snapshot import FleetSnapshot, Snapshot
 from xalog._transport import TlsFiles
 from xalog._xid import BranchState, Xid
 
@@ -25,6 +27,7 @@ __all__ = [
     "Client",
     "ConditionFailedError",
     "ErrorCode",
+    "FleetSnapshot",
     "HeuristicBranch",
     "HeuristicError",
     "InDoubtBranch",
@@ -32,6 +35,8 @@ __all__ = [
     "LockConflictError",
     "OutcomeUnknownError",
     "RecoveryList",
+    "Snapshot",
+    "SnapshotExpiredError",
     "StaleStoreError",
     "TlsFiles",
     "Transaction",

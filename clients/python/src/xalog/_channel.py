@@ -50,7 +50,7 @@ class Channel:
         if store_id is not None and not re.fullmatch("[0-9A-Fa-f]{32}", store_id.strip()):
             raise ValueError(f"store_id {store_id!r} is not 32 hexadecimal digits")
         convert_timeout("request_timeout", request_timeout)
-        self._request_timeout = request_timeout
+        self.request_timeout = request_timeout
         self.lock_timeout_ms = convert_timeout("lock_timeout", lock_timeout, minimum_milliseconds=0)
         self._connection = Connection(endpoint, ChannelFactory(tls), bytes.fromhex(store_id or ""))
         # The connection's threads would otherwise outlive a client that was never closed.
@@ -72,7 +72,7 @@ class Channel:
         """Returns the request's error, which the caller can then tell from a signal handler's exception."""
         name = _FIELD_NAMES[request.DESCRIPTOR.name]
         lock_timeout = self.lock_timeout_ms / 1000 if name in ("execute", "read") else 0
-        response = self._connection.run_request(_wrap_request(request), self._request_timeout + lock_timeout)
+        response = self._connection.run_request(_wrap_request(request), self.request_timeout + lock_timeout)
         if not response.HasField(name):
             return decode_error(response.error, self._endpoint)
         return cast(_Response, getattr(response, name))
@@ -90,7 +90,7 @@ class Channel:
 
     def call_with_retries(self, request: Message, response_class: type[_Response]) -> _Response:
         """Resends an idempotent request until the request timeout has passed."""
-        deadline = time.monotonic() + self._request_timeout
+        deadline = time.monotonic() + self.request_timeout
         while True:
             try:
                 return self.call(request, response_class)

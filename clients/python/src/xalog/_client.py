@@ -16,6 +16,7 @@ from xalog._channel import Channel
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._reader import Reader, check_bytes
 from xalog._retry import current_retry_state, record_commit
+from xalog._snapshot import DEFAULT_TIMEOUT, FleetSnapshot, Snapshot
 from xalog._transport import TlsFiles
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
@@ -96,6 +97,10 @@ class Client(Reader):
         build_scan = partial(proto.Scan, last_committed=True)
         for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
             yield LastCommitted([(row.key, row.value) for row in page.rows], page.has_undecided_write)
+
+    def create_snapshot(self, *, timeout: float = DEFAULT_TIMEOUT) -> Snapshot:
+        """Creates a snapshot of this store alone, which expires when it has not been read for timeout."""
+        return FleetSnapshot([self], timeout=timeout)[self]
 
     def begin_transaction(self, *, timeout: float = 60.0) -> Transaction:
         """Begins a transaction on this node alone."""

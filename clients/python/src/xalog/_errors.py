@@ -29,6 +29,7 @@ class ErrorCode(enum.Enum):
     STALE_STORE = proto.ERROR_CODE_STALE_STORE
     DATA_CORRUPTED = proto.ERROR_CODE_DATA_CORRUPTED
     PERMISSION_DENIED = proto.ERROR_CODE_PERMISSION_DENIED
+    SNAPSHOT_EXPIRED = proto.ERROR_CODE_SNAPSHOT_EXPIRED
     UNAVAILABLE = proto.ERROR_CODE_UNAVAILABLE
 
     @classmethod
@@ -75,6 +76,10 @@ class HeuristicError(AlreadyDecidedError):
     """An operator decided the branch as `state`, which may or may not match the caller's decision."""
 
 
+class SnapshotExpiredError(XalogError):
+    """The store no longer has the snapshot. Create a new one, and repeat all of its reads."""
+
+
 class StaleStoreError(XalogError):
     """The node has another store than expected, or an old copy of it."""
 
@@ -95,6 +100,7 @@ _ERROR_CLASSES: dict[ErrorCode, type[XalogError]] = {
     ErrorCode.LOCK_CONFLICT: LockConflictError,
     ErrorCode.CONDITION_FAILED: ConditionFailedError,
     ErrorCode.ALREADY_DECIDED: AlreadyDecidedError,
+    ErrorCode.SNAPSHOT_EXPIRED: SnapshotExpiredError,
     ErrorCode.STALE_STORE: StaleStoreError,
     ErrorCode.UNAVAILABLE: UnavailableError,
 }

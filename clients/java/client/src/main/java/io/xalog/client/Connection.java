@@ -3,7 +3,6 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.xalog.v1.Error;
-import io.xalog.v1.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -116,7 +115,10 @@ final class Connection {
 
     XalogException convertError(Error error, boolean wasSent, Throwable cause) {
         Error located = error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
-        return error.getCode() == ErrorCode.ERROR_CODE_CONDITION_FAILED ? new ConditionFailedException(located)
-                : new XalogException(located, wasSent, cause);
+        return switch (error.getCode()) {
+            case ERROR_CODE_CONDITION_FAILED -> new ConditionFailedException(located);
+            case ERROR_CODE_SNAPSHOT_EXPIRED -> new SnapshotExpiredException(located);
+            default -> new XalogException(located, wasSent, cause);
+        };
     }
 }

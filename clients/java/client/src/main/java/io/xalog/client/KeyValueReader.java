@@ -3,12 +3,17 @@ package io.xalog.client;
 import io.xalog.v1.KeyValue;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Reads of an ordered key-value store. Every method throws {@link XalogException} if the request fails. */
-public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient {
+public abstract sealed class KeyValueReader permits KeyValueSession, UnlockedReader, XalogClient {
     /** One result of a scan. */
     public record Row(byte[] key, byte[] value) {
     }
@@ -30,21 +35,36 @@ public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient
 
     /** Returns the first {@code limit} rows in [startKey, endKey), or all of them if limit is 0. */
     public final List<Row> scan(byte[] startKey, byte[] endKey, int limit, ScanOption... options) {
-        List<Row> rows = new ArrayList<>();
-        OperationResult page = executeOne(() -> Operations.scan(startKey, endKey, limit, options));
-        while (true) {
-            for (KeyValue row : page.getRowsList()) {
-                rows.add(new Row(row.getKey().toByteArray(), row.getValue().toByteArray()));
+        return streamRows(startKey, endKey, limit, options).collect(Collectors.toList());
+    }
+
+    /** Requests each page when the stream reaches it. */
+    final Stream<Row> streamRows(byte[] startKey, byte[] endKey, int limit, ScanOption... options) {
+        Spliterator<Row> rows = new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
+            private OperationResult page = executeOne(() -> Operations.scan(startKey, endKey, limit, options));
+            private int rowIndex;
+            private int remainingCount = limit;
+
+            @Override
+            public boolean tryAdvance(Consumer<? super Row> action) {
+                while (rowIndex == page.getRowsCount()) {
+                    if (!page.hasResumeKey() || limit != 0 && remainingCount == rowIndex) {
+                        return false;
+                    }
+                    int nextLimit = limit == 0 ? 0 : remainingCount - rowIndex;
+                    byte[] resumeKey = page.getResumeKey().toByteArray();
+                    page = executeOne(() -> List.of(options).contains(ScanOption.REVERSE)
+                            ? Operations.scan(startKey, resumeKey, nextLimit, options)
+                            : Operations.scan(resumeKey, endKey, nextLimit, options));
+                    remainingCount = nextLimit;
+                    rowIndex = 0;
+                }
+                KeyValue row = page.getRows(rowIndex++);
+                action.accept(new Row(row.getKey().toByteArray(), row.getValue().toByteArray()));
+                return true;
             }
-            int remainingCount = limit == 0 ? 0 : limit - rows.size();
-            if (!page.hasResumeKey() || limit != 0 && remainingCount == 0) {
-                return rows;
-            }
-            byte[] resumeKey = page.getResumeKey().toByteArray();
-            page = executeOne(() -> List.of(options).contains(ScanOption.REVERSE)
-                    ? Operations.scan(startKey, resumeKey, remainingCount, options)
-                    : Operations.scan(resumeKey, endKey, remainingCount, options));
-        }
+        };
+        return StreamSupport.stream(rows, false);
     }
 
     /** Runs {@link Operations} in order, in one round trip, and returns one result for each. */

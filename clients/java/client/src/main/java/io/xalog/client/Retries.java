@@ -73,7 +73,7 @@ public final class Retries {
     }
 
     /** Returns false at once if the sleep would end after the deadline, or the thread is interrupted. */
-    private static boolean sleepUntil(long wakeNanos, long deadlineNanos) {
+    static boolean sleepUntil(long wakeNanos, long deadlineNanos) {
         while (wakeNanos - deadlineNanos < 0 && !Thread.currentThread().isInterrupted()) {
             long nowNanos = System.nanoTime();
             if (nowNanos - wakeNanos >= 0) {

@@ -19,7 +19,7 @@ import javax.transaction.xa.Xid;
  * connection, which opens on first use and again after a failure.
  *
  * <p>Its own reads see committed data, outside any transaction. A scan that takes several requests is not one
- * snapshot; use a transaction for that.
+ * snapshot; use {@link #createSnapshot} for that.
  */
 public final class XalogClient extends KeyValueReader implements AutoCloseable {
     /** "XLOC" in ASCII. */
@@ -54,6 +54,24 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     public XalogSession createSession() {
         XalogXaResource resource = new XalogXaResource(this, null);
         return new XalogSession(resource, resource::getCurrentBranch);
+    }
+
+    /** Like {@link #getCommitted}, but after the lock timeout it flags its result instead of failing. */
+    public LastCommitted<byte[]> getLastCommitted(byte[] key) {
+        UnlockedReader reader = new UnlockedReader(this, UnlockedReader.NO_SNAPSHOT);
+        return new LastCommitted<>(reader.get(key), reader.isFlagged());
+    }
+
+    /** A scan that reads each key as {@link #getLastCommitted} does. */
+    public LastCommitted<List<Row>> scanLastCommitted(
+            byte[] startKey, byte[] endKey, int limit, ScanOption... options) {
+        UnlockedReader reader = new UnlockedReader(this, UnlockedReader.NO_SNAPSHOT);
+        return new LastCommitted<>(reader.scan(startKey, endKey, limit, options), reader.isFlagged());
+    }
+
+    /** Creates a snapshot of this store alone; see {@link FleetSnapshot}. */
+    public XalogSnapshot createSnapshot() {
+        return FleetSnapshot.create(List.of(this)).getSnapshot(this);
     }
 
     /** Begins a transaction on this node alone. Makes no request. */

@@ -18,7 +18,7 @@ use xalog_log::{IDENTITY_FILE_NAME, LogTip, StoreId};
 use xalog_platform::Environment;
 use xalog_replication::{
     LEASE_DURATION,
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     fail, open_in_role,
     protocol::{Link, Request, Transport},
     replica::Replica,
@@ -214,7 +214,7 @@ impl<'a> StoreBackup<'a> {
                 let _ = timeout(self.response_timeout, self.node.call(request)).await;
             }
             if let Some(file) = damaged_files.into_iter().find(|file| file.get_segment().is_some()) {
-                return Err(MirrorError::DamagedFile(file.name));
+                return Err(ReplicationError::DamagedFile(file.name));
             }
             accept_missing_index()?;
             remove_index(replica, &mut snapshot).await?;

@@ -11,7 +11,7 @@ use xalog_log::{Cut, Incarnation, Log, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
 use xalog_replication::{
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     fail,
     protocol::run_blocking,
     replica::Replica,
@@ -53,9 +53,9 @@ async fn list_damaged_segments(environment: &Environment, data_directory: &Path)
 
 async fn send_request(engine: &Engine, request: Request) -> Result<Response> {
     match engine.handle_durably(request, &"restore".into()).await {
-        Ok(Response::Error(error)) => Err(MirrorError::Refused(error.message)),
+        Ok(Response::Error(error)) => Err(ReplicationError::Refused(error.message)),
         Err(Failure::Storage(error)) => Err(error.into()),
-        result => result.map_err(|failure| MirrorError::Incomplete(failure.to_string())),
+        result => result.map_err(|failure| ReplicationError::Incomplete(failure.to_string())),
     }
 }
 
@@ -105,7 +105,7 @@ async fn decide_branches(
     let result = tokio::select! {
         biased;
         result = apply_decisions(&engine, decisions) => result,
-        () = wait_until_blocked_by_space(engine.get_log()) => Err(MirrorError::Refused(format!(
+        () = wait_until_blocked_by_space(engine.get_log()) => Err(ReplicationError::Refused(format!(
             "the volume of {data_directory:?} has no space for the log's next segment; free some space, and run \
              `xalog restore` again"
         ))),

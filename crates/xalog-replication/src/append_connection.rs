@@ -1,4 +1,4 @@
-//! The connection that carries a node's appends: length-prefixed frames over TCP or TLS, on the port
+//! The connection that carries a leader's appends: length-prefixed frames over TCP or TLS, on the port
 //! of the follower's gRPC service.
 //!
 //! An HTTP/2 connection belongs to one task, so every batch would have to wake its thread. Here the
@@ -35,7 +35,7 @@ use xalog_client::ClientOptions;
 use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Role, Socket, TlsContext, accept_handshake, connect_handshake};
 
 use crate::{
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     grpc::{
         ELECTION_RUNTIME, Frame, HOST_CACHE, LOG_RUNTIME, MAX_CONTROL_SIZE, MAX_MESSAGE_SIZE, decode_call,
         decode_reply, encode_call, encode_reply,
@@ -51,7 +51,7 @@ pub enum ConnectionKind {
 }
 
 impl ConnectionKind {
-    /// The node sends it before any TLS handshake, and the follower after it. Neither HTTP/2 nor TLS starts
+    /// The leader sends it before any TLS handshake, and the follower after it. Neither HTTP/2 nor TLS starts
     /// with its first byte.
     fn get_preface(self) -> &'static [u8; 16] {
         match self {
@@ -138,13 +138,13 @@ async fn connect_socket(
     let mut socket = connect_handshake(socket, address, tls.as_ref()).await?;
     read_preface(kind, &mut socket).await.map_err(|error| {
         io::Error::other(format!(
-            "{error}; does the follower run an earlier version, or the node's certificate lack OU=xalog-peer?"
+            "{error}; does that member run an earlier version, or this one's certificate lack OU=xalog-peer?"
         ))
     })?;
     Ok(socket)
 }
 
-/// The node's end, which the senders of calls share with the task that reads the replies.
+/// The leader's end, which the senders of calls share with the task that reads the replies.
 struct SharedConnection {
     frames: Frames,
     /// That task's. It sends what the socket did not take at once.
@@ -180,8 +180,8 @@ impl SharedConnection {
     }
 }
 
-fn convert_error(error: io::Error) -> MirrorError {
-    MirrorError::Unreachable(format!("the connection failed: {error}"))
+fn convert_error(error: io::Error) -> ReplicationError {
+    ReplicationError::Unreachable(format!("the connection failed: {error}"))
 }
 
 pub(crate) async fn open_stream(

@@ -13,7 +13,7 @@ pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
         Request::Control(_) | Request::HoldCommits { .. } | Request::CheckTable { .. } | Request::TakeCut => {
             &[Role::Operator]
         }
-        // Both a backup and a node that catches up read a snapshot.
+        // Both a backup and the winner of an election copy a store's files.
         Request::OpenSnapshot | Request::ReadFile { .. } | Request::CloseSnapshot => {
             &[Role::Operator, Role::Peer]
         }

@@ -3,11 +3,11 @@ use xalog_engine::StoreError;
 use xalog_log::LogError;
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
-pub enum MirrorError {
+pub enum ReplicationError {
     /// The request may or may not have taken effect.
     #[error("{0}")]
     Unreachable(String),
-    /// A node with a later epoch has taken over.
+    /// A leader with a later epoch has taken over.
     #[error("{0}")]
     Superseded(String),
     /// The request is invalid, or the state of its receiver does not permit it.
@@ -34,13 +34,13 @@ pub enum MirrorError {
     Store(#[from] StoreError),
 }
 
-impl From<LogError> for MirrorError {
+impl From<LogError> for ReplicationError {
     fn from(error: LogError) -> Self {
         Self::Store(error.into())
     }
 }
 
-impl MirrorError {
+impl ReplicationError {
     /// See [`LogError::is_resource_exhausted`].
     pub fn is_resource_exhausted(&self) -> bool {
         matches!(self, Self::Store(StoreError::Log(error)) if error.is_resource_exhausted())
@@ -54,13 +54,13 @@ impl MirrorError {
     }
 }
 
-pub type Result<T, E = MirrorError> = std::result::Result<T, E>;
+pub type Result<T, E = ReplicationError> = std::result::Result<T, E>;
 
-/// Returns early with a formatted [`MirrorError`] of the given variant.
+/// Returns early with a formatted [`ReplicationError`] of the given variant.
 #[macro_export]
 macro_rules! fail {
     ($variant:ident, $($message:tt)*) => {
-        return Err($crate::error::MirrorError::$variant(format!($($message)*)))
+        return Err($crate::error::ReplicationError::$variant(format!($($message)*)))
     };
 }
 

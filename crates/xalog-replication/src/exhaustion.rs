@@ -53,7 +53,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{error::MirrorError, replica::Replica};
+    use crate::{error::ReplicationError, replica::Replica};
 
     #[tokio::test(start_paused = true)]
     async fn a_lack_of_memory_delays_the_check_of_a_segment_and_is_not_damage() {
@@ -87,7 +87,7 @@ mod tests {
                 disk.schedule_fault(Fault { effect, ..Fault::fail_next(IoKind::Read, "/log/") })
             });
             let error = replica.files.read_chunk(&segment.to_string(), 0, 100).unwrap_err();
-            assert_eq!(matches!(error, MirrorError::DamagedFile(_)), is_damage, "{error}");
+            assert_eq!(matches!(error, ReplicationError::DamagedFile(_)), is_damage, "{error}");
             disk.cancel_faults();
         }
         assert_eq!(check_with_faults(FaultEffect::Error, 4).await, (true, Duration::ZERO, true));

@@ -14,7 +14,7 @@ use xalog_platform::Environment;
 
 use crate::{
     control::{LogReport, RecordId, StoredState},
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
     protocol::{Call, ReplicaStatus, Reply, Request, Response, run_blocking},
@@ -55,7 +55,7 @@ pub struct Follower {
     pub replica: Arc<Replica>,
     /// Read-locked during every request, so none of an old epoch takes effect after a promise.
     promise: RwLock<Promise>,
-    failure: SetOnce<MirrorError>,
+    failure: SetOnce<ReplicationError>,
     space_guard: SpaceGuard,
     process_id: u64,
     /// See [`LogReport::lost_record`].
@@ -71,7 +71,7 @@ impl Follower {
         process_id: u64,
         damage: Option<LogError>,
     ) -> Result<Arc<Self>> {
-        let reserve = FollowerReserve::new(environment, data_directory, true);
+        let reserve = FollowerReserve::new(environment, data_directory);
         let replica = Replica::create(&reserve.environment, data_directory)?;
         damage.into_iter().for_each(|error| replica.report_damage(error));
         let mut lost_record = None;
@@ -109,7 +109,7 @@ impl Follower {
         self.check_failure()?;
         let state = ReplicaState { role: Role::Member, stored };
         let result = state.write(&files.environment, &files.data_directory);
-        result.map_err(MirrorError::from).inspect_err(|error| self.record_failure(error))?;
+        result.map_err(ReplicationError::from).inspect_err(|error| self.record_failure(error))?;
         *promise = Promise::new(&state.stored);
         // Any adoption has ended.
         self.replica.staging.repairs_received_segments.store(false, Ordering::Relaxed);
@@ -146,7 +146,7 @@ impl Follower {
 
     /// Looks for damage in the background. Returns after a failed write or sync, which is never
     /// retried: the process must exit.
-    pub async fn run_until_failure(&self) -> MirrorError {
+    pub async fn run_until_failure(&self) -> ReplicationError {
         let environment = &self.replica.files.environment;
         let list_segments = || async {
             loop {
@@ -181,8 +181,8 @@ impl Follower {
     }
 
     /// Must be called before the lock on the promise is released, so that no request follows a failure.
-    fn record_failure(&self, error: &MirrorError) {
-        if let MirrorError::Store(StoreError::Log(cause @ LogError::Io { action, .. })) = error
+    fn record_failure(&self, error: &ReplicationError) {
+        if let ReplicationError::Store(StoreError::Log(cause @ LogError::Io { action, .. })) = error
             && !cause.is_storage_full()
             && !matches!(action, IoAction::Open | IoAction::Read)
         {
@@ -224,7 +224,7 @@ impl Follower {
             }
             // A transport reconnects by itself.
             Request::Install { process_id: Some(id), .. } if *id != self.process_id => {
-                return Err(MirrorError::HandshakeNeeded);
+                return Err(ReplicationError::HandshakeNeeded);
             }
             Request::Install { snapshot, .. } => check_discarded_tail(&self.replica, snapshot)?,
             Request::ReserveSpace(reserve) => {

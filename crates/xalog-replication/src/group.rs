@@ -27,7 +27,7 @@ use xalog_platform::Environment;
 use crate::{
     condition::Watched,
     control::{Action, CommandError, Config, Event, Heartbeat, Machine, MemberReport, ReplicationPlan},
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     follower::Follower,
     merged_calls::answer_merged_calls,
     open_store::OpenStore,
@@ -73,7 +73,7 @@ pub struct GroupMember {
     /// Those for whose damage this process has transferred its leadership.
     unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
     vm_generation: Option<VmGeneration>,
-    failure: SetOnce<MirrorError>,
+    failure: SetOnce<ReplicationError>,
 }
 
 impl GroupMember {
@@ -143,10 +143,10 @@ impl GroupMember {
                     self.transport.spawn(Box::pin(self.clone().transfer_unless_busy(address, reason)))
                 }
                 Action::RejectCommand(CommandError::Refused(reason)) => {
-                    result = Err(MirrorError::Refused(reason))
+                    result = Err(ReplicationError::Refused(reason))
                 }
                 Action::RejectCommand(CommandError::Unavailable(reason)) => {
-                    result = Err(MirrorError::Unreachable(reason))
+                    result = Err(ReplicationError::Unreachable(reason))
                 }
             }
         }
@@ -200,14 +200,14 @@ impl GroupMember {
             return Ok(());
         }
         const REASON: &str = "its virtual machine was restored from a snapshot";
-        let error = MirrorError::Unreachable(format!("the member must restart, because {REASON}"));
+        let error = ReplicationError::Unreachable(format!("the member must restart, because {REASON}"));
         let _ = self.failure.set(error.clone());
         self.report_event(Event::StepDown { reason: REASON, successor_id: None });
         Err(error)
     }
 
     /// The process must exit when this returns.
-    pub async fn wait_for_failure(&self) -> MirrorError {
+    pub async fn wait_for_failure(&self) -> ReplicationError {
         self.failure.wait().await.clone()
     }
 
@@ -252,7 +252,7 @@ impl Peer for MemberPeer {
         let member = self.0.clone();
         Box::pin(async move {
             let reply = member.handle_call(call).await;
-            member.check_vm_generation().and(reply.map_err(MirrorError::into_remote))
+            member.check_vm_generation().and(reply.map_err(ReplicationError::into_remote))
         })
     }
 

@@ -34,7 +34,7 @@ use self::generated::{
 use crate::{
     append_connection::{self, ConnectionKind, ElectionPeer},
     authorization::{authorize_request, get_permitted_roles},
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     protocol::{
         Call, CallSender, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport,
     },
@@ -53,7 +53,7 @@ pub const CALL_PATH: &str = "/xalog.replication.v1.Replication/Call";
 const VERSION_ADVICE: &str =
     "the members of a group and the commands that manage or copy them must run the same release";
 
-/// On a node, the sessions and their connections share this thread, so a confirmation never queues
+/// On a leader, the sessions and their connections share this thread, so a confirmation never queues
 /// behind requests. On a follower, it reads, syncs and confirms the appends.
 pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
@@ -143,15 +143,15 @@ pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status>
 
 pub(crate) fn encode_reply(reply: Reply) -> Frame {
     let empty_reply = ControlReply::default();
-    match reply.map_err(MirrorError::into_remote) {
+    match reply.map_err(ReplicationError::into_remote) {
         Ok((Response::Control(response), _)) => {
             encode_control(ControlReply { response: Some(response), ..empty_reply })
         }
         Ok((response, data)) => encode_frame(&Result::<_>::Ok(response), data),
-        Err(MirrorError::Refused(reason)) => {
+        Err(ReplicationError::Refused(reason)) => {
             encode_control(ControlReply { refusal: Some(reason), ..empty_reply })
         }
-        Err(MirrorError::Unreachable(reason)) => {
+        Err(ReplicationError::Unreachable(reason)) => {
             encode_control(ControlReply { unavailability: Some(reason), ..empty_reply })
         }
         Err(error) => encode_frame(&Result::<Response>::Err(error), Bytes::new()),
@@ -159,8 +159,8 @@ pub(crate) fn encode_reply(reply: Reply) -> Frame {
 }
 
 /// As a `LogError`, it would count as corruption of this process's store, and end the process for good.
-fn describe_undecodable_reply(error: impl std::fmt::Display) -> MirrorError {
-    MirrorError::Unreachable(format!("undecodable reply: {error}"))
+fn describe_undecodable_reply(error: impl std::fmt::Display) -> ReplicationError {
+    ReplicationError::Unreachable(format!("undecodable reply: {error}"))
 }
 
 pub(crate) fn decode_reply(frame: Frame) -> Reply {
@@ -172,8 +172,8 @@ pub(crate) fn decode_reply(frame: Frame) -> Reply {
     }
     match ControlReply::decode(frame.control).map_err(describe_undecodable_reply)? {
         ControlReply { response: Some(response), .. } => Ok((Response::Control(response), Bytes::new())),
-        ControlReply { refusal: Some(reason), .. } => Err(MirrorError::Refused(reason)),
-        ControlReply { unavailability: Some(reason), .. } => Err(MirrorError::Unreachable(reason)),
+        ControlReply { refusal: Some(reason), .. } => Err(ReplicationError::Refused(reason)),
+        ControlReply { unavailability: Some(reason), .. } => Err(ReplicationError::Unreachable(reason)),
         _ => Err(describe_undecodable_reply("the response is unknown")),
     }
 }
@@ -187,7 +187,7 @@ pub(crate) static HOST_CACHE: LazyLock<HostCache> = LazyLock::new(HostCache::def
 impl GrpcTransport {
     fn connect_on(&self, runtime: &Runtime, address: &str) -> Result<Arc<dyn Peer>> {
         let endpoint =
-            self.0.build_transport(address).map_err(|error| MirrorError::Refused(error.to_string()))?;
+            self.0.build_transport(address).map_err(|error| ReplicationError::Refused(error.to_string()))?;
         let _context = runtime.enter();
         let endpoint = endpoint.with_host_cache(HOST_CACHE.clone());
         let client = ReplicationClient::new(endpoint.with_max_frame_size(MAX_FRAME_SIZE).connect_lazy());
@@ -268,16 +268,16 @@ impl GrpcPeer {
 
 impl Peer for GrpcPeer {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
-        // A command fails at once. To a node, a denial says nothing about the peer's state, and a
+        // A command fails at once. To a leader, a denial says nothing about the peer's state, and a
         // renewed certificate ends it.
         let is_command = get_permitted_roles(&call.request).contains(&Role::Operator);
         let convert_status = move |status: Status| match status.code() {
-            Code::PermissionDenied if is_command => MirrorError::Refused(describe_status(&status)),
+            Code::PermissionDenied if is_command => ReplicationError::Refused(describe_status(&status)),
             // The peer cannot decode the call.
             Code::InvalidArgument => {
-                MirrorError::Unreachable(format!("{}; {VERSION_ADVICE}", status.message()))
+                ReplicationError::Unreachable(format!("{}; {VERSION_ADVICE}", status.message()))
             }
-            _ => MirrorError::Unreachable(describe_status(&status)),
+            _ => ReplicationError::Unreachable(describe_status(&status)),
         };
         let response = self.clone().exchange_frames(split_message(call, encode_call));
         response.map(move |reply| reply.map_err(convert_status)?).boxed()

@@ -31,7 +31,7 @@ pub mod transfer;
 mod tuning;
 
 pub use append_connection::{AppendServer, ConnectionKind};
-pub use error::MirrorError;
+pub use error::ReplicationError;
 pub use operator::{accept_data_loss, open_in_role, start_timeline};
 pub use snapshot::SnapshotSummary;
 pub use transfer::TransferProgress;

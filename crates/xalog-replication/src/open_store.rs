@@ -14,7 +14,7 @@ use xalog_log::{LogError, LogTip, PinHolder};
 
 use crate::{
     control::StoredState,
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
     replicator::LeaderReplicator,
     snapshot::{Snapshot, StoreFiles},
@@ -62,7 +62,7 @@ impl OpenStore {
         };
         let result = run_blocking(&self.files.environment, job).await;
         // The file may have either state, and the next start or election must use the effective one.
-        if let Err(MirrorError::Store(StoreError::Log(error))) = &result
+        if let Err(ReplicationError::Store(StoreError::Log(error))) = &result
             && !error.is_storage_full()
         {
             self.engine.get_log().fail_with(error.clone());
@@ -77,7 +77,7 @@ impl OpenStore {
             Request::ReadFile { name, offset, length } => {
                 let chunk = match files.read_chunk(&name, offset, length) {
                     // A pinned table that is missing is damaged, and is sent like an unreadable one.
-                    Err(MirrorError::Store(StoreError::Log(error)))
+                    Err(ReplicationError::Store(StoreError::Log(error)))
                         if is_table_file_name(&name) && !error.is_resource_exhausted() =>
                     {
                         vec![0; length as usize].into()
@@ -86,7 +86,7 @@ impl OpenStore {
                 };
                 Ok((Response::Done, chunk))
             }
-            _ => fail!(Refused, "this is a node, but the request is for a follower"),
+            _ => fail!(Refused, "this member leads, but the request is for a follower"),
         };
         Link::new(LocalPeer::create(&self.files.environment, handler), 0)
     }

@@ -12,7 +12,7 @@ use xalog_platform::Environment;
 
 use crate::{
     control::{Heartbeat, MemberList},
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
 };
 pub use crate::{
     snapshot::{FileEntry, Snapshot},
@@ -78,7 +78,7 @@ pub enum Request {
     ReadBatch {
         location: Location,
     },
-    /// A node keeps the snapshot's files for calls whose epoch is the returned lease.
+    /// A leader keeps the snapshot's files for calls whose epoch is the returned lease.
     OpenSnapshot,
     CloseSnapshot,
     ReadFile {
@@ -104,11 +104,11 @@ pub enum Request {
     },
     /// The follower sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
     ReserveSpace(MirrorReserve),
-    /// Follows [`MirrorError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
+    /// Follows [`ReplicationError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
     DiscardCopy {
         token: u64,
     },
-    /// For a lease: delays the node's votes and commits until `TakeCut`, `CloseSnapshot` or the timeout.
+    /// For a lease: delays the leader's votes and commits until `TakeCut`, `CloseSnapshot` or the timeout.
     HoldCommits {
         timeout: Duration,
     },
@@ -116,7 +116,7 @@ pub enum Request {
     TakeCut,
     /// Is answered once the requests that were running have ended, so a stalled disk differs from a slow network.
     WaitForWrites,
-    /// A backup has received this table damaged. The node checks its own file, and repairs it.
+    /// A backup has received this table damaged. The leader checks its own file, and repairs it.
     CheckTable {
         name: String,
     },
@@ -237,7 +237,7 @@ macro_rules! expect_response {
     ($reply:expr, $pattern:pat => $value:expr) => {
         match $reply.await?.0 {
             $pattern => Ok($value),
-            _ => Err(MirrorError::Refused("the response does not match the request".into())),
+            _ => Err(ReplicationError::Refused("the response does not match the request".into())),
         }
     };
 }

@@ -16,7 +16,7 @@ use xalog_log::{
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
     protocol::{Request, run_blocking},
     replicator::{LeaderReplicator, RepairRequest, ReplicatorState},
@@ -116,7 +116,7 @@ impl LeaderReplicator {
             if let Err(error) = &result {
                 tracing::error!(%segment, %error, "cannot repair a segment from a follower");
             }
-            if let Err(MirrorError::Unreachable(_)) = result {
+            if let Err(ReplicationError::Unreachable(_)) = result {
                 self.member.transfer_for_damage(segment).await;
             }
             // The requests that queued during a repair report the same damage.
@@ -169,7 +169,7 @@ impl LeaderReplicator {
         let request_batch = async {
             loop {
                 match link.call(Request::ReadBatch { location }).await {
-                    Err(MirrorError::Unreachable(_) | MirrorError::Superseded(_)) => {
+                    Err(ReplicationError::Unreachable(_) | ReplicationError::Superseded(_)) => {
                         sleep(SESSION_RETRY_DELAY).await
                     }
                     result => return result.ok(),

@@ -1,4 +1,4 @@
-//! A data directory that no engine has open: a follower, a backup, or a node that is catching up.
+//! A data directory that no engine has open: a follower, a backup or a restored copy.
 
 mod damage;
 mod space;
@@ -156,10 +156,6 @@ impl Replica {
         self.get_log()?.1
     }
 
-    pub fn is_discarded(&self) -> bool {
-        matches!(self.get_damage(), Some(LogError::Corrupted { path, .. }) if path == self.staging.get_incomplete_path())
-    }
-
     pub fn is_empty(&self) -> bool {
         matches!(*self.content.lock(), Content::Empty)
     }
@@ -178,7 +174,7 @@ impl Replica {
         *content = Content::Damaged(Damage { reached_tip: None, ..content.describe_damage(error) });
     }
 
-    /// Marks the copy as damaged if the segment is, so that the node sends it again. Returns false, without
+    /// Marks the copy as damaged if the segment is, so that the leader sends it again. Returns false, without
     /// a check, while it is unknown what the segment should hold. Fails only if the process lacks file descriptors or memory.
     pub fn check_segment(&self, segment: SegmentId) -> Result<bool> {
         let Some((directory, Some(tip))) = self.get_log() else {
@@ -260,7 +256,7 @@ impl Replica {
                 _ => Bytes::new(),
             },
             Request::ReadBatch { location } => match self.get_damage() {
-                // The node cannot send the segment that repairs this copy until it has repaired its own. It checks
+                // The leader cannot send the segment that repairs this copy until it has repaired its own. It checks
                 // the batch against its history, as it does for any follower without a session.
                 Some(error) => self.create_scanner().read_batch_bytes(location)?.ok_or(error)?,
                 None => {
@@ -296,7 +292,7 @@ impl Replica {
                 self.report_installation();
                 Bytes::new()
             }
-            _ => fail!(Refused, "this is a follower, but the request is for a node"),
+            _ => fail!(Refused, "this is a follower, but the request is for a leader"),
         };
         Ok((Response::Done, data))
     }
@@ -464,7 +460,7 @@ impl Replica {
 
 /// After its commit, only opening the directory again completes an installation. So even a full
 /// volume must not read as an error without effect.
-fn convert_to_final_error(error: crate::MirrorError) -> crate::MirrorError {
+fn convert_to_final_error(error: crate::ReplicationError) -> crate::ReplicationError {
     let cause = Arc::new(io::Error::other(error));
     LogError::Io { action: IoAction::Install, path: "a snapshot".into(), cause }.into()
 }

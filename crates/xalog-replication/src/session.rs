@@ -12,7 +12,7 @@ use xalog_log::{LogError, LogTip, PinHolder, SegmentId, SegmentPin};
 
 use crate::{
     append_stream::{AppendSender, AppendStream},
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
     replicator::{FollowerState, LeaderReplicator, ReplicatorState},
     snapshot::MAX_CHUNK_SIZE,
@@ -101,7 +101,7 @@ impl Session<'_> {
     /// Fails unless `link` leads to the process whose admission the plan knows.
     async fn fetch_status(&self, link: &Link) -> Result<ReplicaStatus> {
         let status = link.fetch_status().await?;
-        if status.process_id == self.process_id { Ok(status) } else { Err(MirrorError::HandshakeNeeded) }
+        if status.process_id == self.process_id { Ok(status) } else { Err(ReplicationError::HandshakeNeeded) }
     }
 
     async fn run_handshake(&self, link: &Link) -> Result<ReplicaStatus> {
@@ -120,7 +120,7 @@ impl Session<'_> {
         let (mut last_message, mut needs_snapshot) = (None, false);
         loop {
             let Err(error) = self.run(needs_snapshot).await;
-            needs_snapshot = matches!(error, MirrorError::SnapshotNeeded(_));
+            needs_snapshot = matches!(error, ReplicationError::SnapshotNeeded(_));
             let message = Some(error.to_string());
             // An error that repeats is logged again only after a session that streamed batches.
             if message != last_message || self.inspect(|follower| follower.confirmed_tip.is_some()) {
@@ -133,10 +133,10 @@ impl Session<'_> {
     }
 
     /// Repairs the damage that `error` reports, if it does, and waits before the next attempt.
-    async fn recover_from(&self, error: &MirrorError) {
+    async fn recover_from(&self, error: &ReplicationError) {
         let name = match error {
-            MirrorError::DamagedFile(name) => Some(name.as_str()),
-            MirrorError::Store(StoreError::Log(LogError::Corrupted { path, .. })) => {
+            ReplicationError::DamagedFile(name) => Some(name.as_str()),
+            ReplicationError::Store(StoreError::Log(LogError::Corrupted { path, .. })) => {
                 path.file_name().and_then(|name| name.to_str())
             }
             _ => None,

@@ -24,7 +24,7 @@ use xalog_platform::{
     file_system::{File, ReadMode},
 };
 
-use crate::error::{MirrorError, Result, fail};
+use crate::error::{ReplicationError, Result, fail};
 
 pub const MAX_CHUNK_SIZE: u32 = 4 << 20;
 /// Of a sealed segment whose first header is unreadable. It equals no other version.
@@ -209,7 +209,7 @@ impl StoreFiles {
             Err(error) if error.is_resource_exhausted() => Err(error.into()),
             // A copy must not wait for derived data. Whoever serves it finds the damage, and repairs it.
             Err(_) if xalog_engine::ownership::is_table_file_name(name) => Ok(bytes.into()),
-            Err(_) => Err(MirrorError::DamagedFile(name.into())),
+            Err(_) => Err(ReplicationError::DamagedFile(name.into())),
         }
     }
 
@@ -363,7 +363,7 @@ impl StoreFiles {
         let mut listed = files.iter().map(FileEntry::get_segment);
         if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(Some(**segment)))
         {
-            return Err(MirrorError::DamagedFile(segment.to_string()));
+            return Err(ReplicationError::DamagedFile(segment.to_string()));
         }
         for file in files.iter_mut().filter(|file| file.version == UNKNOWN_VERSION) {
             file.version = self.identify_damaged_segment(file, identity.salt)?;

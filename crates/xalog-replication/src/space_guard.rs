@@ -1,7 +1,7 @@
 //! Keeps a follower from filling its volume with batches while its snapshots are late.
 //!
 //! Only a snapshot frees a follower's space, and it first needs room for the cleaner's output. So batches
-//! may take half of the space that the last snapshot left, and then the node must send the next, at full speed.
+//! may take half of the space that the last snapshot left, and then the leader must send the next, at full speed.
 //! That applies only to a follower that every commit needs. Otherwise the leader would go on meanwhile, and the snapshot
 //! might then fit only if this copy were discarded.
 
@@ -12,16 +12,16 @@ use xalog_engine::RESERVED_INODE_COUNT;
 use xalog_log::{SPARE_SEGMENT_COUNT, SegmentId};
 
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{Reply, Request, Response},
     replica::Replica,
 };
 
-/// The node leaves half of the reserved inodes to snapshots, so a report may exceed the truth by this many.
+/// The leader leaves half of the reserved inodes to snapshots, so a report may exceed the truth by this many.
 const INODE_REPORT_TOLERANCE: u64 = RESERVED_INODE_COUNT / 8;
 
 pub struct SpaceGuard {
-    /// The `available_inode_count` of the last report, or 0 once the node has been told that it is outdated.
+    /// The `available_inode_count` of the last report, or 0 once the leader has been told that it is outdated.
     reported_inode_count: AtomicU64,
     /// The number of the head segment in which the last snapshot ends.
     snapshot_head_number: AtomicU64,
@@ -56,8 +56,8 @@ impl SpaceGuard {
         let is_append = matches!(request, Request::Append { .. });
         let reply = replica.execute(request, data).map_err(|error| match error {
             // Background snapshots wait for the batches, so only one in place of the batches can free space.
-            MirrorError::Store(cause) if is_append && cause.is_storage_full() => {
-                MirrorError::SnapshotNeeded(cause.to_string())
+            ReplicationError::Store(cause) if is_append && cause.is_storage_full() => {
+                ReplicationError::SnapshotNeeded(cause.to_string())
             }
             error => error,
         })?;
@@ -70,7 +70,7 @@ impl SpaceGuard {
         Ok(reply)
     }
 
-    /// The node limits itself by the last report, and could use every reserved inode before the next. A refusal ends
+    /// The leader limits itself by the last report, and could use every reserved inode before the next. A refusal ends
     /// its session, and the next one gets a report before its first batch.
     fn check_inodes(&self, replica: &Replica) -> Result<()> {
         // The next report names the cause of a failure.

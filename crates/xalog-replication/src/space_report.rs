@@ -1,4 +1,4 @@
-//! A follower's free space together with the files that it had then, from which the node estimates that space
+//! A follower's free space together with the files that it had then, from which the leader estimates that space
 //! as the store changes.
 
 use std::collections::BTreeMap;
@@ -15,24 +15,24 @@ pub struct SpaceReport {
     pub index_available_bytes: u64,
     /// The free inodes and those of the reserve, on the volume that has fewer. `u64::MAX` if neither has a limit.
     pub available_inode_count: u64,
-    /// What the node has asked for.
+    /// What the leader has asked for.
     pub reserve_length: u64,
     pub table_bytes: u64,
-    /// The follower's own lengths, which differ from the node's for head segments.
+    /// The follower's own lengths, which differ from the leader's for head segments.
     pub segments: BTreeMap<SegmentId, u32>,
-    /// The head segment of the next batch. It and later ones grow to the node's lengths.
+    /// The head segment of the next batch. It and later ones grow to the leader's lengths.
     pub open_head_number: u64,
 }
 
 impl SpaceReport {
-    /// Whether this copy would admit values as the node of a store with `manifest`.
+    /// Whether this copy would admit values as the leader of a store with `manifest`.
     pub fn meets_demand(&self, manifest: &Manifest, demand: SpaceDemand) -> bool {
         let space = self.estimate_space(manifest, demand.index_bytes, false);
         space.eventual_bytes.min(self.index_available_bytes) >= demand.byte_count
             && space.eventual_inode_count >= demand.inode_count
     }
 
-    /// `manifest` and `index_bytes` are the node's.
+    /// `manifest` and `index_bytes` are the leader's.
     pub fn estimate_space(
         &self,
         manifest: &Manifest,

@@ -29,7 +29,7 @@ use xalog_log::{
 use xalog_platform::file_system::FileSystem;
 
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     snapshot::{FileEntry, Snapshot, StoreFiles},
 };
 
@@ -141,7 +141,7 @@ impl Staging {
                 let Some(bytes) =
                     header.and_then(|header| self.read_own_batch(salt, segment, offset, header))
                 else {
-                    return Err(MirrorError::DamagedFile(entry.name.clone()));
+                    return Err(ReplicationError::DamagedFile(entry.name.clone()));
                 };
                 file.write_at(&bytes, offset.into())
                     .and_then(|()| file.sync())

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::{
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     protocol::{Link, Request},
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
     tuning::TARGET_CHUNK_COUNT,
@@ -90,13 +90,13 @@ impl Transfer {
             while let Some(file) = take_file() {
                 self.copy_file(links, salt, &file, progress).await?;
             }
-            Ok::<(), MirrorError>(())
+            Ok::<(), ReplicationError>(())
         }))
         .await?;
         Ok(())
     }
 
-    /// `token` is that of a [`MirrorError::DiscardNeeded`] from [`Self::copy_snapshot`].
+    /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_snapshot`].
     pub async fn discard_copy(&self, token: u64) -> Result<()> {
         self.links[0].1.call(Request::DiscardCopy { token }).await.map(drop)
     }
@@ -105,7 +105,7 @@ impl Transfer {
     pub async fn overwrite_copy(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
         loop {
             match self.copy_snapshot(snapshot.clone(), progress).await {
-                Err(MirrorError::DiscardNeeded { token, .. }) => self.discard_copy(token).await?,
+                Err(ReplicationError::DiscardNeeded { token, .. }) => self.discard_copy(token).await?,
                 result => return result,
             }
         }

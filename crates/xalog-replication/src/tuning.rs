@@ -21,7 +21,7 @@ pub const STARTUP_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The usual time between two checkpoints that a follower gets. Its promotion replays about this much.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that gets no confirmation learns this soon that a follower is gone, has lost data, or follows another node.
+/// A leader that gets no confirmation learns this soon that a follower is gone, has lost data, or follows another.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A follower answers a heartbeat only between appends, so this also limits one sync.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);

@@ -23,7 +23,7 @@ use xalog_proto::{
     MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     group::{GroupMember, MemberOptions, VmGeneration},
     grpc::{CALL_PATH, GrpcTransport, MAX_CONTROL_SIZE, create_service},
 };
@@ -81,9 +81,9 @@ pub enum ServerError {
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot open the store")]
-    Open(#[source] MirrorError),
+    Open(#[source] ReplicationError),
     #[error("the member failed")]
-    MemberFailed(#[source] MirrorError),
+    MemberFailed(#[source] ReplicationError),
     #[error("the node failed")]
     Failed(#[source] Failure),
 }
@@ -147,7 +147,7 @@ fn build_router(node: &Arc<ServerState>) -> Router {
 /// An engine that is being opened.
 struct Recovery {
     progress: Arc<RecoveryProgress>,
-    task: JoinHandle<Result<Engine, MirrorError>>,
+    task: JoinHandle<Result<Engine, ReplicationError>>,
 }
 
 impl Recovery {

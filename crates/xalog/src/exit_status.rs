@@ -6,7 +6,7 @@ use xalog_client::ClientError;
 use xalog_engine::{Failure, StoreError};
 use xalog_log::LogError;
 use xalog_proto::ErrorCode;
-use xalog_replication::MirrorError;
+use xalog_replication::ReplicationError;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ExitStatus {
@@ -62,22 +62,22 @@ impl From<&ClientError> for ExitStatus {
     }
 }
 
-impl From<&MirrorError> for ExitStatus {
-    fn from(error: &MirrorError) -> Self {
+impl From<&ReplicationError> for ExitStatus {
+    fn from(error: &ReplicationError) -> Self {
         match error {
-            MirrorError::Unreachable(_) => Self::Unreachable,
-            MirrorError::Refused(_)
-            | MirrorError::SnapshotNeeded(_)
-            | MirrorError::HandshakeNeeded
-            | MirrorError::DiscardNeeded { .. }
-            | MirrorError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
-            MirrorError::Superseded(_)
-            | MirrorError::Incomplete(_)
-            | MirrorError::DamagedFile(_)
-            | MirrorError::Store(StoreError::Log(LogError::Corrupted { .. } | LogError::Superseded(_))) => {
-                Self::DamagedStore
-            }
-            MirrorError::Store(_) => Self::Failure,
+            ReplicationError::Unreachable(_) => Self::Unreachable,
+            ReplicationError::Refused(_)
+            | ReplicationError::SnapshotNeeded(_)
+            | ReplicationError::HandshakeNeeded
+            | ReplicationError::DiscardNeeded { .. }
+            | ReplicationError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
+            ReplicationError::Superseded(_)
+            | ReplicationError::Incomplete(_)
+            | ReplicationError::DamagedFile(_)
+            | ReplicationError::Store(StoreError::Log(
+                LogError::Corrupted { .. } | LogError::Superseded(_),
+            )) => Self::DamagedStore,
+            ReplicationError::Store(_) => Self::Failure,
         }
     }
 }
@@ -95,7 +95,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
 pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
     let status = error.chain().find_map(|cause| {
         let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
-        let status = status.or_else(|| cause.downcast_ref::<MirrorError>().map(ExitStatus::from));
+        let status = status.or_else(|| cause.downcast_ref::<ReplicationError>().map(ExitStatus::from));
         status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
     });
     let is_corrupted = || {

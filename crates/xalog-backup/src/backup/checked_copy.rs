@@ -12,7 +12,7 @@ use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
 use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::parallel::run_jobs;
 use xalog_replication::{
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     protocol::run_blocking,
     replica::Replica,
     snapshot::{FileEntry, Snapshot, StoreFiles},
@@ -79,7 +79,7 @@ fn check_files(
     };
     let thread_count = files.environment.scheduler.get_parallelism().clamp(1, MAX_CHECK_THREAD_COUNT);
     let results = run_jobs(&mut vec![(); thread_count], entries, |(), entry| {
-        Ok::<_, MirrorError>((!is_intact(&entry)?).then_some(entry))
+        Ok::<_, ReplicationError>((!is_intact(&entry)?).then_some(entry))
     })?;
     Ok(results.into_iter().flatten().collect())
 }

@@ -166,7 +166,7 @@ async fn a_lack_of_memory_on_the_node_is_neither_damage_nor_a_missing_index() {
         source.0.close();
         match (result, source_disk.take_injected_faults().is_empty()) {
             (Ok(report), true) => return assert!(report.summary.has_checkpoint && skip_count > 0),
-            (Err(MirrorError::Store(xalog_engine::StoreError::Log(error))), _)
+            (Err(ReplicationError::Store(xalog_engine::StoreError::Log(error))), _)
                 if error.is_resource_exhausted() => {}
             (result, _) => panic!("{skip_count}: {result:?}"),
         }

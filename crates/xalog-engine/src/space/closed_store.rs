@@ -26,25 +26,22 @@ pub struct FollowerReserve {
     /// Its writes may use the reserve, except the part for the member's votes.
     pub environment: Environment,
     reserve: Arc<Reserve>,
-    vote_bytes: u64,
     is_loaded: AtomicBool,
 }
 
 impl FollowerReserve {
     /// Changes nothing.
-    pub fn new(environment: &Environment, data_directory: &Path, can_vote: bool) -> Self {
-        let vote_bytes = if can_vote { VOTE_RESERVE_BYTES } else { 0 };
+    pub fn new(environment: &Environment, data_directory: &Path) -> Self {
         let (file_system, (_, reserve)) =
             (environment.file_system.clone(), attach_reserve(environment.clone(), data_directory));
         let file_system = Arc::new(ReservedFileSystem {
             file_system,
             reserve: reserve.clone(),
-            follower_vote_bytes: Some(vote_bytes),
+            follower_vote_bytes: Some(VOTE_RESERVE_BYTES),
         });
         Self {
             environment: Environment { file_system, ..environment.clone() },
             reserve,
-            vote_bytes,
             is_loaded: AtomicBool::new(false),
         }
     }
@@ -56,7 +53,7 @@ impl FollowerReserve {
             self.reserve.load_files()?;
         }
         self.reserve.check_files();
-        self.reserve.lower_target_to(length.unwrap_or(u64::MAX).saturating_add(self.vote_bytes));
-        self.reserve.refill_to(length.unwrap_or(0).saturating_add(self.vote_bytes))
+        self.reserve.lower_target_to(length.unwrap_or(u64::MAX).saturating_add(VOTE_RESERVE_BYTES));
+        self.reserve.refill_to(length.unwrap_or(0).saturating_add(VOTE_RESERVE_BYTES))
     }
 }

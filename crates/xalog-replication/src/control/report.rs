@@ -167,7 +167,7 @@ impl Machine {
         } else if !self.is_leader() {
             None
         } else if peer.stored.membership.distrusts_sole_voter(membership) {
-            Some("it knows of other voters, so the sole voter's disk may be old; if it is not, empty this directory".into())
+            Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
         } else if !peer.is_admitted && !membership.is_witness_quorum(is_witness) {
             Some("it is admitted only after more voters confirm this leader".into())
         } else {

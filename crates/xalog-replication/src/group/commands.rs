@@ -8,7 +8,7 @@ use xalog_log::SegmentId;
 use super::{Directory, GroupMember, heartbeats::exchange_heartbeats};
 use crate::{
     control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor},
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Replacement},
     replicator::LeaderReplicator,
     tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, SUCCESSOR_POLL_INTERVAL},
@@ -63,7 +63,7 @@ impl GroupMember {
         let heartbeat = self.machine.lock().create_heartbeat().into();
         let result = exchange_heartbeats(self.transport.connect_for_election(address), heartbeat).await;
         result.map_err(|error| {
-            MirrorError::Refused(format!(
+            ReplicationError::Refused(format!(
                 "{address} must run `xalog serve --peer` on an empty directory: {error}"
             ))
         })

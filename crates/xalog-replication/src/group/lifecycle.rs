@@ -9,7 +9,7 @@ use xalog_log::{LogError, LogTip};
 use super::{Directory, GroupMember};
 use crate::{
     control::{Action, Event, LogReport, MemberRole, ReplicationPlan, StoredState},
-    error::{MirrorError, Result},
+    error::{ReplicationError, Result},
     exhaustion::retry_while_exhausted,
     follower::Follower,
     open_store::OpenStore,
@@ -52,7 +52,7 @@ impl GroupMember {
             }
             self.directory.modify(|directory| *directory = Directory::Closed);
             match self.take_leadership(follower, &options, &progress).await {
-                Err(MirrorError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
+                Err(ReplicationError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
                     if self.get_report().voter_count > 1 =>
                 {
                     self.report_event(Event::StepDown { reason: "its log is damaged", successor_id: None });

@@ -69,7 +69,7 @@ impl Content {
     }
 
     pub fn mark_damaged(&mut self, error: LogError) {
-        tracing::error!(%error, "the copy is damaged, and does not count until the node has repaired it");
+        tracing::error!(%error, "the copy is damaged, and does not count until the leader has repaired it");
         *self = Self::Damaged(self.describe_damage(error));
     }
 }
@@ -153,7 +153,7 @@ impl LogScanner<'_> {
         Ok(tip)
     }
 
-    /// Finds the last batch of a node's copy whose predecessors were certainly confirmed: the marker
+    /// Finds the last batch of a leader's copy whose predecessors were certainly confirmed: the marker
     /// of an idle log, or the first of as many batches as can be unconfirmed at a time.
     pub fn find_last_settled_header(&self) -> Result<Option<BatchHeader>, LogError> {
         let (mut batch_count, mut empty_batch) = (0, None::<BatchHeader>);

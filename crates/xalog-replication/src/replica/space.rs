@@ -10,7 +10,7 @@ use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
 
 use super::{Content, Replica};
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     snapshot::FileEntry,
     space_report::SpaceReport,
     state::{ReplicaState, Role},
@@ -73,7 +73,7 @@ impl Replica {
     pub(super) fn report_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
-        // A file that waits to be recycled frees no inode. Above this count, the node refuses nothing for inodes.
+        // A file that waits to be recycled frees no inode. Above this count, the leader refuses nothing for inodes.
         if self.count_available_inodes(&self.files.log_directory)? < 2 * RESERVED_INODE_COUNT {
             directory.delete_recyclable_files()?;
         }
@@ -173,7 +173,7 @@ impl Replica {
     /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,
     /// whoever serves the copy has to rebuild the index.
     fn delete_obsolete_tables(&self, snapshot: &SnapshotFiles<'_>, missing_bytes: u64) -> Result<bool> {
-        // A node waits for its follower, whereas a backup must stay whole until its successor is complete.
+        // A leader waits for its follower, whereas a backup must stay whole until its successor is complete.
         let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
         let kept_names = snapshot.list_kept_names();
         let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
@@ -229,7 +229,7 @@ impl Replica {
         if !matches!(&*content, Content::Intact(log) if log.get_tip() > Some(snapshot.tip)) {
             *self.discard_offer.lock() = Some(DiscardOffer { token, kept_names });
         }
-        Err(MirrorError::DiscardNeeded { message, token })
+        Err(ReplicationError::DiscardNeeded { message, token })
     }
 
     /// Deletes the files that the offer's snapshot lacks. Until a snapshot is installed, the copy is

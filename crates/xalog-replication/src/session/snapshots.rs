@@ -7,7 +7,7 @@ use xalog_log::{LogTip, Manifest, SegmentPin};
 
 use super::Session;
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::Link,
     snapshot::Snapshot,
     space_policy::{CleaningBudget, SLOW_SNAPSHOT_TIMEOUT},
@@ -96,7 +96,7 @@ impl Session<'_> {
     async fn overwrite_copy(&self, transfer: &Transfer, snapshot: &Snapshot) -> Result<()> {
         loop {
             let result = transfer.copy_snapshot(snapshot.clone(), &self.replicator.member.progress).await;
-            let Err(MirrorError::DiscardNeeded { token, .. }) = result else { return result };
+            let Err(ReplicationError::DiscardNeeded { token, .. }) = result else { return result };
             if !self.confirm_discard().await {
                 return result;
             }
@@ -125,12 +125,12 @@ impl Session<'_> {
                 };
                 match result {
                     Ok(()) => sent_state = state,
-                    Err(MirrorError::DiscardNeeded { message, .. })
+                    Err(ReplicationError::DiscardNeeded { message, .. })
                         if self.replicator.state.lock().permits_discard(self.address, 0) =>
                     {
-                        return Err(MirrorError::SnapshotNeeded(message));
+                        return Err(ReplicationError::SnapshotNeeded(message));
                     }
-                    Err(error @ MirrorError::HandshakeNeeded) => return Err(error),
+                    Err(error @ ReplicationError::HandshakeNeeded) => return Err(error),
                     Err(error) => {
                         self.report_checkpoint_error(&error);
                         self.refresh_space_report(link).await;
@@ -187,7 +187,7 @@ impl Session<'_> {
             && self.replicator.state.lock().does_other_keep_up(self.address, &manifest)
         {
             let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
-            self.report_checkpoint_error(&MirrorError::Refused(reason.into()));
+            self.report_checkpoint_error(&ReplicationError::Refused(reason.into()));
         }
     }
 
@@ -210,7 +210,7 @@ impl Session<'_> {
         self.renew_cleaning_budget(link, pin.segments.get_manifest()).await
     }
 
-    fn report_checkpoint_error(&self, error: &MirrorError) {
+    fn report_checkpoint_error(&self, error: &ReplicationError) {
         let message = Some(error.to_string());
         if self.inspect(|follower| follower.checkpoint_error != message) {
             tracing::warn!(address = self.address, error = message, "cannot send a checkpoint to a follower");

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use xalog_engine::{Engine, EngineOptions, Failure};
 use xalog_log::LogError;
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     group::{GroupMember, MemberOptions},
     protocol::{Call, ControlRequest, Link, Peer, Reply, Transport},
 };
@@ -81,11 +81,11 @@ impl Pause {
 }
 
 impl Transport for PausableTransport {
-    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
         self.transport.connect(address)
     }
 
-    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
         self.transport.connect_for_files(address)
     }
 
@@ -203,7 +203,7 @@ impl MemberProcess {
         let link = Link::new(self.member.create_peer(), 0);
         self.transport.spawn(Box::pin(async move {
             for _ in 0..COMMAND_ATTEMPT_COUNT {
-                let Err(MirrorError::Unreachable(_)) = link.run_command(request.clone()).await else {
+                let Err(ReplicationError::Unreachable(_)) = link.run_command(request.clone()).await else {
                     return;
                 };
                 sleep(POLL_INTERVAL).await;

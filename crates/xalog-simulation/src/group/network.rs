@@ -23,7 +23,7 @@ use xalog_platform::{
     simulated_scheduler::{Delays, SimulatedScheduler},
 };
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     protocol::{Call, Peer, Reply, Request, Transport},
 };
 
@@ -163,7 +163,7 @@ impl Connection {
 
 async fn report_loss() -> Reply {
     sleep(Duration::from_millis(20)).await;
-    Err(MirrorError::Unreachable("no response".into()))
+    Err(ReplicationError::Unreachable("no response".into()))
 }
 
 impl Peer for Connection {
@@ -201,7 +201,7 @@ impl Peer for Connection {
 }
 
 impl Transport for Connection {
-    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
         Ok(Arc::new(Self { address: address.into(), ..self.clone() }))
     }
 

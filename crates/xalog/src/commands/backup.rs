@@ -15,7 +15,7 @@ use xalog_backup::{CopyReport, StoreBackup, restore_rehearsal_store, restore_sto
 use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
-    MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, grpc::GrpcTransport,
+    ReplicationError, SnapshotSummary, TransferProgress, accept_data_loss, grpc::GrpcTransport,
 };
 
 use super::{
@@ -51,7 +51,7 @@ pub async fn open_indexed_snapshot(
     backup: &mut StoreBackup<'_>,
     address: &str,
     options: &ClientOptions,
-) -> Result<SnapshotSummary, MirrorError> {
+) -> Result<SnapshotSummary, ReplicationError> {
     let summary = backup.open_snapshot().await?;
     if summary.has_checkpoint {
         return Ok(summary);
@@ -80,7 +80,7 @@ fn warn_of_missing_index(directory: &Path, report: &CopyReport) {
 /// Runs `copy` with a progress bar, and returns its description as text or as JSON.
 async fn run_copy(
     json: bool,
-    copy: impl AsyncFnOnce(&TransferProgress) -> Result<CopyReport, MirrorError>,
+    copy: impl AsyncFnOnce(&TransferProgress) -> Result<CopyReport, ReplicationError>,
 ) -> Result<(String, CopyReport)> {
     let progress = TransferProgress::default();
     let report = run_with_progress_bar(std::slice::from_ref(&progress), copy(&progress)).await?;

@@ -7,7 +7,7 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::{Instant, sleep};
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     control::{MemberList, MemberPhase, MemberSummary, VotingRole},
     protocol::{ControlRequest, Replacement},
 };
@@ -30,7 +30,7 @@ async fn retry_while_unavailable<T>(
     loop {
         match attempt().await {
             Err(error)
-                if matches!(error.downcast_ref(), Some(MirrorError::Unreachable(_)))
+                if matches!(error.downcast_ref(), Some(ReplicationError::Unreachable(_)))
                     && Instant::now() < deadline =>
             {
                 sleep(POLL_INTERVAL).await
@@ -50,7 +50,7 @@ async fn call_leader(
         let (address, list) = list_members(connection).await?;
         let Some(leader) = find_leader(&list).filter(|_| list.is_from_leader) else {
             return Err(
-                MirrorError::Unreachable("the group has no leader; see `xalog members`".into()).into()
+                ReplicationError::Unreachable("the group has no leader; see `xalog members`".into()).into()
             );
         };
         Ok((leader.into(), NodeLink::connect_to(connection, &address)?.call(request.clone()).await?))
@@ -66,7 +66,8 @@ async fn transfer_leadership(connection: &ConnectionArguments, address: Option<S
         let (old_leader, members) = match call_leader(connection, request.clone()).await {
             // A refusal would hide that the previous attempt has caused an election.
             Err(error)
-                if attempt_index > 0 && matches!(error.downcast_ref(), Some(MirrorError::Refused(_))) =>
+                if attempt_index > 0
+                    && matches!(error.downcast_ref(), Some(ReplicationError::Refused(_))) =>
             {
                 let message = format!("the members elected {leader} instead; {error:#}");
                 return Err(ExitStatus::Retryable.with_message(message));

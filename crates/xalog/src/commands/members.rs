@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::time::{Instant, timeout};
 use xalog_client::{AdminClient, ClientOptions};
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     control::{MemberList, MemberPhase},
     grpc::GrpcTransport,
     protocol::{ControlRequest, Link, Transport},
@@ -57,7 +57,7 @@ impl NodeLink {
         // The replication service has no store ID of its own.
         if let Some(client) = pinned_client {
             client.get_status().await.map_err(|error| match error.is_retryable() {
-                true => MirrorError::Unreachable(error.to_string()).into(),
+                true => ReplicationError::Unreachable(error.to_string()).into(),
                 false => anyhow::Error::from(error),
             })?;
         }

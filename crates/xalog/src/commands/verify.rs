@@ -17,7 +17,7 @@ use xalog_engine::{
 };
 use xalog_log::LogError;
 use xalog_proto::Xid;
-use xalog_replication::MirrorError;
+use xalog_replication::ReplicationError;
 
 use super::fleet_backup::{FleetDirectory, FleetManifest, StoreEntry};
 use crate::{
@@ -60,7 +60,7 @@ pub enum ExpectedContent<'a> {
 pub fn open_offline_store(
     data_directory: &Path,
     expected: ExpectedContent<'_>,
-) -> Result<(OfflineStore, Option<MirrorError>)> {
+) -> Result<(OfflineStore, Option<ReplicationError>)> {
     open_overlaid_store(&create_overlay(&Environment::from_os()), data_directory, expected)
 }
 
@@ -69,7 +69,7 @@ pub fn open_overlaid_store(
     overlay: &Environment,
     data_directory: &Path,
     expected: ExpectedContent<'_>,
-) -> Result<(OfflineStore, Option<MirrorError>)> {
+) -> Result<(OfflineStore, Option<ReplicationError>)> {
     let refusal = match expected {
         ExpectedContent::AnyStore => check_replica(overlay, data_directory),
         ExpectedContent::Backup => check_backup(overlay, data_directory, None),
@@ -79,7 +79,7 @@ pub fn open_overlaid_store(
         }
     };
     let result = match refusal.err() {
-        Some(MirrorError::Store(error @ StoreError::Log(LogError::InUse(_)))) => Err(error),
+        Some(ReplicationError::Store(error @ StoreError::Log(LogError::InUse(_)))) => Err(error),
         refusal => OfflineStore::open(overlay, data_directory).map(|store| (store, refusal)),
     };
     result.map_err(|error| match error {

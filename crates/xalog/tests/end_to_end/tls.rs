@@ -19,7 +19,7 @@ use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
 use xalog_harness::cluster::LocalNode;
 use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     grpc::GrpcTransport,
     protocol::{Call, Request, Transport},
 };
@@ -202,7 +202,7 @@ fn start_follower(tls: &TlsOptions) -> (TestGroup, String) {
     (group, address)
 }
 
-async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), MirrorError> {
+async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), ReplicationError> {
     let options = ClientOptions { tls, connect_timeout: LONG_TIMEOUT, ..build_client_options() };
     let (send_call, mut replies) = GrpcTransport(options).connect(address)?.open_stream().await?;
     send_call(Call {

@@ -4,7 +4,7 @@ use futures::channel::mpsc;
 use xalog_engine::EngineOptions;
 use xalog_platform::simulated_scheduler::{Delays, build_runtime};
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     control::{MemberPhase, MemberReport},
     group::MemberOptions,
     protocol::Link,
@@ -123,7 +123,7 @@ impl Fixture {
         for process in self.processes.iter().cycle() {
             if process.member.get_report().role == MemberRole::Leader {
                 match Link::new(process.create_peer(), 0).run_command(request.clone()).await {
-                    Err(MirrorError::Unreachable(_)) => {}
+                    Err(ReplicationError::Unreachable(_)) => {}
                     result => return result.map(drop).unwrap(),
                 }
             }

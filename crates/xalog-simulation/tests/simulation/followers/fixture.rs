@@ -10,7 +10,7 @@ use xalog_log::MIN_SEGMENT_SIZE;
 use xalog_platform::{Environment, simulated_disk::SimulatedDisk, simulated_scheduler::Delays};
 use xalog_proto::{Completion, Operation, Response, Xid};
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     control::{MemberPhase, MemberReport, MemberSummary},
     group::{GroupMember, MemberOptions},
     protocol::{ControlRequest, Link},
@@ -282,7 +282,7 @@ impl Setup {
     }
 
     /// Opens a copy of the first follower's disk as a single node. Fails if the copy is incomplete.
-    pub fn open_follower_copy(&self) -> Result<Engine, MirrorError> {
+    pub fn open_follower_copy(&self) -> Result<Engine, ReplicationError> {
         let (disk, path) = (self.follower_disks[0].fork(1), Path::new(DATA_DIRECTORY));
         disk.lose_power();
         disk.set_capacity(disk.get_used_bytes() + 2 * CAPACITY);

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use xalog_platform::scheduler::Scheduler;
 use xalog_replication::{
-    MirrorError,
+    ReplicationError,
     protocol::{Call, Peer, Reply, Request, Transport},
 };
 use xalog_simulation::group::{machine::MemberProcess, network::Host};
@@ -66,7 +66,7 @@ impl Connection {
                 return reply;
             }
         }
-        Err(MirrorError::Unreachable("it is stopped".into()))
+        Err(ReplicationError::Unreachable("it is stopped".into()))
     }
 }
 
@@ -108,11 +108,11 @@ impl Peer for Connection {
 }
 
 impl Transport for Connection {
-    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
         Ok(Arc::new(Self { address: address.into(), ..self.clone() }))
     }
 
-    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
         Ok(Arc::new(Self { address: address.into(), is_for_files: true, ..self.clone() }))
     }
 

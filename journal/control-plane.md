@@ -34,7 +34,7 @@ There is one control message. At every tick, and at once after a change, each me
 
 ### Elections
 
-4. `PRE_VOTE`. A voter of the new side, and of both if one has a sole voter, campaigns if the followers that have lost their leader would be an election quorum. It stores its own promise first (`OWN_PROMISE_FIRST`).
+4. `PRE_VOTE`. A voter of the new side, and of both if one has a sole voter, campaigns if the followers that have lost their leader would be an election quorum. No member campaigns while the headers of a damaged log show an acknowledged record that every intact log lacks. A candidate stores its own promise first (`OWN_PROMISE_FIRST`).
 5. A follower votes if the *candidate's* membership has its ID as a voter, the counter exceeds its promise's (`SINGLE_VOTE`), and its own version is no later (`VERSION_CHECK`). It stores the promise and that membership. Its own membership may still call it a learner.
 6. `VOTE_CONFIRMATION`. Only votes count that the same process has shown again, in reply to a heartbeat sent after the last vote arrived. That holds for two votes too.
 7. The winner adopts its voters' latest log (`LOG_ADOPTION`), is admitted, stores the version (epoch, 0) (`VERSION_RENEWAL`), and serves once a write quorum has its first batch (`FIRST_BATCH`).
@@ -43,7 +43,7 @@ There is one control message. At every tick, and at once after a change, each me
 ### Readmission, of voters and learners alike
 
 9. The leader sees an unadmitted process with its own epoch and version. Witnesses show the same epoch and version, in replies to later heartbeats (`READMISSION_WITNESS`). They need not be admitted.
-10. The leader reads its *sent* tip after it has seen that process. Its heartbeats then name the process and the tip (`READMISSION_NONCE`). The process admits itself if it has that tip (`READMISSION_CATCH_UP`), epoch and version. A new version starts this again.
+10. The leader reads its *sent* tip after it has seen that process. Its heartbeats then name the process and the tip (`READMISSION_NONCE`). The process admits itself if it has that tip (`READMISSION_CATCH_UP`) or a later one of that epoch, and the same epoch and version. A new version starts this again.
 
 ### Membership changes
 
@@ -56,10 +56,66 @@ There is one control message. At every tick, and at once after a change, each me
 
 ### One voter
 
-17. A store without `log/replica` is a group of one. It elects itself, writes no state file and attaches no replicator.
-18. `SOLE_VOTER_PEERS`. With `--peer`, a sole voter campaigns only while every listed peer answers, none has a later version, and none that it does not list has a later tip. It lists them as joining, and acknowledges nothing until the change to several voters has ended.
+17. A store without `log/replica` is a group of one. It elects itself, writes no state file and attaches no replicator. Until it has had another member, its ID follows from its store, timeline and last epoch.
+18. `SOLE_VOTER_PEERS`. With `--peer`, the sole voter of the new side campaigns only while every listed peer answers, none has a later version, and none that it does not list has a later tip. It lists them as joining, and acknowledges nothing until the change to several voters has ended. A process forgets `--peer` once it is admitted among several voters.
 19. `remove-member --accept-split-brain-risk`, on a member without a leader that is in every write quorum, stores a new ID as the sole voter of a new epoch. It is outside the guarantees, like `admit-member`.
 
 ### Format 3
 
 A group's member keeps its state, with (3,2). A node with mirrors becomes a voter set of all copies with w = n, so its first election needs every copy; an ordinary change then lowers w. A mirror has no voter set, so it votes but never campaigns. A restored backup has no membership, and joins as a new directory.
+
+## The code
+
+| Under `crates/xalog-replication/src/` | Job |
+|---|---|
+| `control.rs`, `control/` | The rules above, as `Machine::step(event) -> actions`, without I/O, clock or random source |
+| `group.rs`, `group/` | The driver: ticks, heartbeats, state writes, adoption, and opening the directory in each role |
+| `replicator.rs`, `session.rs` | The leader's data plane. It knows quorums only from the machine's `ReplicationPlan` |
+| `follower.rs` | The follower's, which checks only the promised epoch |
+
+Without tests, the crate went from 9,866 lines to about 9,140; with them it has the same size. The machine has about 2,400 lines, where the plan estimated 1,200 to 1,500. Commands, reports and the leader's timeouts are a third of it.
+
+Later work has a place. A further reason for a transfer is one more case in `plan_transfer`. For a commit without the leader's own sync, rules 10 and 13 already use the sent tip, and count the leader by its synced one.
+
+## Decisions
+
+These were made by argument; the alternatives were not built.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| One message that describes its sender | Requests to promise, vote, admit and witness, as before | Each had its own retries and its own guard against late copies. A description needs neither, and a new leader resumes any change from it. |
+| Memberships spread by gossip | Only the leader sends them | If only a removed member has the end of a replacement, the others need its vote and cannot get it. Gossip also replaces the list of former members. |
+| The operator's intention is in the membership | The command drives each step | Three bugs were replacements that a crash had interrupted. |
+| A joint membership is never abandoned | Its author goes back | Only the author knows that the new side was never stored alone. The case that it would help, a survivor that dies during a demotion, stops the store a moment later anyway. |
+| Two votes are confirmed too | Only more than two | One rule, for one round trip. Failover did not change measurably. |
+| Control messages are declared in Rust with prost's derive | A `.proto` file | Generated types would need a second set and conversions, and no other language reads them. |
+| A node with mirrors converts through an election of all copies | A conversion command | It needs no rule of its own. A node's image from before its first mirror is refused, though mirror mode caught it up. |
+
+## Wrong guesses
+
+| I assumed | Refuted by | Now |
+|---|---|---|
+| A growing sole voter may acknowledge once the membership is joint | Spin: a learner confirms before it has stored that, and the sole voter is rolled back | Rule 18 waits for the end, and a confirmation needs a stored vote |
+| A member need distrust only a sole voter that it lists as a voter | The model's author: the image's member may have been demoted | Rule 2 distrusts any |
+| Distrusting every sole voter costs nothing | The simulation: a learner that was paused during a change to one voter never followed again | The membership records that change's version |
+| A disk with several voters needs no `--peer` | Spin and real processes: it learned of a later time with one voter from a removed member, and served old rows | `--peer` holds until the admission |
+| A single node's image can rejoin under a new ID | A process test: of two voters, the other then waits for the old ID | The ID is derived |
+| The store and the timeline suffice for that ID | Real processes: an image that had started alone won an election with its later epoch | The last epoch is part of it |
+| The manifest has the last epoch, so a sole voter can choose the next before it opens the log | A process test with two quick restarts | The log chooses |
+| Comparing its fresh tip with the others' announced ones picks one candidate | The seeded test: in 4 of 9 elections two members campaigned | Each ranks itself by its announced tip |
+
+## Tests and measurements
+
+`control/tests/` runs seven machines with modelled disks, lost and late messages, failed writes, restarts, old and empty disks and membership changes. It asserts one acknowledged history and, unless a disk was emptied, recovery without the operator. CI runs 100 schedules in 3 s. Random schedules are weak on the rules for old disks. Of five mutations, they caught a missing adoption at seed 1 and an unadmitted majority at seed 116. A missing witness, an unadmitted confirmation and a joint membership that ends at once survived 1,000 schedules; fixed schedules catch them.
+
+These runs shared a 32-core machine at a load average of about 70, with 2,000 bookings/s and a build without LTO, so they only rank. No booking failed, and every audit passed.
+
+| Event | Longest interval without a commit |
+|---|---|
+| The leader of three is killed, format 3; 8 times | 455 to 544 ms |
+| The same, now; 16 times | 442 to 540 ms |
+| The leader of five is killed; 8 times | 398 to 530 ms |
+| A follower is paused for 5 s, demoted and promoted; 5 times | At most 47 ms, which is the noise |
+| At 500/s in a debug build: a survivor restarts beside a dead member; both are killed and restart | 0.2 s; 0.6 s. Format 3 stops |
+
+The paused member voted again 101 to 190 ms after it resumed. From its demotion until then, the group had no failover. With a learner 70 ms away, the median latency of each second was 12 to 23 ms, against 6 to 13 before and 8 to 16 after; it shared the voters' disk.

@@ -1,6 +1,6 @@
 # Failover
 
-Losing a machine took six manual steps. The goal was three symmetric members that serve again within 1 s. The protocol was model-checked first, and `crates/xalog-replication/src/group/` implements it.
+Losing a machine took six manual steps. The goal was three symmetric members that serve again within 1 s. The protocol was model-checked first. [The control plane for one to five voters](control-plane.md) has since replaced its code, its replacements and its conversion.
 
 ## The protocol
 

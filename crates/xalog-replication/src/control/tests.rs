@@ -138,6 +138,19 @@ fn a_replacement_resumes_after_any_crash_at_any_time() {
 }
 
 #[test]
+fn a_replacement_ends_without_a_leader_that_is_lost_at_any_time() {
+    for tick_count in 1..13 {
+        let mut cluster = Cluster::new(tick_count.into(), 3, 4);
+        cluster.run_command(cluster.create_replacement(2, 3)).unwrap();
+        cluster.run_ticks(tick_count);
+        cluster.nodes[0].process = None;
+        cluster.run_ticks(DEMOTION_TIMEOUT_TICKS + FAILOVER_TICKS);
+        cluster.wait_for_commit(FAILOVER_TICKS);
+        assert_eq!(list_addresses(&cluster), ["0", "1", "3"]);
+    }
+}
+
+#[test]
 fn a_group_grows_from_one_voter_to_five_and_shrinks_to_another_one() {
     let mut cluster = Cluster::new(1, 1, 6);
     for index in 1..5 {

@@ -58,7 +58,8 @@ bit is_commit_logged;
 #define CAN_ANSWER(n) (IS_INTACT(n) && state[n] != EXPIRED)
 #endif
 #if defined(WITHOUT_EXPIRED_DISTINCT_FROM_UNKNOWN)
-#define STATE_AFTER_EXPIRY UNKNOWN
+/* Other states would let the branch vote again without end, which only enlarges the search. */
+#define STATE_AFTER_EXPIRY (state[node] == COMMITTED -> UNKNOWN : EXPIRED)
 #elif defined(WITHOUT_EXPIRED_DISTINCT_FROM_RELEASED)
 #define STATE_AFTER_EXPIRY RELEASED
 #else
@@ -232,7 +233,7 @@ active proctype run_nodes() {
        :: is_release_sent && state[node] != PREPARED && state[node] != EXPIRED -> state[node] = RELEASED
        :: state[node] != PREPARED -> state[node] = STATE_AFTER_EXPIRY
 #ifdef WITHOUT_REFUSING_EXPIRED_STARTS
-       :: state[node] == EXPIRED -> state[node] = PREPARED
+       :: state[node] == EXPIRED && is_commit_decided -> state[node] = PREPARED
 #endif
        :: state[node] == PREPARED && node == 0 -> state[node] = HEURISTIC_COMMIT
        :: state[node] == PREPARED && node == 0 -> state[node] = HEURISTIC_ROLLBACK

@@ -34,7 +34,7 @@ The first commit is thus on a branch that is not fenced, and every recovery that
 
 ## Evidence
 
-`model/unmarked.pml` has the owner and two copies, all live and without session fences: no violation in 3,387 states with two participants. Each of five mutations fails: no fence, a fence that a restart loses, an abort after only some fences, an unconditional first commit, and a rollback for a missing vote that is not made final.
+`model/unmarked.pml` has the owner and two copies, all live and without session fences: no violation in 51,897 states with three participants. Each of five mutations fails: no fence, a fence that a restart loses, an abort after only some fences, an unconditional first commit, and a rollback for a missing vote that is not made final.
 
 `crates/xalog/tests/coordinator/log_copies.rs` stops a copy's presumed abort after each of its requests, on real nodes, against a paused and against a restarted owner. The storm test is unchanged.
 

@@ -36,6 +36,8 @@ const MAX_PROCESS_LIFETIME: Duration = Duration::from_secs(2);
 /// Far shorter than the default, so that resolvers race with a live owner.
 const MAX_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(60);
 const ORDERED_ID_RETENTIONS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(300);
+/// Long enough for the last outcomes of a dead owner to expire.
+const MAX_TIME_WITHOUT_RESOLVER: Duration = Duration::from_secs(3);
 /// From the last fault until every key is free.
 const MAX_RESOLUTION_TIME: Duration = Duration::from_secs(3);
 
@@ -107,7 +109,10 @@ impl Run {
         }
         *self.cluster.fault_probability.lock() = 0.0;
         if let Some(manager) = &self.owner.manager {
+            let resolver_pause = self.cluster.choose_duration(MAX_TIME_WITHOUT_RESOLVER);
+            self.resolver_links.iter().for_each(|link| link.pause_process(resolver_pause));
             timeout(MAX_RESOLUTION_TIME, manager.recover_bookings(&self.owner.link)).await?;
+            sleep(resolver_pause).await;
         }
         sleep(MAX_RESOLUTION_TIME).await;
         for store in self.cluster.list_stores() {

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use xalog_proto::BranchFilter;
 
-const MIN_LISTING_INTERVAL: Duration = Duration::from_millis(250);
+/// An empty listing serves its group for this fraction of `BranchFilter::min_age_ms`.
+const MIN_AGE_DIVISOR: u32 = 8;
 /// With the resolvers' takeover timeout and poll interval, it stays within 5 s.
 const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(2);
 const INTERVAL_PER_BRANCH: Duration = Duration::from_micros(300);
@@ -40,7 +41,9 @@ impl ResolverGroups {
         if listings.len() >= MAX_GROUP_COUNT {
             listings.clear();
         }
-        listings.insert(hash, Listing { start_time: Instant::now(), interval: MIN_LISTING_INTERVAL });
+        let interval =
+            MAX_LISTING_INTERVAL.min(Duration::from_millis(filter.min_age_ms.into()) / MIN_AGE_DIVISOR);
+        listings.insert(hash, Listing { start_time: Instant::now(), interval });
         true
     }
 

@@ -10,7 +10,7 @@ use crate::support::*;
 
 /// Returns `None` if the listing is skipped.
 async fn count_listed_branches(node: &TestNode, resolver_group: u64) -> Option<usize> {
-    let filter = BranchFilter { format_id: 1, resolver_group, ..Default::default() };
+    let filter = BranchFilter { format_id: 1, min_age_ms: 2000, resolver_group, ..Default::default() };
     let (mut request, mut branch_count) = (RecoverRequest { filter: Some(filter), ..Default::default() }, 0);
     loop {
         let page = node.send_recover(request.clone()).await;
@@ -29,6 +29,7 @@ async fn polls_of_500_resolvers_cause_few_listings_and_delay_no_other_group() {
         for name in (0..branch_count).map(|index| index.to_string()) {
             node.start(&name, vec![put(&name, "value")], Completion::Prepare).await.unwrap();
         }
+        sleep(Duration::from_secs(2)).await;
         let mut listings = Vec::new();
         for _ in 0..10 * 500 {
             listings.extend(count_listed_branches(&node, 1).await);

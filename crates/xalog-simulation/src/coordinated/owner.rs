@@ -26,6 +26,7 @@ const CLIENT_COUNT: usize = 6;
 const CONTENDED_KEY_COUNT: usize = 12;
 const BRANCH_TIMEOUT_MS: u32 = 500;
 const LOCK_TIMEOUT_MS: u32 = 5;
+const MAX_RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
 const ROLLBACK_TIMEOUT: Duration = Duration::from_millis(400);
 pub const RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -62,6 +63,10 @@ impl Owner {
             sleep(self.link.cluster.choose_duration(RETRY_DELAY)).await;
             self.run_booking().await;
         };
+        let run_recovery = async |store| loop {
+            self.recover_store(store).await;
+            sleep(self.link.cluster.choose_duration(MAX_RECOVERY_INTERVAL)).await;
+        };
         let logged_commits = self.decision_log.borrow().clone();
         tokio::join!(
             join_all(
@@ -69,7 +74,7 @@ impl Owner {
                     .iter()
                     .map(|transaction| self.finish_transaction(transaction, Decision::Commit))
             ),
-            join_all(self.link.cluster.list_stores().into_iter().map(|store| self.recover_store(store))),
+            join_all(self.link.cluster.list_stores().into_iter().map(run_recovery)),
             OptionFuture::from(self.manager.as_ref().map(|manager| manager.recover_bookings(&self.link))),
             join_all((0..CLIENT_COUNT).map(run_client)),
         );

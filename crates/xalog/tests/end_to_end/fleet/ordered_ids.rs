@@ -71,9 +71,10 @@ impl Fleet {
 async fn coordinator_finishes_the_bookings_of_a_dead_jvm() {
     let fleet = Fleet::start(2, &[]).await;
     let (directory, endpoints) = (fleet.get_path("coordinator"), fleet.cluster.get_endpoints());
-    let _coordinator = Coordinator::open(&directory, &endpoints, Default::default()).await.unwrap();
+    let coordinator = Coordinator::open(&directory, &endpoints, Default::default()).await.unwrap();
     fleet.abandon_bookings().await;
     fleet.assert_bookings_finished().await;
+    coordinator.close().await;
 }
 
 #[tokio::test]

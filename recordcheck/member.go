@@ -69,13 +69,18 @@ func (member *Member) listPeers() []*Member {
 	return peers[:min(len(peers), maxVoterCount-1)]
 }
 
+func (member *Member) hasLogFile(name string) bool {
+	_, err := os.Stat(filepath.Join(member.directory, "log", name))
+	return err == nil
+}
+
 func (member *Member) startProcess() {
 	arguments := append([]string{"serve", "--data-directory", member.directory, "--listen", member.address, "--segment-size", *segmentSize, "--cache-size", *cacheSize, "--threads", *threadCount}, strings.Fields(*serveArguments)...)
 	for _, peer := range member.listPeers() {
 		arguments = append(arguments, "--peer", peer.proxyAddress)
 	}
-	// Until a node has had another member, each start without --peer changes its ID.
-	if _, err := os.Stat(member.directory + "/log/replica"); err != nil && len(member.listPeers()) == 0 {
+	// Until its ID is stored, each start changes that of an empty directory, and of a node without --peer.
+	if !member.hasLogFile("replica") && (!member.hasLogFile("manifest") || len(member.listPeers()) == 0) {
 		member.directoryID = rand.Uint64()
 	}
 	if *retention > 0 {

@@ -108,70 +108,26 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Open
 
-- [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
-- [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md) (open, in part)
-- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md)
-- [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md)
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
-- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md) (open, in part)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
-- [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
-- [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md) (open, in part)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
-- [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
-- [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md) (open, in part)
-- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
-- [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
-- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md)
-- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
-- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
-- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (open, in part)
-- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (open, in part)
-- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md) (open, in part)
-- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md) (open, in part)
-- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (open, in part)
-- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md) (open, in part)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
-- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md) (open, in part)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
-- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
 - [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
-- [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md) (open, in part)
 - [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md)
-- [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
-- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (open, in part)
-- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
-- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
-- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
-- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
-- [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (open, in part)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
-- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md) (open, in part)
-- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
-- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md)
-- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
-- [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
-- [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md) (open, in part)
-- [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (open, in part)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
-- [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
-- [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
-- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
-- [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (open, in part)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
-- [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (open, in part)
-- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
-- [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
 - [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md) (open, in part)
@@ -179,22 +135,26 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Closed
 
+- [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [`accept-data-loss` fails on a full volume, although the reserve is intact](bugs/accept-data-loss-ignores-reserve.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [`add-mirror` and `replace-member` never returned if the new copy's disk had stalled](bugs/add-mirror-hangs-on-stalled-disk.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
+- [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md)
 - [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
+- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md)
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)
 - [Under Atomikos with DBCP and MySQL, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-mysql-row.md)
 - [Under Atomikos with DBCP, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-row.md)
 - [A clock that was once ahead makes a copy of an Atomikos log claim later runs](bugs/atomikos-fast-clock-claims-later-runs.md)
+- [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md)
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
 - [An upgraded Atomikos JVM rolls back the committed branches of a JVM with a longer name](bugs/atomikos-imported-id-claims-longer-name.md)
 - [An imported transaction under Atomikos reports a commit that PostgreSQL has rolled back](bugs/atomikos-imported-one-phase-commit-hides-rollback.md)
@@ -231,6 +191,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
+- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md)
 - [`RecordRestores` could replace the manifest of a closed log](bugs/closed-log-records-restores.md)
 - [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
@@ -254,6 +215,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
 - [In an interposed synchronization under Narayana, DBCP commits a repeated statement alone](bugs/dbcp-in-interposed-synchronization-commits-alone.md)
+- [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [After a timeout under Narayana, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-timeout-commits-database-half.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
@@ -261,6 +223,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
 - [Repeated decisions that waited for an index repair blocked their whole stream](bugs/decisions-stall-behind-repair.md)
 - [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
+- [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
@@ -270,6 +233,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
+- [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
+- [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
@@ -284,7 +249,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A node retried a failed sync of `log/replica`, and kept serving](bugs/failed-sync-of-replica-file-is-retried.md)
 - [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
+- [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
+- [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
@@ -300,6 +267,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A full leader waits longer for each unrelated shortage](bugs/full-leader-timeout-never-resets.md)
 - [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
+- [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md)
 - [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
@@ -313,6 +281,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
+- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
@@ -320,20 +289,31 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
+- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
+- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md)
+- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
+- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md)
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
 - [An expired commit is reported as rolled back](bugs/k15-expired-commit-reported-rolled-back.md)
 - [xaAssumeRecoveryComplete loses a database's half of a booking](bugs/k17-assume-recovery-complete.md)
 - [A DataSource beside the application's own manager commits a rolled-back booking](bugs/k17-unenlisted-data-source.md)
 - [With asyncPrepare, a booking commits although one node never voted](bugs/k18-async-prepare-splits-booking.md)
 - [Recovery rolls back a committed branch on a restored store, because its sibling is released](bugs/k19-resolve-rolls-back-released-commit.md)
+- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md)
+- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md)
+- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md)
+- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md)
 - [The cleaner gave a damaged value a valid batch checksum, and a backup then replaced its intact copy](bugs/k23-damaged-value-replaces-good-backup.md)
 - [A resumed import wrote rows again, over about 40,000 acknowledged updates](bugs/k24-resumed-import-overwrites-updates.md)
 - [An index repair does not finish on a full volume](bugs/k27-index-repair-needs-free-space.md)
 - [Single decisions can take the checkpoint's space when the cleaner is slow](bugs/k29-decisions-take-checkpoint-space.md)
 - [The Python client goes on with an old disk](bugs/k3-python-client-uses-old-disk.md)
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
+- [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
+- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
+- [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
 - [A delayed promise request overwrote the successor's promise](bugs/k5-delayed-fence.md)
@@ -341,12 +321,17 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A client of a restored copy stops the healthy group](bugs/k57-client-of-copy-stops-original.md)
 - [A mirror's image from during its last confirmed batch was not recognized as old](bugs/k6-image-with-torn-batch.md)
 - [The caller gets `OutcomeUnknown` for a commit that the coordinator has proved](bugs/k60-proven-commit-reported-unknown.md)
-- [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
+- [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md)
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
+- [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
+- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md)
+- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
+- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
 - [A process aborted if it first needed a replication runtime without a free file descriptor](bugs/lazy-runtime-aborts-without-descriptors.md)
+- [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [A leader exited if it stepped down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
 - [A start adopted a dropped mirror's log if `--mirror` listed it](bugs/listed-dropped-mirror-skips-the-wait.md)
@@ -388,15 +373,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
+- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
 - [A member's old index points into another leader's segment, and the group loses rows](bugs/old-index-names-other-leaders-segment.md)
 - [After an upgrade, each concurrent read of a large old batch verified all of it again](bugs/old-large-batch-overloads-reads.md)
 - [The backup of a lost decision log splits a commit of the log that replaced it](bugs/old-log-releases-run-of-replacement-log.md)
 - [An old decision log releases the outcomes of a run that left no marks, and so splits its commit](bugs/old-log-releases-unmarked-epoch.md)
 - [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
+- [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
 - [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
+- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
 - [Another manager's old log makes a new log claim the transactions of a lost one](bugs/other-managers-old-log-claims-lost-log.md)
@@ -405,8 +393,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
+- [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
+- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
+- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
@@ -415,10 +406,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
-- [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md) (no broken promise)
+- [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
+- [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
 - [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
 - [A node accepted any image of a mirror that it was repairing](bugs/repaired-mirror-loses-its-tip.md)
 - [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
@@ -435,12 +427,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
 - [One unreadable block in a backup's segment makes `restore` copy nothing](bugs/restore-copies-nothing-at-bad-sector.md)
+- [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
+- [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
 - [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
 - [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
@@ -457,6 +451,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A slow clock at an upgrade makes an expired commit look rolled back](bugs/slow-clock-at-upgrade-proves-rollback.md)
 - [An old decision log that has run with a slow clock splits a commit of a lost run](bugs/slow-clock-hides-lost-run.md)
 - [After `accept-data-loss` with an unset clock, one old client marks the store stale again](bugs/slow-clock-lets-client-undo-accepted-loss.md)
+- [A slow clock during a restore lets a split fleet pass its check](bugs/slow-clock-passes-split-fleet.md)
+- [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
@@ -475,7 +471,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
 - [A node whose sync never returned was healthy to `/health` and to every alert](bugs/stalled-sync-raises-no-alert.md)
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
+- [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
+- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
@@ -489,6 +487,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
+- [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md)
 - [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
 - [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
@@ -504,8 +503,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
 - [An unreadable file that an interrupted backup has staged fails every later run](bugs/unreadable-staged-file-blocks-backups.md)
+- [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
+- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
+- [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
 - [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)
 - [After an upgrade through 0.2.0, `Rollback` proved the rollback of a commit that had expired under 0.1.0](bugs/upgrade-through-0.2.0-proves-rollback-of-commit.md)

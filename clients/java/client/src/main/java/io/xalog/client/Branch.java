@@ -89,7 +89,7 @@ final class Branch extends XaBranch {
             try {
                 response = call.getResponse();
             } catch (XalogException exception) {
-                XalogException failure = parent == null ? exception : parent.convertRefusal(exception);
+                XalogException failure = convertRefusal(exception);
                 recordFailure(failure);
                 throw failure;
             }
@@ -99,6 +99,15 @@ final class Branch extends XaBranch {
             }
             reportedState = response.hasExecute() ? response.getExecute().getState() : response.getPrepare().getState();
             return response;
+        }
+
+        /** A rollback at the manager's timeout can overtake the request, which is then refused like a reused XID. */
+        private XalogException convertRefusal(XalogException refusal) {
+            if (isRolledBack && (refusal.getCode() == ErrorCode.ERROR_CODE_OUTCOME_RELEASED
+                    || refusal.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID && refusal.hasEndedBranch())) {
+                return XalogException.createRolledBack("XID " + getXid() + " was rolled back", true);
+            }
+            return parent == null ? refusal : parent.convertRefusal(refusal);
         }
 
         private void recordFailure(XalogException exception) {

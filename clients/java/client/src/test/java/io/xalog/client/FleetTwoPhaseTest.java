@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.RequestProxy.Fault;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ import java.io.ObjectOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Future;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -196,6 +198,27 @@ class FleetTwoPhaseTest extends FleetFixture {
             return null;
         }).get();
         assertTrue(assertThrows(XalogException.class, () -> getSession(1).put(KEY, VALUE)).isRetryable());
+        assertFinalValue(null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operationThatItsRollbackHasOvertakenIsRetryable(boolean waitsForRelease) throws Exception {
+        RequestProxy proxy = proxies.get(0);
+        proxy.setFault(MultiplexRequest::hasExecute, Fault.DELAY_REQUEST);
+        useFleet(Duration.ofMinutes(1));
+        resource.start(xid, XAResource.TMNOFLAGS);
+        Future<XalogException> failure =
+                runInBackground(() -> assertThrows(XalogException.class, () -> getSession(0).put(KEY, VALUE)));
+        waitUntil("the operation is sent", () -> !proxy.listRequests(MultiplexRequest::hasExecute).isEmpty());
+        resource.rollback(xid);
+        waitUntil("the branch has ended", () -> !proxy.listRequests(
+                waitsForRelease ? MultiplexRequest::hasReleaseOutcomes : MultiplexRequest::hasRollback).isEmpty());
+        // Its response shows that the proxy has forwarded the earlier requests.
+        fleet.getClients().get(0).getStoreId();
+        proxy.endFaults();
+        assertEquals(ErrorCode.ERROR_CODE_ALREADY_DECIDED, failure.get().getCode());
+        assertTrue(failure.get().isRetryable());
         assertFinalValue(null);
     }
 }

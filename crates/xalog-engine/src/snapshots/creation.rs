@@ -151,6 +151,7 @@ impl Node {
             .exact_prefix
             .map(|prefix| KeyRange::from_user_keys(&prefix, &compute_prefix_end(&prefix)));
         if store_count > 1 {
+            self.check_restore_confirmed()?;
             // Otherwise the other stores would hold commits in vain.
             self.snapshots.hold_budget.check_debt()?;
         }

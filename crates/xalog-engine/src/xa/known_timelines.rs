@@ -191,13 +191,13 @@ impl KnownTimelines {
 
 impl Node {
     /// A store of a restored fleet takes no vote or one-phase commit until the others are known to match it.
-    pub(super) fn check_restore_confirmed(&self) -> Result<(), RequestError> {
+    pub(crate) fn check_restore_confirmed(&self) -> Result<(), RequestError> {
         if !self.known_timelines.awaits_confirmation.load(Ordering::Acquire) {
             return Ok(());
         }
         let message = format!(
-            "store {} was restored from a fleet backup, and refuses votes and commits until `xalog status \
-             --endpoints` has passed for every store of that backup",
+            "store {} was restored from a fleet backup, and refuses votes, commits and fleet snapshots until \
+             `xalog status --endpoints` has passed for every store of that backup",
             self.log.get_store_id()
         );
         Err(RequestError::new(ErrorCode::InvalidState, message))

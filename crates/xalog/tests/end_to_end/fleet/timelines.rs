@@ -62,6 +62,9 @@ async fn assert_writes_are_refused(fleet: &Fleet, node_index: usize) {
 async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store_has_passed() {
     let mut fleet = start_restored_fleet(3).await;
     assert_writes_are_refused(&fleet, 0).await;
+    let export_directory = fleet.get_path("export");
+    let export_arguments = ["export", export_directory.to_str().unwrap()];
+    fleet.run_command(&export_arguments).assert_failure(4, "xalog status --endpoints");
     let result = run_xalog(&["status", "--endpoints", &fleet.cluster.get_endpoints()[..2].join(",")]);
     assert!(result.stdout.contains("awaits the check of its fleet restore"), "{result:?}");
     result.assert_failure(4, &format!("together with store {}", fleet.get_store_id(2)));
@@ -73,6 +76,7 @@ async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store
     fs::remove_dir_all(fleet.get_path("first-0/index")).unwrap();
     fleet.serve_directory(0, "first-0").await;
     fleet.commit_everywhere("booking").await;
+    fleet.run_command(&export_arguments).assert_success();
     run_xalog(&["status", "--endpoint", &fleet.get_endpoint(0)]).assert_success();
     fleet.back_up().assert_success();
 }

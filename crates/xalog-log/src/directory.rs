@@ -477,7 +477,7 @@ impl LogDirectory {
     }
 
     /// Starts reading `range` into the page cache, if `segment` is open.
-    pub(crate) fn prefetch_range(&self, segment: SegmentId, range: Range<u32>) {
+    pub fn prefetch_range(&self, segment: SegmentId, range: Range<u32>) {
         if let Some(file) = self.open_segments.get(&segment) {
             file.prefetch_range(range.start.into(), range.len() as u64);
         }

@@ -87,6 +87,9 @@ impl ValueReader<'_> {
             }
         }
         synced_values.sort_by_key(|value| (value.segment, value.offsets.start));
+        if self.is_for_snapshot && mode == ReadMode::Blocking {
+            self.prefetch_values(&synced_values);
+        }
 
         let mut output =
             RowBuffer { bytes: Vec::with_capacity(byte_count), value_ranges: vec![None; rows.len()] };
@@ -100,6 +103,16 @@ impl ValueReader<'_> {
             })
         };
         Ok(rows.iter().zip(output.value_ranges).map(slice_row).collect())
+    }
+
+    /// Gives the disk all reads of a page at once. One thread would otherwise wait for each in turn.
+    fn prefetch_values(&self, mut values: &[StoredValue]) {
+        while !values.is_empty() {
+            let group;
+            (group, values) = values.split_at(count_adjacent_values(values));
+            let offsets = group[0].offsets.start as u32..group[group.len() - 1].offsets.end as u32;
+            self.log.prefetch_range(SegmentId(group[0].segment), offsets);
+        }
     }
 
     /// Leaves out each value that is moved, unreadable or damaged. Reading it alone finds out which,

@@ -62,7 +62,7 @@ pub fn format_json(endpoint: &str, status: &NodeStatus) -> Value {
         "stale_reason": (status.state() == NodeState::Stale).then_some(&status.stale_reason),
     });
     for (name, &value) in &status.metrics {
-        object[name] = if name.ends_with("_seconds") { value.into() } else { (value as u64).into() };
+        object[name] = if name.contains("_seconds") { value.into() } else { (value as u64).into() };
     }
     object
 }

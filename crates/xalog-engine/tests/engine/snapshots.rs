@@ -302,3 +302,14 @@ async fn a_snapshot_keeps_only_its_own_segments_and_expires_before_a_write_is_re
     }
     assert_eq!(node.engine.get_status().retained_segment_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_commit_does_not_show_a_later_branch_with_its_xid() {
+    let retention = Duration::from_secs(60);
+    let node = TestNode::create(EngineOptions { outcome_retention: Some(retention), ..get_small_options() });
+    node.engine.write_checkpoint().await.unwrap();
+    node.start("reused", vec![put("first", "")], Commit).await.unwrap();
+    sleep(2 * retention).await;
+    node.start("reused", vec![put("second", "")], Prepare).await.unwrap();
+    assert_eq!(get_visibility(&node, create_snapshot(&node).await, "second").await, "flagged");
+}

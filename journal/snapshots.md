@@ -1,0 +1,97 @@
+# Reads that do not wait
+
+## Problem
+
+In a model's trial of production use, one branch in doubt failed every read of a sailing that kept selling. A serializable report failed 6 of 6 times on a healthy fleet, and with `read_committed` it did not balance.
+
+## `last_committed`
+
+It is `read_committed` with another result at the timeout. A flagged reply waits for the end of the log, because without a grant the read does not know which decisions it reveals. It is refused in a branch, which could commit writes that depend on an outdated value.
+
+## The index at one instant
+
+| Option | Verdict |
+|---|---|
+| MVCC | The cleaner's proofs assume one live version |
+| Freeze the memtable, as a checkpoint does | Each snapshot adds a run, and enough of them slow every lookup and throttle writers. That needs sharing and a rate limit |
+| Copy the memtable under the locks | Up to 24 MiB inside the hold |
+| **Copy each of its 256 shards before that shard's next insert** | Chosen. An insert tests one empty list. A blocking job copies the other shards after the hold |
+
+Only the last was built.
+
+## Who carries the rule
+
+| Option | Verdict |
+|---|---|
+| Each client, with shared test vectors | Three copies, each of which must parse contexts and know about releases, expiry and restores |
+| The nodes call each other | Stores never do, and have no credentials for it |
+| **The client passes every store's opaque message to every store** | Chosen. A client is one loop. A store refuses a step without all messages of the previous one, so no client can cut before every store holds |
+
+That takes five rounds, and the hold spans one. The traffic is the fleet's branches in doubt times its stores.
+
+`snapshot_id` is a field of `Get` and `Scan`. A call of its own would have needed a copy of the server's memory accounting for `Read`.
+
+The rule differs from a backup's, where all votes mean a commit. On a live fleet the owner may still withdraw one, so the snapshot subscribes to the branch's real decision. Looking that up later fails, because the outcome is released within a second.
+
+The design flagged every hidden two-phase branch, which under load is nearly every page. A branch that votes after `CreateSnapshot` arrives cannot have been acknowledged before it. So step 1 waits for the earlier votes, until they are 200 ms old, and only those that remain are flagged.
+
+## Holds for applications
+
+A backup's hold needs the operator role. A timeout alone would let an application repeat holds without a gap. A store therefore charges each hold its full 200 ms, refunds the unused part, and repays at a tenth of real time.
+
+## Export
+
+A flagged export could omit an acknowledged booking from a migration. Finding that out at the page could waste hours, so `exact_prefix` makes the creation fail instead. `--last-committed` turns that off.
+
+## Checks
+
+The simulation ran 100,065 crash schedules in 2,669 seeds without a violation, in a development build. It catches each of the 12 planted bugs, within 152 seeds. Before that it found three things:
+
+- A reused XID found its own expired commit, which was still in the index, and its undecided writes were shown. The evidence now ignores the outcome of an XID that is prepared.
+- Endless checkpoints on a full volume; see [retention](retention.md).
+- The single-node workload decides two qualifiers of one global ID differently. That is no transaction, so with snapshots it uses distinct format IDs.
+
+| Real processes, one branch in doubt throughout | Snapshots that balanced | With a flagged booking | Faults | Failed reads |
+|---|---|---|---|---|
+| Rust coordinator, marked and unmarked, 3 groups; 100,308 bookings, 13,806 cleaned segments | 1,000 of 1,000 | 12 | 50 leaders killed; the coordinator closed in mid-booking every 3 s | 35 expired |
+| Narayana, one resource and one for each store, 2 groups; 9,576 commits | 1,973 of 1,973 | 235 | 26 leaders and 14 JVMs killed | 4 expired, 9 refused, 14 unanswered |
+
+```sh
+XALOG_SNAPSHOT_COUNT=1000 cargo test --workspace --test snapshots -- --nocapture
+mvn -f clients/java -pl manager-tests -am test -Dtest=FleetSnapshotTest -Dxalog.test.snapshotCount=1000 \
+    -Dsurefire.failIfNoSpecifiedTests=false -Djunit.jupiter.execution.timeout.mode=disabled
+```
+
+## First measurements: no target is met
+
+A 32-core AMD EPYC VM with one disk, a 0.45 ms sync, and an optimized build without LTO. Other builds and tests kept its load average at 130 to 250, and the runs took seconds. These figures rank options and no more.
+
+**Hold, target 10 ms.** 40 single nodes; the longest hold of any store, from `xalog_snapshot_hold_seconds_total` around each `xalog export --endpoints --prefix none --last-committed`.
+
+| Bookings/s | Snapshots | Minimum | Median | p90 | Maximum |
+|---|---|---|---|---|---|
+| 0 | 50 | 8.9 ms | 18.3 | 26.9 | 29.0 |
+| 1,000 | 25 | 10.1 ms | 20.4 | 33.9 | 68.3 |
+
+A booking's own median was 218 ms in the second run, so this is probably the wait for a CPU.
+
+**Cold scan, target half of the disk's limit.** `xalog export` of 2 million rows of 424 bytes to tmpfs, with 8 connections, a 32 MiB cache, a 256 MiB memory limit and the files evicted. `fio` read 1,600 to 1,800 MB/s sequentially, and 490 to 520 MB/s in random 4 KiB blocks. Three alternating runs each:
+
+| Rows imported | Reads of a page | Thousand rows/s | MB/s from the disk |
+|---|---|---|---|
+| In key order | One at a time | 481, 543, 580 | 203, 229, 245 |
+| In key order | All prefetched | 620, 757, 619 | 262, 320, 261 |
+| Shuffled | One at a time | 153, 182, 198 | 73, 96, 102 |
+| Shuffled | All prefetched | 311, 291, 372 | 153, 190, 212 |
+
+The prefetch stays. It reaches about 16% of the sequential limit and 37% of the random one. The shuffled store read each block about once, probably because an import sorts each commit's rows. A store that bookings have rewritten will need a block for each row, and was not measured. Nor was the share of the export's JSON encoding.
+
+**Bookings beside a scan, target 1.5 times their p99.** 1,000 bookings/s on the shuffled store for 6 s, while exports repeated:
+
+| Scan | p99, ms |
+|---|---|
+| None | 12.9, 11.8, 6.5 |
+| One read at a time | 96, 63, 59 |
+| Prefetched | 114, 65, 55 |
+
+The first guess was that the prefetch floods the disk's queue, but the loss is the same without it. The cause is not known. Candidates are the encoding of 2 MiB pages on the connections' threads, and eight scan threads at normal priority. Next, on a quiet machine: smaller pages, background priority, and a limit on concurrent pages.

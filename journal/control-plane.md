@@ -102,6 +102,7 @@ These were made by argument; the alternatives were not built.
 | A single node's image can rejoin under a new ID | A process test: of two voters, the other then waits for the old ID | The ID is derived |
 | The store and the timeline suffice for that ID | Real processes: an image that had started alone won an election with its later epoch | The last epoch is part of it |
 | The manifest has the last epoch, so a sole voter can choose the next before it opens the log | A process test with two quick restarts | The log chooses |
+| A leader without a quorum should always step down | A process test: a put failed because the other of two voters took over 0.6 s to restart | A leader that every quorum needs waits |
 | Comparing its fresh tip with the others' announced ones picks one candidate | The seeded test: in 4 of 9 elections two members campaigned | Each ranks itself by its announced tip |
 
 ## Tests and measurements

@@ -108,12 +108,23 @@ impl Machine {
                     .is_some_and(|member| !self.peers.is_silent_for(member, QUORUM_TIMEOUT_TICKS))
         };
         let find_vote = |id| self.list_followers().find(|peer| peer.stored.id == id).map(Heartbeat::get_vote);
-        if !membership.is_write_quorum(answers) {
+        if self.is_replaceable() && !membership.is_write_quorum(answers) {
             self.step_down("too few voters answer", None);
         } else if membership.is_election_quorum(find_vote) {
             // Otherwise a slow leader is better than none.
             self.step_down_if_stalled();
         }
+    }
+
+    /// A leader that every quorum needs has no successor for its clients to find. Their requests wait instead.
+    fn is_replaceable(&self) -> bool {
+        self.stored.membership.old_voters.is_some() || self.stored.membership.can_spare(self.stored.id)
+    }
+
+    /// Whether the members that do not answer may be healthy, and have a leader of their own.
+    pub fn may_be_cut_off(&self) -> bool {
+        let answers = |id| id == self.stored.id || self.find_responsive_peer(id).is_some();
+        self.is_replaceable() && !self.stored.membership.is_write_quorum(answers)
     }
 
     pub(super) fn get_engine_report(&self) -> Option<EngineReport> {

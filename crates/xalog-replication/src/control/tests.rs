@@ -52,6 +52,16 @@ fn either_or_both_survivors_restart_beside_a_dead_member() {
 }
 
 #[test]
+fn a_leader_that_every_quorum_needs_waits_for_its_follower() {
+    let mut cluster = Cluster::new(1, 2, 2);
+    cluster.nodes[1].process = None;
+    assert_no_commit(&mut cluster);
+    cluster.restart_node(1);
+    cluster.wait_for_commit(FAILOVER_TICKS);
+    assert_eq!(count_elections(&cluster), 1);
+}
+
+#[test]
 fn a_restart_before_the_demotion_waits_for_the_operator() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.nodes[2].process = None;
@@ -203,6 +213,9 @@ fn a_learner_neither_confirms_nor_leads() {
     assert_eq!(cluster.get_machine(2).find_stop_objection(), None);
     cluster.nodes[1].process = None;
     assert_no_commit(&mut cluster);
+    cluster.nodes[0].process = None;
+    cluster.restart_node(1);
+    assert_no_commit(&mut cluster);
     assert_eq!(cluster.find_leader(), None);
 }
 
@@ -216,6 +229,9 @@ fn only_a_member_of_every_write_quorum_may_force_a_removal() {
         }
         (cluster.nodes[1].process, cluster.nodes[2].process) = (None, None);
         assert_no_commit(&mut cluster);
+        // A leader steps down first.
+        cluster.step_machine(0, command.clone()).unwrap_err();
+        cluster.run_ticks(1);
         assert_eq!(cluster.step_machine(0, command.clone()).is_ok(), is_third_demoted);
         if is_third_demoted {
             cluster.wait_for_commit(FAILOVER_TICKS);
@@ -297,6 +313,8 @@ fn an_isolated_leader_steps_down_and_one_election_replaces_it() {
     cluster.isolate_node(0);
     cluster.run_ticks(ELECTION_TIMEOUT_TICKS - 2);
     assert_eq!(count_elections(&cluster), 1);
+    assert!(!cluster.get_machine(0).may_be_cut_off());
+    cluster.wait_until(3, |cluster| cluster.get_machine(0).may_be_cut_off());
     cluster.wait_for_commit(QUORUM_TIMEOUT_TICKS);
     cluster.wait_until(QUORUM_TIMEOUT_TICKS / 2, |cluster| !cluster.get_machine(0).is_leader());
     assert_eq!(count_elections(&cluster), 2);

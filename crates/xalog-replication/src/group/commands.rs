@@ -31,7 +31,11 @@ impl GroupMember {
     pub(super) async fn run_command(self: &Arc<Self>, request: ControlRequest) -> Result<MemberList> {
         let is_learner = matches!(request, ControlRequest::AddLearner(_));
         let event = match request {
-            ControlRequest::Heartbeat(_) | ControlRequest::ListMembers(()) => return Ok(self.list_members()),
+            ControlRequest::Heartbeat(_) | ControlRequest::ListMembers(()) => {
+                let mut list = self.list_members();
+                list.is_from_leader &= !self.machine.lock().may_be_cut_off();
+                return Ok(list);
+            }
             ControlRequest::TransferLeadership(address) => {
                 self.transfer_leadership(Some(&*address).filter(|address| !address.is_empty())).await?;
                 return Ok(self.list_members());

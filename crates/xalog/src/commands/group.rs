@@ -21,6 +21,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The other members wait only one candidate delay for a successor that is starved of CPU time.
 const MAX_TRANSFER_ATTEMPT_COUNT: usize = 2;
 
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReplicationError::Unreachable(_)))
+}
+
 /// Repeats `attempt` for up to `--timeout` while a member cannot be reached, or is not ready for the request.
 async fn retry_while_unavailable<T>(
     connection: &ConnectionArguments,
@@ -29,12 +33,7 @@ async fn retry_while_unavailable<T>(
     let deadline = Instant::now() + connection.timeout;
     loop {
         match attempt().await {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(ReplicationError::Unreachable(_)))
-                    && Instant::now() < deadline =>
-            {
-                sleep(POLL_INTERVAL).await
-            }
+            Err(error) if is_unavailable(&error) && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
             result => return result,
         }
     }
@@ -202,11 +201,15 @@ pub async fn run_remove(
             &connection,
             require_one_address(&connection, "--accept-split-brain-risk")?,
         )?;
-        let attempt = async || match list_members(&connection).await? {
-            (leader, list) if list.is_from_leader => {
-                NodeLink::connect_to(&connection, &leader)?.call(request.clone()).await
+        let attempt = async || {
+            let (leader, list) = list_members(&connection).await?;
+            if list.is_from_leader {
+                match NodeLink::connect_to(&connection, &leader)?.call(request.clone()).await {
+                    Err(error) if is_unavailable(&error) => {}
+                    result => return result,
+                }
             }
-            _ => survivor.call(ControlRequest::ForceRemoval(address.clone())).await,
+            survivor.call(ControlRequest::ForceRemoval(address.clone())).await
         };
         retry_while_unavailable(&connection, attempt).await?;
     }

@@ -160,11 +160,17 @@ async fn a_replacement_resumes_after_a_crash_of_every_member() {
 
 #[tokio::test]
 async fn the_survivor_of_two_voters_goes_on_only_after_a_forced_removal() {
+    check_forced_removal(0, "no leader").await;
+    check_forced_removal(1, "too few voters").await;
+}
+
+async fn check_forced_removal(leader_index: usize, expected_error: &str) {
     let mut group = TestGroup::start_with(2, &[]).await;
+    group.ensure_leader(leader_index).await;
     fill_store(&group.create_client()).await;
     group.members[0].kill().unwrap();
     assert_nothing_is_served(&group).await;
-    group.change_members(1, &["remove-member", "--timeout=1s"], &[0]).assert_failure(6, "no leader");
+    group.change_members(1, &["remove-member", "--timeout=1s"], &[0]).assert_failure(6, expected_error);
     group.change_members(1, &["remove-member", "--accept-split-brain-risk"], &[0]).assert_success();
     check_store(&group.connect_to_leader().await).await;
 

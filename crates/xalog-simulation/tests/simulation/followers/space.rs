@@ -735,19 +735,21 @@ fn a_follower_that_uses_its_reserved_inodes_is_complete_after_each_power_loss() 
                     sleep(Duration::from_millis(200)).await;
                 }
             };
-            // The leader steps down without its follower.
+            let wait_for_crash = async {
+                while disk.get_crash_count() == crash_count {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
             tokio::select! {
-                            biased;
-                            _ = engine.get_log().wait_for_failure() => {}
-                            () = delete_rows => {}
+                biased;
+                () = wait_for_crash => {}
+                () = delete_rows => {}
             }
-            assert!(disk.get_crash_count() > crash_count, "the follower had no operation {skip_count}");
             setup.stop_follower(0);
             let copy = setup.open_follower_copy().unwrap();
             assert!(copy.get_log().get_tip().sequence >= engine.get_durable_sequence());
             copy.close().await;
             setup.start_follower(0);
-            setup.wait_for_leadership().await.unwrap();
             setup.write_rows([key], None).await;
             setup.audit_follower().await;
         });
@@ -790,8 +792,7 @@ fn an_empty_follower_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_runn
             disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);
             setup.add_follower(1).await;
             sleep(Duration::from_secs(5)).await;
-            let error = setup.list_followers().remove(1).last_error.unwrap_or_default();
-            assert!(!error.contains("the mirror has failed"), "with {free_inode_count} free inodes: {error}");
+            assert_eq!(setup.get_exit_reason("1"), None, "with {free_inode_count} free inodes");
             disk.set_max_file_count(10_000);
             let is_counting = || setup.list_followers()[1].phase() == MemberPhase::Counting;
             setup.wait_until("the admission", is_counting).await;

@@ -31,6 +31,7 @@ class LogFile {
     private static final int HEADER_SIZE = 4 * Integer.BYTES;
     private static final int SNAPSHOT_OFFSET = 2 * BLOCK_SIZE;
     private static final int REWRITE_INTERVAL_BYTES = 16 << 20;
+    private static final int ZERO_FILL_BYTES = 256 << 10;
     private static final System.Logger LOGGER = System.getLogger(LogFile.class.getName());
 
     private final Path path;
@@ -38,6 +39,8 @@ class LogFile {
     private FileChannel channel;
     private int syncedLength;
     private int snapshotLength;
+    /** The append that passes this offset writes zeros after its batch. A rarely used log never gets there. */
+    private int nextFillOffset;
     /** The block with the older synced length. */
     private int nextLengthOffset;
 
@@ -130,13 +133,17 @@ class LogFile {
         channel = FileChannel.open(path, WRITE);
         snapshotLength = newLength;
         syncedLength = snapshotLength;
+        nextFillOffset = snapshotLength + ZERO_FILL_BYTES;
     }
 
     /** After a failure, the batch may survive a crash until it is discarded or the file is rewritten. */
     void appendBatch(byte[] payload) throws IOException {
         writeBatch(channel, syncedLength, payload);
-        syncChannel(channel);
         int newLength = syncedLength + getBatchSize(payload);
+        if (newLength > nextFillOffset) {
+            writeZeros(newLength);
+        }
+        syncChannel(channel);
         try {
             writeSyncedLength(channel, newLength);
         } catch (IOException exception) {
@@ -144,6 +151,17 @@ class LogFile {
             LOGGER.log(Level.WARNING, "cannot record the synced length of " + path + ": " + exception);
         }
         syncedLength = newLength;
+    }
+
+    /** The sync of an overwrite, unlike that of an append, does not wait for the file system's journal. */
+    private void writeZeros(int offset) {
+        nextFillOffset = offset + ZERO_FILL_BYTES;
+        try {
+            channel.write(ByteBuffer.allocate(ZERO_FILL_BYTES), offset);
+        } catch (IOException exception) {
+            // The batch may have taken the volume's last block. Later batches extend the file themselves.
+            LOGGER.log(Level.DEBUG, "cannot extend " + path + ": " + exception);
+        }
     }
 
     /** The next batch's sync makes it durable before the other block is written. A failed write keeps its turn. */

@@ -224,6 +224,28 @@ class DecisionLogTest {
     }
 
     @Test
+    void zeroFilledTailHidesNeitherAFailedWriteNorALostBatch() throws IOException {
+        int batchCount = 100;
+        int lastBatchOffset = SNAPSHOT_OFFSET + batchCount * LogFile.BLOCK_SIZE;
+        byte[] content;
+        try (DecisionLog log = openLog()) {
+            for (int index = 0; index < batchCount; index++) {
+                log.writeRecords(Map.of("key" + index, VALUE));
+            }
+            content = Files.readAllBytes(path);
+            assertTrue(content.length > lastBatchOffset + LogFile.BLOCK_SIZE);
+            assertEquals(batchCount, readKeysFromCopy().size());
+            syncFailureCount.set(1);
+            assertThrows(IOException.class, () -> log.writeRecords(Map.of("failed", VALUE)));
+            assertEquals(batchCount, readKeysFromCopy().size());
+        }
+        Arrays.fill(content, lastBatchOffset, content.length, (byte) 0);
+        Files.write(path, content);
+        String message = assertThrows(IOException.class, this::openLog).getMessage();
+        assertTrue(message.contains("damaged at offset " + lastBatchOffset), message);
+    }
+
+    @Test
     void emptiedFileIsNotANewLog() throws IOException {
         writeKeys("first");
         Files.write(path, new byte[0]);

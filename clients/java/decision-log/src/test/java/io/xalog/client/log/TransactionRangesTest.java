@@ -1,0 +1,110 @@
+package io.xalog.client.log;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test starts after the numbers 0 to 100 were used in 10 ms, so that those up to 200 are reserved. */
+class TransactionRangesTest {
+    private static final String SERIES = "series";
+
+    private final AtomicLong clockNanos = new AtomicLong();
+    private final Semaphore syncPermit = new Semaphore(1);
+    private DecisionLog log;
+    private TransactionRanges ranges;
+
+    @BeforeEach
+    void useNumbers(@TempDir Path directory) throws IOException {
+        log = new DecisionLog(new LogFile(directory.resolve("log")) {
+            @Override
+            void syncChannel(FileChannel target) throws IOException {
+                syncPermit.acquireUninterruptibly();
+                syncPermit.release();
+                super.syncChannel(target);
+            }
+        });
+        ranges = new TransactionRanges(log, clockNanos::get);
+        ranges.syncTransaction(SERIES, 0);
+        ranges.syncTransaction(SERIES, 100);
+        advanceClock(10).join();
+    }
+
+    @AfterEach
+    void closeLog() {
+        syncPermit.release();
+        log.close();
+    }
+
+    /** Also starts a batch. */
+    private CompletableFuture<Void> advanceClock(long millis) {
+        clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
+        return log.flushUpdates();
+    }
+
+    /** The last number for which a restart on a copy of the log would presume a rollback. */
+    private long findLastNumberInCopy() throws IOException {
+        Path copyPath = Files.copy(log.getPath(), log.getPath().resolveSibling("copy"), REPLACE_EXISTING);
+        try (DecisionLog copy = DecisionLog.openLog(copyPath)) {
+            TransactionRanges copiedRanges = new TransactionRanges(copy);
+            return LongStream.range(0, 1000).takeWhile(number -> copiedRanges.containsTransaction(SERIES, number))
+                    .max().orElseThrow();
+        }
+    }
+
+    /** Returns once the call has ended or waits for the log. */
+    private FutureTask<Void> startSync(long sequenceNumber) throws Exception {
+        FutureTask<Void> sync = new FutureTask<>(() -> {
+            ranges.syncTransaction(SERIES, sequenceNumber);
+            return null;
+        });
+        Thread thread = new Thread(sync);
+        thread.start();
+        waitUntil("the call ends or waits", () -> sync.isDone() || thread.getState() == Thread.State.WAITING);
+        return sync;
+    }
+
+    @Test
+    void onlyAReservedNumberNeedsNoSync() throws Exception {
+        assertEquals(200, findLastNumberInCopy());
+        syncPermit.acquire();
+        startSync(200).get(1, TimeUnit.MINUTES);
+        assertFalse(startSync(201).isDone());
+    }
+
+    @Test
+    void reservationShrinksWithTheRateAndEndsInAnIdleLog() throws Exception {
+        ranges.syncTransaction(SERIES, 150);
+        advanceClock(100).join();
+        assertEquals(155, findLastNumberInCopy());
+        advanceClock(100).join();
+        assertEquals(150, findLastNumberInCopy());
+    }
+
+    @Test
+    void numberThatARunningBatchWithdrawsIsWrittenAgain() throws Exception {
+        syncPermit.acquire();
+        advanceClock(100);
+        waitUntil("the batch is written", syncPermit::hasQueuedThreads);
+        FutureTask<Void> sync = startSync(150);
+        assertFalse(sync.isDone());
+        syncPermit.release();
+        sync.get();
+        assertEquals(150, findLastNumberInCopy());
+    }
+}

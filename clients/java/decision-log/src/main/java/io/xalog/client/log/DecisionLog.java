@@ -50,7 +50,7 @@ public final class DecisionLog implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long BATCH_INTERVAL_MILLIS = 100;
+    private static final long SOURCE_INTERVAL_MILLIS = 100;
     /** Guarded by the class. */
     private static final Map<Path, FileChannel> LOCKED_FILES = new HashMap<>();
 
@@ -88,8 +88,6 @@ public final class DecisionLog implements AutoCloseable {
             lockedFile.close();
             throw exception;
         }
-        writer.scheduleWithFixedDelay(
-                this::writeQueuedUpdates, BATCH_INTERVAL_MILLIS, BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private DecisionLog() {
@@ -192,13 +190,10 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
-    /**
-     * The next batch includes the removal, within 100 ms; a sync of its own would delay the next decision. So the
-     * record may reappear after a crash, and recovery then repeats its decision.
-     */
+    /** Does not wait for the sync, so the record may reappear after a crash. Recovery then repeats its decision. */
     public void removeRecord(String key) {
         if (records.remove(key) != null) {
-            updates.add(new Update(Collections.singletonMap(key, null), new CompletableFuture<>()));
+            submitUpdate(Collections.singletonMap(key, null));
         }
     }
 
@@ -206,7 +201,11 @@ public final class DecisionLog implements AutoCloseable {
      * Lets source add changes to every batch, and starts one every 100 ms if it has any. A record is therefore never
      * durable before the state that source had at its write.
      */
-    public void addChangeSource(Consumer<Map<String, byte[]>> source) {
+    public synchronized void addChangeSource(Consumer<Map<String, byte[]>> source) {
+        if (changeSources.isEmpty() && !isDiskless()) {
+            writer.scheduleWithFixedDelay(
+                    this::writeQueuedUpdates, SOURCE_INTERVAL_MILLIS, SOURCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
         changeSources.add(source);
     }
 

@@ -1,0 +1,52 @@
+# Winning back the two-phase path under Narayana
+
+## The problem
+
+The fixes of format 3 cost 24 to 38% of the bookings with one resource for each store. Two costs were in the client's decision log. A transaction synced [its range](bugs/old-log-rolls-back-database-branch.md) before its first prepare, which was a fifth serial sync. And each batch extended the file, so its sync waited for ext4's journal: a median of 481 µs, against 254 for an overwrite.
+
+## Options
+
+All runs used a 32-core AMD EPYC VM with ext4 and syncs of 0.27 to 0.47 ms, nodes built without LTO, and `--backend xalog --jvms 4` with Zipf 0.7. Every audit passed. They are short, so they only rank options. Atomikos uses the same log, and was not measured.
+
+With 8 threads in each JVM, three alternating rounds of 7 s gave:
+
+| Variant | Bookings/s | Change of the median | Kept |
+|---|---|---|---|
+| None | 3,257, 3,703, 3,559 | | |
+| Zeros ahead of the log's end | 3,844, 4,324, 4,153 | +17% | Yes |
+| Numbers reserved in advance | 4,147, 3,913, 4,336 | +17% | Yes |
+| A removal waits for the next batch | 3,310, 3,696, 3,548 | 0% | No |
+| Zeros and deferred removals | 4,184, 3,993, 4,408 | +18% | |
+| Zeros and reservation | 4,823, 4,710, 4,733 | +33% | Yes |
+| All three | 4,909, 4,726, 5,003 | +38% | |
+| All three, and all commits at once | 5,798, 6,199, 5,915 | +66% | No |
+
+- **Deferred removals** were the wrong guess: under load, the writer is already syncing when one arrives. They also widen the interval in which a crash leaves [a finished record](bugs/k66-narayana-keeps-finished-record.md). The commit "Take two costs of the JTA decision log off the commit path" has them, and the next removes them.
+- **All commits at once** calls `SiblingRequests.startCommits` before the wait in `XalogXaResource.commitPrepared`. It adds 20%. But if an operator has rolled back the first branch, the booking then [splits](java-sibling-requests.md), where today it rolls back whole. Doing so only for votes younger than 50 ms would make that rare, not impossible.
+- **Writing the range without a sync** was not built. It survives a JVM's crash, but after a power loss every running transaction would need an operator.
+- **A fixed reservation** was rejected earlier, because a copy of an idle log would claim the next transactions, however late they come.
+
+## The result
+
+The commits before and after the change alternated three times, for 25 s after a warm-up of 20 s:
+
+| Threads in each JVM | Before: bookings/s; p99, ms | After |
+|---|---|---|
+| 8 | 2,815, 3,493, 2,925; 17 to 25 | 4,244, 4,611, 4,331; 13 to 15 |
+| 64 | 10,868, 11,995, 11,972; 324 to 360 | 13,054, 10,711, 12,940; 369 to 498 |
+
+With 64 threads the ranges overlap, so no gain is shown there, and the p99 is higher. The host was busiest during the run of 10,711. The targets of 7,000 and 20,000 are missed.
+
+## Why the reservation is safe
+
+Recovery presumes a rollback only for a number in a range of its log. Each batch now extends the range by the numbers that the JVM was using in 10 ms, as measured over at least that time.
+
+**After a crash,** the range must contain every transaction that may have prepared. A transaction skips its sync only if both the durable range and the latest batch's contain its number. Every later batch contains it too, because the number is added under the same lock. The second condition matters because a batch may shrink the reservation. A reserved number that was never used names no branch.
+
+**A lost log** has no range, and one from an earlier run has none of this run's.
+
+**An old copy of this run's log** is outside the fault model, and its exposure grows by a bounded amount. It could already split the transactions that were running when it was taken. It can now also split those that got the reserved numbers: 10 ms of load, beside bookings that themselves last 7 ms. If the load stops right after the copy, those may begin much later, but they are no more. As before, such a transaction must still be in doubt at the restore, and a xalog branch follows a xalog sibling that has committed. The log writes a changed range every 100 ms, so about 200 ms after the last transaction a copy has no reservation.
+
+The clock only sizes the reservation. `TransactionRangesTest` covers its size, its withdrawal and the race with a shrinking batch.
+
+The zeros change no format. A block of zeros was never a valid batch, and the synced length still reveals a lost one.

@@ -59,7 +59,7 @@ async fn a_store_and_its_copy_are_independent() {
 
 #[tokio::test]
 async fn copies_of_a_running_leader_and_its_follower_get_no_later_writes() {
-    let mut group = TestGroup::start().await;
+    let mut group = TestGroup::start_with(2, &[]).await;
     let client = group.create_client();
     overwrite_rows(&group.members[0], &client, "a").await;
     // The read leaves a handle of the head segment in the node's cache.
@@ -76,9 +76,7 @@ async fn copies_of_a_running_leader_and_its_follower_get_no_later_writes() {
         }
     }
     // The follower's own files have every record.
-    group.members[1].restart().unwrap();
-    group.transfer_leadership(1).await;
-    assert_eq!(try_get(&group.connect_to_leader().await, "b-0").await.unwrap().as_deref(), Some("b"));
+    assert_eq!(try_get(&group.serve_alone(1), "b-0").await.unwrap().as_deref(), Some("b"));
 }
 
 #[tokio::test]

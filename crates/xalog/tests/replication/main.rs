@@ -9,6 +9,7 @@ mod reads;
 mod repair;
 #[path = "../support/mod.rs"]
 mod support;
+mod two_histories;
 
 use support::*;
 use xalog_client::{Client, operation};

@@ -569,25 +569,16 @@ fn restart_with_bad_sector(is_follower: bool, path: &Path, offset: u64) {
     });
 }
 
-/// The exceptions are open bugs: the only follower's last batch, and the case of the next test.
 #[test]
 fn a_store_recovers_from_a_bad_sector_in_any_block() {
     for is_follower in [false, true] {
         let blocks = build_runtime().block_on(async {
             let setup = start_store_with_every_kind_of_file().await;
             let disk = if is_follower { &setup.follower_disks[0] } else { &setup.leader_disk };
-            let last_batch = setup.get_engine().get_log().get_tip().last_batch;
-            let last_path = setup.get_engine().get_log().get_segment_path(last_batch.segment);
             let mut blocks = Vec::new();
             for path in ["/data/log", "/data/index"].map(|directory| disk.list_files(directory)).concat() {
-                let is_exception = |offset: u64| match is_follower {
-                    true => path == last_path && offset == last_batch.offset.into(),
-                    false => offset == 0 && path.to_string_lossy().contains("sealed"),
-                };
                 let offsets = (0..disk.read_file(&path).len() as u64).step_by(4096);
-                blocks.extend(
-                    offsets.filter(|offset| !is_exception(*offset)).map(|offset| (path.clone(), offset)),
-                );
+                blocks.extend(offsets.map(|offset| (path.clone(), offset)));
             }
             blocks
         });

@@ -40,7 +40,7 @@ async fn a_restored_store_does_not_catch_up_from_a_member_that_has_later_commits
         group.members.iter().any(|member| member.read_log_tail().contains("Two histories of one store"))
     };
     tokio::select! {
-        Ok(Some(_)) = try_get(&client, "after") => panic!("the group serves a commit from after the cut"),
+        Ok(value) = try_get(&client, "after") => panic!("the group serves: {value:?}"),
         () = wait_until("a member refuses the other history", is_refused) => {}
     }
 

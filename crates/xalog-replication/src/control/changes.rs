@@ -22,12 +22,6 @@ impl Machine {
             Some(_) => return,
             None => self.plan_membership(),
         };
-        // A sole voter would otherwise wait for the vote of a learner of `--peer` that it has replaced.
-        let is_replaced = |address: &str| {
-            [current, &planned].map(|membership| membership.find_by_address(address).map(Member::kind))
-                == [Some(MemberKind::Learner), Some(MemberKind::Leaving)]
-        };
-        self.config.peer_addresses.retain(|address| !is_replaced(address));
         // A sole voter has had no election. It stores nothing while it has no member to tell of its epoch.
         let needs_renewal = current.version.epoch != self.stored.promised_epoch && current.members.len() > 1;
         if planned != *current || needs_renewal {

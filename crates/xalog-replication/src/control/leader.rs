@@ -116,6 +116,7 @@ impl Machine {
         }
     }
 
+    /// A sole voter lists every address of `--peer` when it starts, so one that is not listed has been removed since.
     pub(super) fn needs_second_voter(&self) -> bool {
         let find_kind = |address| self.stored.membership.find_by_address(address).map(Member::kind);
         !self.stored.membership.has_several_voters()
@@ -123,7 +124,7 @@ impl Machine {
                 .config
                 .peer_addresses
                 .iter()
-                .any(|address| find_kind(address) != Some(MemberKind::Learner))
+                .any(|address| find_kind(address).is_some_and(|kind| kind != MemberKind::Learner))
     }
 
     pub(super) fn has_own_view(&self, peer: &Heartbeat) -> bool {

@@ -145,11 +145,6 @@ impl Machine {
         if !self.is_leader() && self.list_awaited_peers().contains(&member.address) {
             return self.find_peer_objection(&member.address);
         }
-        if !membership.contains_id(member.id) {
-            return Some(
-                "it is no member, but the sole voter waits for it; restart that without --peer".into(),
-            );
-        }
         let Some(peer) = peer else {
             return match self.peers.find_responsive_at(&member.address) {
                 None => Some(self.peers.describe_silence(&member.address)),
@@ -202,8 +197,10 @@ impl Machine {
                 last_error,
             }
         };
-        let unlisted_peers =
-            self.list_awaited_peers().iter().filter(|address| membership.find_by_address(address).is_none());
+        let unlisted_peers = self
+            .list_awaited_peers()
+            .iter()
+            .filter(|address| !self.is_leader() && membership.find_by_address(address).is_none());
         let unlisted_peers =
             Vec::from_iter(unlisted_peers.map(|address| Member::new(address, 0, MemberKind::Joining)));
         MemberList {

@@ -66,6 +66,16 @@ fn promises_hold_under_failovers_and_a_lost_decision_log() {
 }
 
 #[test]
+fn promises_hold_with_two_voters_and_with_five_and_a_learner() {
+    for (size_flags, kinds) in [("--voters 2", "corruption"), ("--voters 5 --learners 1", "demotion")] {
+        let faults = format!(
+            "--fault-count 10 --concurrent-faults 3 --faults {kinds},old-disk,replacement,partition,kill-all"
+        );
+        check_chaos_run(&format!("--failover {size_flags} {faults}"), 5);
+    }
+}
+
+#[test]
 #[ignore = "needs root"]
 fn promises_hold_when_the_disks_of_members_stall_or_lose_power() {
     check_chaos_run("--failover --fault-count 12 --faults power-loss,disk-stall,kill-all", 3);

@@ -212,7 +212,7 @@ impl GroupFault<'_> {
         let group = &mut *self.group;
         group.nodes.swap(index, spare_index);
         group.relay_addresses.swap(index, spare_index);
-        let is_old_member_lost = self.random.random();
+        let is_old_member_lost = self.random.random() && group.size.voter_count > 2;
         if is_old_member_lost {
             group.nodes[spare_index].end_process(Crash::Kill)?;
         }

@@ -17,6 +17,7 @@ use xalog_proto::NodeState;
 use super::{ClusterOptions, LocalNode};
 use crate::process::run_command;
 
+const MAX_VOTER_COUNT: usize = 5;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REDUNDANCY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -25,7 +26,7 @@ const REDUNDANCY_TIMEOUT: Duration = Duration::from_secs(90);
 pub struct GroupSize {
     /// Voters in each group
     #[arg(long = "voters", value_name = "COUNT", requires = "failover")]
-    #[arg(default_value_t = Self::DEFAULT.voter_count, value_parser = RangedU64ValueParser::<usize>::from(1..=5))]
+    #[arg(default_value_t = Self::DEFAULT.voter_count, value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_VOTER_COUNT as u64))]
     pub voter_count: usize,
     /// Learners in each group
     #[arg(long = "learners", value_name = "COUNT", requires = "failover")]
@@ -125,7 +126,7 @@ impl LocalNode {
         self.serve_arguments
             .retain(|argument| !["--advertise=", "--peer="].iter().any(|flag| argument.starts_with(flag)));
         self.serve_arguments.push(format!("--advertise={own_address}"));
-        let peers = addresses.iter().filter(|address| *address != own_address);
+        let peers = addresses.iter().filter(|address| *address != own_address).take(MAX_VOTER_COUNT - 1);
         self.serve_arguments.extend(peers.map(|address| format!("--peer={address}")));
     }
 }

@@ -1,10 +1,15 @@
 //! No booking fails, and a branch in doubt keeps its lock, while the members of a store change or fail.
 
-use std::process::{Command, Stdio};
+use std::{
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use xalog_proto::NodeState;
 
 use crate::{
     check_store, fill_store,
-    support::{bookings::BookingLoad, group::TestGroup, *},
+    support::{bookings::BookingLoad, delaying_proxy::start_delaying_proxy, group::TestGroup, *},
 };
 
 /// The node is the other participant of the bookings.
@@ -12,6 +17,57 @@ async fn start_bookings(group: &TestGroup, endpoint: String) -> (BookingLoad, Te
     fill_store(&group.connect_to_leader().await).await;
     let node = TestNode::start();
     (BookingLoad::start(&[endpoint.clone(), node.process.get_endpoint()], &endpoint).await, node)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_single_node_grows_to_three_voters() {
+    let mut group = TestGroup::create(3);
+    group.members[0].serve_arguments = vec!["--leader-priority=1".into()];
+    group.restart_members();
+    let (load, _node) = start_bookings(&group, group.members[0].get_endpoint()).await;
+    for index in [1, 2] {
+        group.change_members(0, &["add-member"], &[index]).assert_success();
+        load.wait_for_commits().await;
+    }
+    load.stop_and_audit().await;
+    group.lose_disk(0);
+    check_store(&group.connect_to_leader().await).await;
+}
+
+/// An open bug: see `journal/bugs/client-of-single-node-misses-its-growth.md`.
+#[tokio::test]
+#[should_panic(expected = "the client knows only the first node")]
+async fn a_client_from_before_the_growth_of_a_single_node_finds_its_successor() {
+    let mut group = TestGroup::create(3);
+    group.members[0].serve_arguments = vec!["--leader-priority=1".into()];
+    group.restart_members();
+    let client = group.connect_to_leader().await.with_request_timeout(Duration::from_secs(3));
+    for index in [1, 2] {
+        group.change_members(0, &["add-member"], &[index]).assert_success();
+    }
+    // A client of a group asks for the members every second.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    group.members[0].kill().unwrap();
+    group.wait_for_leader().await;
+    try_put(&client, "row", "value").await.expect("the client knows only the first node");
+}
+
+/// None of the addresses that the clients were given remains.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_replaces_its_leader_and_shrinks_to_the_new_member() {
+    let mut group = TestGroup::create(4);
+    group.start_members().await;
+    group.members[3].start().unwrap();
+    let (load, _node) = start_bookings(&group, group.get_endpoint()).await;
+    for (index, command, subject_indexes) in
+        [(1, "replace-member", &[0, 3][..]), (3, "remove-member", &[1]), (3, "remove-member", &[2])]
+    {
+        group.change_members(index, &[command], subject_indexes).assert_success();
+        load.wait_for_commits().await;
+        group.lose_disk(subject_indexes[0]);
+    }
+    load.stop_and_audit().await;
+    check_store(&group.connect_to_leader().await).await;
 }
 
 /// The simulation has every crash after every step of a change.
@@ -61,4 +117,35 @@ async fn five_voters_survive_each_pair_of_failures() {
     }
     load.stop_and_audit().await;
     check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_distant_learner_keeps_up_and_never_leads_in_spite_of_its_priority() {
+    let mut group = TestGroup::create(4);
+    let address = start_delaying_proxy(group.members[3].get_endpoint(), Duration::from_millis(70));
+    group.members[3].serve_arguments.extend([format!("--advertise={address}"), "--leader-priority=2".into()]);
+    group.members[1].serve_arguments.push("--leader-priority=1".into());
+    group.start_members().await;
+    group.wait_for_state(1, NodeState::Serving).await;
+    let (load, _node) = start_bookings(&group, group.get_endpoint()).await;
+    group.members[3].start().unwrap();
+    group.run_command(0, &["add-member", "--learner", &address]).assert_success();
+
+    group.members[1].kill().unwrap();
+    load.wait_for_commits().await;
+    assert_ne!(group.wait_for_leader().await, 3);
+    group.members[1].start().unwrap();
+    group.wait_for_state(1, NodeState::Serving).await;
+    load.wait_for_commits().await;
+    load.stop_and_audit().await;
+
+    let client = group.connect_to_leader().await;
+    let expected_counter = client.read_value("counter").await.unwrap();
+    let has_no_lag = async || {
+        group.run_command(1, &["members", "--json"]).stdout.matches(r#""lag_records":0"#).count() == 4
+    };
+    wait_until("the learner has every record", has_no_lag).await;
+    let client = group.serve_alone(3);
+    assert_eq!(client.read_value("counter").await.unwrap(), expected_counter);
+    check_store(&client).await;
 }

@@ -3,9 +3,12 @@
 use std::{
     io::{Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    sync::mpsc::sync_channel,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
+
+const MAX_CHUNKS_IN_TRANSIT: usize = 1024;
 
 /// Returns the endpoint of a proxy that delays what it forwards to `endpoint`.
 pub fn start_delaying_proxy(endpoint: String, delay: Duration) -> String {
@@ -13,11 +16,18 @@ pub fn start_delaying_proxy(endpoint: String, delay: Duration) -> String {
     let proxy_endpoint = listener.local_addr().unwrap().to_string();
     let forward_bytes = |input: &TcpStream, output: &TcpStream, delay: Duration| {
         let (mut input, mut output) = (input.try_clone().unwrap(), output.try_clone().unwrap());
+        let (sender, receiver) = sync_channel(MAX_CHUNKS_IN_TRANSIT);
         thread::spawn(move || {
-            let (mut buffer, _) = (vec![0; 64 << 10], output.set_nodelay(true));
-            while let Ok(length @ 1..) = input.read(&mut buffer) {
-                thread::sleep(delay);
-                output.write_all(&buffer[..length])?;
+            let mut buffer = vec![0; 64 << 10];
+            while let Ok(length @ 1..) = input.read(&mut buffer)
+                && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+            {}
+        });
+        thread::spawn(move || {
+            output.set_nodelay(true)?;
+            for (arrival_time, bytes) in receiver {
+                thread::sleep(arrival_time.saturating_duration_since(Instant::now()));
+                output.write_all(&bytes)?;
             }
             output.shutdown(Shutdown::Both)
         });

@@ -1,6 +1,6 @@
 //! The machines of a group, their supervisor, and the operator's last resorts.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::channel::mpsc;
@@ -15,13 +15,17 @@ use xalog_replication::{
     control::{MemberPhase, MemberReport, MemberRole, VotingRole},
     group::MemberOptions,
     protocol::ControlRequest,
+    replica::Replica,
 };
 
 use super::{
     machine::{Leadership, MemberProcess},
     network::{Host, Network},
 };
-use crate::{World, coverage::Coverage, model::Model, plan::UNLIMITED_CAPACITY, workload::choose_one};
+use crate::{
+    DATA_DIRECTORY, World, coverage::Coverage, model::Model, plan::UNLIMITED_CAPACITY, workload::choose_one,
+    world::has_file,
+};
 
 pub struct Machine {
     pub disk: SimulatedDisk,
@@ -41,13 +45,14 @@ pub struct Loss {
     pub index: usize,
     /// What was acknowledged before it.
     pub sequence: u64,
+    /// The directory has then lost its vote too.
+    pub has_lost_id: bool,
 }
 
 /// What has happened since every member last counted.
 #[derive(Default)]
 pub struct RecentFaults {
-    /// The machines whose directories have lost their IDs, and so their votes.
-    pub emptied_indexes: Vec<usize>,
+    pub damaged_indexes: Vec<usize>,
     pub filled_indexes: Vec<usize>,
     pub removal_count: usize,
 }
@@ -182,6 +187,24 @@ impl Group {
         (machine.process, machine.restart_time) = (None, Some(Instant::now() + delay));
     }
 
+    /// The leader would repair the copy, which would hide a fault in a recovery.
+    fn check_undamaged(&mut self, index: usize) -> Result<()> {
+        let disk = self.machines[index].disk.fork(0);
+        let is_discarded = disk.list_files(DATA_DIRECTORY).iter().any(|path| path.ends_with("incomplete"));
+        if self.recent_faults.damaged_indexes.contains(&index) || is_discarded || !has_file(&disk, "identity")
+        {
+            return Ok(());
+        }
+        disk.crash_process();
+        disk.cancel_faults();
+        disk.set_capacity(UNLIMITED_CAPACITY);
+        let damage =
+            Replica::open(&self.start_host("inspection", &disk).environment, Path::new(DATA_DIRECTORY))?
+                .get_damage();
+        ensure!(damage.is_none(), "a crash has damaged member {index}: {damage:?}");
+        Ok(())
+    }
+
     /// Fails if a process has exited without a fault of its disk.
     pub fn restart_members(&mut self) -> Result<()> {
         for index in self.list_indexes() {
@@ -200,8 +223,14 @@ impl Group {
                         "member {index} has exited: {reason:?}"
                     );
                     self.stop_member(index);
+                    if self.random.random() {
+                        self.machines[index].disk.lose_power();
+                    }
                 }
-                None if machine.restart_time <= Some(Instant::now()) => self.start_member(index),
+                None if machine.restart_time <= Some(Instant::now()) => {
+                    self.check_undamaged(index)?;
+                    self.start_member(index);
+                }
                 None => {}
             }
         }
@@ -285,12 +314,9 @@ impl Group {
 
     /// Only the loss of a directory's ID may need the operator: without its vote, the others may be no quorum.
     pub fn intervene_after_lost_vote(&mut self, may_force_removal: bool) -> Option<()> {
-        let emptied_indexes = self.recent_faults.emptied_indexes.clone();
-        let emptied_index = *emptied_indexes.choose(&mut self.random)?;
+        let emptied_index = self.loss.filter(|loss| loss.has_lost_id)?.index;
         let mut intact_indexes = self.list_indexes();
-        intact_indexes.retain(|index| {
-            !emptied_indexes.contains(index) && self.loss.is_none_or(|loss| loss.index != *index)
-        });
+        intact_indexes.retain(|index| *index != emptied_index);
         for &index in &intact_indexes {
             if self.get_report(index).is_some_and(|report| !report.is_admitted && report.last_sequence > 0) {
                 self.machines[index].process.as_ref()?.send_command(ControlRequest::ForceAdmission(()));

@@ -6,6 +6,7 @@ mod damage;
 mod fixture;
 mod full_volumes;
 mod old_disks;
+mod votes;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -153,10 +153,6 @@ impl Group {
                 damage_log(&disk, &mut self.random).map(|()| disk)?
             }
         };
-        if fault == EmptyDisk || !(has_file(&disk, "replica") || has_file(&disk, "replica.copy")) {
-            machine.images.clear();
-            self.recent_faults.emptied_indexes.push(index);
-        }
         Some(disk)
     }
 
@@ -179,13 +175,20 @@ impl Group {
             RestoreImage | EmptyDisk | DamageDisk => {
                 let disk = self.create_lossy_disk(fault, index)?;
                 self.stop_member(index);
+                let has_lost_id =
+                    fault == EmptyDisk || !(has_file(&disk, "replica") || has_file(&disk, "replica.copy"));
+                if has_lost_id {
+                    self.machines[index].images.clear();
+                }
+                self.recent_faults.damaged_indexes.extend((fault == DamageDisk).then_some(index));
                 self.machines[index].disk = disk;
-                self.loss = Some(Loss { index, sequence: self.acknowledged_sequence });
+                self.loss = Some(Loss { index, sequence: self.acknowledged_sequence, has_lost_id });
             }
             DamageBatch if self.voter_count < 2 => return None,
             DamageBatch => {
                 let disks = Vec::from_iter(indexes.iter().map(|index| self.machines[*index].disk.clone()));
                 self.stop_member(index);
+                self.recent_faults.damaged_indexes.push(index);
                 damage_batch(&self.machines[index].disk, &disks, &mut self.random)?;
             }
             FillVolume if self.loss.is_some() => return None,

@@ -1,7 +1,9 @@
-//! Damage that a leader cannot repair from its followers.
+//! Damage that a leader cannot repair from its followers, and torn writes that look like damage.
 
 use xalog_log::SegmentId;
+use xalog_platform::simulated_scheduler::Delays;
 use xalog_proto::ErrorCode;
+use xalog_replication::replica::Replica;
 
 use super::*;
 
@@ -79,5 +81,31 @@ fn leader_with_damage_stays_while_a_follower_is_down() {
             .iter()
             .for_each(|process| process.host.disk.flip_bit(&path, 1000, 0));
         assert_eq!(read_rows(&mut fixture).await.1, 0);
+    });
+}
+
+/// A power loss may keep a later batch of one write and tear an earlier one, which must not pass for damage.
+#[test]
+fn follower_is_intact_after_a_power_loss_during_one_write_of_several_batches() {
+    run_schedule(async |fixture| {
+        let (engine, follower) = (&fixture.leader_engine, &fixture.processes[RETAINED_INDEX]);
+        sleep(Duration::from_secs(5)).await;
+        follower.pause_tasks();
+        for _ in 0..8 {
+            engine.get_log().wait_until_durable(engine.request_batch()).await.unwrap();
+        }
+        follower.host.disk.schedule_fault(Fault {
+            effect: FaultEffect::Crash,
+            ..Fault::fail_next(IoKind::Sync, ".segment")
+        });
+        follower.resume_tasks();
+        follower.host.wait_for_crash().await;
+        for seed in 0..50 {
+            let host = Host::start("inspection", &follower.host.disk.fork(seed), seed, Delays::NONE);
+            host.disk.lose_power();
+            let environment = host.scheduler.create_environment(&host.disk);
+            let damage = Replica::open(&environment, crate::DATA_DIRECTORY.as_ref()).unwrap().get_damage();
+            assert!(damage.is_none(), "violation in seed {}: {damage:?}", fixture.seed);
+        }
     });
 }

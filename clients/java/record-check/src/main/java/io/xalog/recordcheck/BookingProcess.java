@@ -103,8 +103,8 @@ final class BookingProcess {
             }));
         }
         threads.forEach(Thread::start);
-        Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(
-                () -> threads.get(random.nextInt(threads.size())).interrupt(),
+        // An interrupt ends Retries, so the other threads get none, and retry across a whole fault.
+        Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(threads.get(0)::interrupt,
                 INTERRUPT_INTERVAL_MILLIS, INTERRUPT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 

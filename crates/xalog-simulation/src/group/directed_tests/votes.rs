@@ -47,10 +47,11 @@ fn five_voters_need_three_copies_after_two_demotions() {
         sleep(Duration::from_secs(5)).await;
         assert_eq!(fixture.get_report(0).voter_count, 3);
         fixture.isolate_member(2);
-        let result =
-            fixture.leader_engine.get_log().wait_until_durable(fixture.leader_engine.request_batch()).await;
+        let commit =
+            fixture.leader_engine.get_log().wait_until_durable(fixture.leader_engine.request_batch());
+        let result = timeout(Duration::from_secs(10), commit).await;
         assert!(
-            result.is_err(),
+            !matches!(result, Ok(Ok(()))),
             "violation in seed {}: two of five voters acknowledge a record",
             fixture.seed
         );

@@ -7,7 +7,7 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::Args;
-use xalog_client::{AdminClient, Client, ClientOptions, TlsContext, TlsFiles, TlsOptions};
+use xalog_client::{AdminClient, Client, ClientOptions, TlsContext, TlsFiles};
 use xalog_log::SegmentId;
 
 use crate::exit_status::ExitStatus;
@@ -61,10 +61,6 @@ impl TlsArguments {
             key_path: self.tls_key.clone()?,
             ca_path: self.tls_ca.clone()?,
         })
-    }
-
-    pub fn read_files(&self) -> anyhow::Result<Option<TlsOptions>> {
-        Ok(self.get_files().map(|files| files.read_options()).transpose()?)
     }
 
     /// A command such as `resolve --watch` or `import` may outlive its certificate.

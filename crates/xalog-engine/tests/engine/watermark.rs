@@ -178,7 +178,7 @@ async fn more_owners_than_the_range_limit_use_bounded_space() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "the default limits at full scale; see journal/ordered-ids.md"]
-async fn three_hundred_thousand_owners_use_bounded_space() {
+async fn full_scale_three_hundred_thousand_owners_use_bounded_space() {
     run_short_lived_owners(EngineOptions { segment_size: 1 << 20, ..EngineOptions::default() }, 300_000)
         .await;
 }

@@ -268,7 +268,7 @@ impl Arguments {
         let load = LoadOptions {
             process_index,
             coordinator_count: Some(coordinator_count),
-            tls: self.tls.read_files()?,
+            tls: self.tls.get_files().map(|files| files.read_options()).transpose()?,
             ..self.build_load_options()
         };
         Ok(BenchOptions {

@@ -39,7 +39,7 @@ async fn run_short_lived_jvm(client: &Client, jvm_index: u32) -> Duration {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement of 20 minutes"]
-async fn no_request_of_300_000_short_lived_jvms_is_refused() {
+async fn full_scale_no_request_of_300_000_short_lived_jvms_is_refused() {
     const ROUND_JVM_COUNT: u32 = 30_000;
     let fleet = start_node().await;
     let (client, node) = (fleet.create_client(0), &fleet.cluster.nodes[0]);
@@ -75,7 +75,7 @@ async fn print_cpu_time(fleet: &Fleet, label: &str) {
 /// A JVM polls each of its stores separately, so one store shows the cost for each of 100.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement of a minute"]
-async fn polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unconfigured() {
+async fn full_scale_polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unconfigured() {
     let fleet = start_node().await;
     let (client, endpoints) = (fleet.create_client(0), fleet.cluster.get_endpoints());
     let point = client.get_store_info(Default::default()).await.unwrap().point.unwrap();

@@ -16,6 +16,8 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 
 ## The model
 
+[Another model](group-model.md) has replaced this one, which commit `0d4ad8fc` has.
+
 `crates/xalog-replication/model/failover.pml` asserts that acknowledged batches form one history that some disk holds, that no read is stale, and that an epoch has one leader. One member at a time may have an old or empty disk, until it is admitted again. Every search below is exhaustive and found no violation.
 
 | Epochs | Of these, with a second batch | Restarts | Replacements | States | Run by |

@@ -1,0 +1,46 @@
+# What demotion gains and costs
+
+## The problem
+
+A restarted member distrusts its disk, so in format 3 a restart beside a dead member stopped a group of three. [The leader now demotes](control-plane.md) a voter that has been silent for 3 s. Every quorum is then both survivors, so either may restart. But until the third is promoted again, neither may fail.
+
+## Method
+
+Three members served 500 bookings/s on one shared 32-core machine, at a load average of 38 to 143. The new build had no LTO, and the sync latency was not measured, so the figures only rank. Each trial had a new group, and the two versions alternated, three times each. A cell has the time from the last fault until `xalog put` succeeded, or "stops" if it did not within 6 s.
+
+## The gain
+
+C is killed. Follower B is killed and started again some time later.
+
+| B restarts after | Format 3 | With demotion |
+|---|---|---|
+| 2.5 s, 3.0 s | Stops | Stops |
+| 3.25 s | Stops | 0.14 to 0.18 s |
+| 3.5 s | Stops | 0.14 to 0.38 s |
+
+In a separate run, C had been dead for at least 15 s. A SIGTERM of B then paused commits for 0.1 s, and a SIGKILL of both survivors for 0.6 s.
+
+## The cost
+
+C is paused for 4 s. Leader A is killed for good, around the time at which C resumes.
+
+| A dies | Format 3 | With demotion |
+|---|---|---|
+| Just before C resumes | 0.52 to 0.57 s | Stops |
+| 0.01, 0.05 or 0.1 s after | 0.26 to 0.63 s | Stops |
+| 0.2 s after | 0.37 to 0.64 s | Stops once; 0.40 and 0.42 s |
+| 0.4 or 1 s after | 0.46 to 0.59 s | 0.41 to 0.70 s |
+
+If C was killed and restarts, demotion costs nothing measurable, because C needs its admission in both versions.
+
+| A dies after C's start | Format 3 | With demotion |
+|---|---|---|
+| 0.1 or 0.2 s | Stops | Stops |
+| 0.4 s | Stops twice; 0.95 s | Stops twice; 0.39 s |
+| 1 s | 0.37 to 0.46 s | 0.29 to 0.49 s |
+
+## Conclusion
+
+The window without failover begins 3 s into a pause or partition, and ends 0.1 to 0.4 s after it. It is thus as long as the outage, and not only as long as the promotion. Format 3 could not serve during the outage either once A had died, but it recovered when C returned. Now the store waits for A, or for a forced removal.
+
+The gain covers any restart during any outage of more than 3.25 s. The cost needs an outage without a restart of C, and the lasting loss of another member within it. Restarts are far more common than lost machines, so demotion stays. Five voters were not measured.

@@ -25,6 +25,6 @@ The `--mirrored` simulation accepts this wait, and two more: for an only mirror 
 - **A.** N is killed at time t, and restarts.
 - **B.** M2 is cut off at t, and N commits with M1. N and M1 restart on images of time t.
 
-Every disk is as it was at t in both, and A is an ordinary restart, which must serve. Only a client's history point can tell. No fix is left to try. `a_start_is_refused_if_every_copy_of_a_record_is_rolled_back` in `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs` shows B, and is expected to fail.
+Every disk is as it was at t in both, and A is an ordinary restart, which must serve. Only a client's history point can tell. No fix is left to try. `history_point_reveals_that_every_copy_of_a_record_is_rolled_back` in the group simulation shows B.
 
 The same holds if N's disk is lost instead of rolled back: the images look like the mirrors of a node that was lost at t. A dropped mirror can show the difference, and [the start then waits](dropped-mirror-has-later-records.md). It shows nothing if it has no more than the image, or never learnt of its drop.

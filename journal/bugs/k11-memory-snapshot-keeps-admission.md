@@ -7,7 +7,7 @@ Scripts: none, because it needs a hypervisor (K11)
 - **Symptom:** without a readable `/dev/vmclock0` that has a generation counter, the restored member votes or confirms with an old log and promise.
 - **Cause:** its admission is in memory, which the snapshot restores.
 - **Fix, in part:** the member exits if that counter changes. A leader that is still alive now also revokes the admission of a member that has less than it confirmed; before, it took the member's word (`leader_revokes_the_admission_of_a_member_that_is_restored_from_a_memory_snapshot`).
-- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `member_that_is_restored_from_a_memory_snapshot_does_not_vote`, which is expected to fail. A paused process stands for the snapshot.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `history_point_reveals_the_vote_of_a_member_that_is_restored_from_a_memory_snapshot`. A paused process stands for the snapshot.
 
 ## Proof
 

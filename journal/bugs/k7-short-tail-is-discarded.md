@@ -24,4 +24,4 @@ A leads, and C is cut off. A's last batch b has no marker, and A crashes.
 
 If B restarts and is admitted by hand in One too, all disks and messages are equal, and A discards b in both. The operator has then stated that B lost nothing. Without that command, it takes old disks of both A and B, after which all three vote. A's newer disk then looks like that of any leader which failed under load, and a refusal would leave the group with two members after each such failover, until an operator came. Saving each discarded tail in a file would not restore the commit, since the successor has reused its keys and sequence numbers. No fix is left to try.
 
-`newer_disk_keeps_its_last_batch_after_an_election_on_older_disks` in `crates/xalog-simulation/src/group/directed_tests/old_disks.rs` shows the case with two old disks, and is expected to fail.
+`newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks` in `crates/xalog-simulation/src/group/directed_tests/old_disks.rs` shows the case with two old disks.

@@ -90,7 +90,7 @@ A model that wrote none of these changes checked each one in `233d2dc..6b5c5110`
 
 ## Fences, ordered IDs and monotonic ages
 
-These changes still need a review by someone other than their author.
+A model that wrote none of these changes accepts them; see the next section.
 
 | Change | Reason |
 |---|---|
@@ -102,3 +102,25 @@ These changes still need a review by someone other than their author.
 | The tests of epoch gaps name the gap in the request | The node no longer parses the IDs. No assertion changes |
 | The coordinated simulation runs 80 seeds instead of 40 | Half of them have ordered IDs. Only in those may a vote stay in doubt, and only beside an expired sibling |
 | The planted bug `coordinator-release-proves-rollback` also affects resolvers | The owner and the resolvers now share that line |
+
+## Changes after 0d4ad8fc
+
+A model that wrote none of them read the changed tests and simulations of `0d4ad8fc..7c447960`. It matched deleted tests with their successors mostly by name, and did not compare the replaced Spin models of replication.
+
+| Change | Verdict |
+|---|---|
+| `first_vote.rs` was deleted with its code | **It hid [a bug](bugs/upgrade-forgets-first-vote.md).** Both are back, for stores of format 3 |
+| `mirror/split_brain.rs` was deleted | Lost: two histories of a group had no test. `replication/two_histories.rs` now has three |
+| The test of operator calls no longer changed the members | Lost, and restored with `add-member` and `remove-member` |
+| `an_empty_follower_that_lacks_inodes_…` excluded a message that had been renamed | It could not fail. It now requires that the follower has not exited |
+| `a_restored_store_does_not_catch_up_…` accepted an answer of "absent", and the test of hard links let the leader repair the follower | Weaker, and restored |
+| The sweep of bad sectors kept two exceptions whose tests now pass | They are removed |
+| 21 planted bugs of mirrors and groups no longer applied | Lost until they are ported |
+| A forced removal on a full volume, and `add-member` without file descriptors | Deleted without successors. Both worked in one run on real processes |
+| The refusal of a batch that is damaged on both copies became an expected failure | Weaker: the start must still fail, but its message is not checked |
+| `start_fragmented_store` paces its writes, volumes have 512 KiB more, and one test skips the first 60 ms of a follower's reports | Accepted: the first two only build the same state, and a report is a tick old |
+| `a_transaction_lookup_waits_for_the_mark` observes for 300 ms | Accepted: a lookup that does not wait returns at once |
+| The group simulation allows 60 s instead of 40 s to recover, and `STORAGE_FULL` in seeds that fill volumes | Weaker in those two, and stricter in that no seed may end unrecovered |
+| Expected failures outside the fault model | Each now asserts the documented result |
+| Tests of witnesses, drops, promotions and restore times | Their code is gone |
+| Java's tests of DBCP, H2, Derby, `TransactionalDriver` and opaque wrappers | Each has a test of its refusal instead. The tests of imports now require a branch in doubt |

@@ -118,6 +118,21 @@ impl Manifest {
 }
 
 impl LogDirectory {
+    /// Durably sets [`Cut::has_imported_vote`] if format 3 has restored the current cut. That format sent the first
+    /// vote to a follower's manifest only with the next checkpoint, so until then only the prepare record shows it.
+    pub fn import_first_vote(&self) -> Result<(), LogError> {
+        let timelines = &self.get_manifest().timelines;
+        if timelines.get_current_id() >= MIN_RANDOM_ID
+            || timelines.get_current_cut().is_none_or(|cut| cut.has_imported_vote)
+        {
+            return Ok(());
+        }
+        self.update_manifest(|manifest| {
+            let cuts = manifest.timelines.ancestry.iter_mut().filter_map(|timeline| timeline.cut.as_mut());
+            cuts.for_each(|cut| cut.has_imported_vote = true);
+        })
+    }
+
     /// Durably accepts the loss of every record after `fork_sequence`, which is the last one. It needs neither the
     /// index nor space in the log. The log must not be running.
     pub fn start_timeline(&self, fork_sequence: u64, cut: Option<Cut>) -> Result<(), LogError> {

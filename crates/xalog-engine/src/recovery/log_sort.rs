@@ -101,6 +101,7 @@ impl<'a> LogSort<'a> {
             head_sequences: None,
             undecided: BTreeMap::new(),
             highest_sequence: None,
+            last_vote_sequence: None,
             last_decision: None,
             in_doubt: Vec::new(),
         };
@@ -141,6 +142,7 @@ pub struct RecordCollector<'a> {
     undecided: BTreeMap<u64, PreparedBranch>,
     /// Of all records and versions, with the record that holds it.
     pub highest_sequence: Option<(u64, Location)>,
+    pub last_vote_sequence: Option<u64>,
     /// During pairing: the previous entry, if it is a decision.
     last_decision: Option<(Key, Entry)>,
     in_doubt: Vec<PreparedBranch>,
@@ -160,6 +162,7 @@ impl RecordCollector<'_> {
         let mut highest_sequence = record.sequence;
         match decode_record(record)? {
             LogRecord::Prepare(vote) => {
+                self.last_vote_sequence = self.last_vote_sequence.max(Some(record.sequence));
                 drop(self.undecided.insert(record.sequence, PreparedBranch::from_record(vote, record)))
             }
             LogRecord::Update { decision, writes } => {

@@ -116,6 +116,8 @@ pub(crate) struct RecoveredState {
     pub replayed_bytes: u64,
     /// Of the checkpoint's prepared branches that the replay decided.
     pub decided_votes: Vec<Arc<PrepareRecord>>,
+    /// Of the prepare records that the recovery has read.
+    pub last_vote_sequence: Option<u64>,
     pub counters: HeldCounters,
 }
 
@@ -223,7 +225,7 @@ fn assemble_node(
     let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
     let (
-        RecoveredState { state, checkpoint_position, replayed_bytes, .. },
+        RecoveredState { state, checkpoint_position, replayed_bytes, last_vote_sequence, .. },
         RestoredLocks { locks, admission },
     ) = if let Some(replay) = standby_replay {
         replay.recovered.state.index.reconcile_directory()?;
@@ -240,7 +242,7 @@ fn assemble_node(
     let index_pin = state.index.pin_state();
     restore_heuristics(&state, log.get_directory(), options)?;
     let stale_mark = StaleMark::restore(&state, &log.get_directory().get_manifest())?;
-    let known_timelines = KnownTimelines::restore(&state, &log.get_directory().get_manifest())?;
+    let known_timelines = KnownTimelines::restore(&state, log.get_directory(), last_vote_sequence)?;
     let checkpoint_length = environment
         .file_system
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))

@@ -106,6 +106,7 @@ pub(crate) fn rebuild_state(
     )?;
     let mut collectors = sort.create_collectors();
     collect_records(log, &mut collectors, progress)?;
+    let last_vote_sequence = collectors.iter().filter_map(|collector| collector.last_vote_sequence).max();
     let mut prepared = sort.pair_records(collectors, &directory, || Ok(()))?;
 
     let clock = RetentionClock::new(&manifest, options, environment.scheduler.clone());
@@ -138,5 +139,6 @@ pub(crate) fn rebuild_state(
         checkpoint_position: None,
         replayed_bytes: 0,
         decided_votes: Vec::new(),
+        last_vote_sequence,
     })
 }

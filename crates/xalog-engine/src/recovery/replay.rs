@@ -35,6 +35,7 @@ impl TailReplay {
             checkpoint_position: Some(position),
             replayed_bytes: 0,
             decided_votes: Vec::new(),
+            last_vote_sequence: None,
             counters,
         };
         Self { recovered, cursor: ReplayCursor::new(Some(position)) }
@@ -57,7 +58,8 @@ impl TailReplay {
 
 impl RecoveredState {
     fn apply_record(&mut self, record: &Record<'_>) -> Result<(), StoreError> {
-        if let Some(branch) = replay_record(&self.state, &mut self.counters, record)?
+        if let Some(branch) =
+            replay_record(&self.state, &mut self.counters, &mut self.last_vote_sequence, record)?
             && self.checkpoint_position.is_some_and(|position| branch.sequence <= position.sequence)
         {
             self.decided_votes.push(branch.vote);
@@ -100,6 +102,7 @@ fn retire_unfinished_outputs(segments: &mut SegmentTable, manifest: &Manifest) {
 fn replay_record(
     state: &State,
     counters: &mut HeldCounters,
+    last_vote_sequence: &mut Option<u64>,
     record: &Record<'_>,
 ) -> Result<Option<PreparedBranch>, StoreError> {
     let content = decode_record(record)?;
@@ -111,6 +114,7 @@ fn replay_record(
     shard.usage_changes.add_record(record.location.segment, record.sequence);
     match content {
         LogRecord::Prepare(vote) => {
+            *last_vote_sequence = Some(record.sequence);
             counters.add_holder(&vote);
             state.apply_prepare(&mut shard, PreparedBranch::from_record(vote, record))
         }

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_index::Key;
-use xalog_log::{Manifest, StoreId, Timelines};
+use xalog_log::{LogDirectory, Manifest, StoreId, Timelines};
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{ErrorCode, KnownTimeline, RecordTimelinesRequest, RestorePhase, Timeline, TimelineStatus};
 
@@ -25,7 +25,7 @@ use crate::{
     node::Node,
     request_error::RequestError,
     state::{State, branches::BranchShard},
-    xa::update::Update,
+    xa::{transaction_lookup::precedes_accepted_loss, update::Update},
 };
 
 /// The ID of the store's own timeline and a [`Row`] follow. The second byte is no outcome of a heuristic decision.
@@ -174,8 +174,17 @@ pub struct KnownTimelines {
 
 impl KnownTimelines {
     /// Blocks.
-    pub fn restore(state: &State, manifest: &Manifest) -> Result<Self, StoreError> {
-        let rows = TimelineRows::read_from_index(state, manifest)?;
+    pub fn restore(
+        state: &State,
+        directory: &LogDirectory,
+        last_vote_sequence: Option<u64>,
+    ) -> Result<Self, StoreError> {
+        if last_vote_sequence
+            .is_some_and(|sequence| !precedes_accepted_loss(&directory.get_manifest(), sequence))
+        {
+            directory.import_first_vote()?;
+        }
+        let rows = TimelineRows::read_from_index(state, &directory.get_manifest())?;
         Ok(Self {
             awaits_confirmation: (rows.phase == RestorePhase::Unconfirmed).into(),
             awaits_first_vote: matches!(rows.phase, RestorePhase::Unconfirmed | RestorePhase::Confirmed)

@@ -11,6 +11,7 @@ mod decisions_during_repair;
 mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;
+mod first_vote;
 mod foreign_checkpoint;
 mod format;
 mod full_volume;

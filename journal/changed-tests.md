@@ -115,7 +115,7 @@ A model that wrote none of them read the changed tests and simulations of `0d4ad
 | `an_empty_follower_that_lacks_inodes_…` excluded a message that had been renamed | It could not fail. It now requires that the follower has not exited |
 | `a_restored_store_does_not_catch_up_…` accepted an answer of "absent", and the test of hard links let the leader repair the follower | Weaker, and restored |
 | The sweep of bad sectors kept two exceptions whose tests now pass | They are removed |
-| 21 planted bugs of mirrors and groups no longer applied | Lost until they are ported |
+| 21 planted bugs of mirrors and groups no longer applied | Their author has since ported or removed them. Every patch applies; none was run for this review |
 | A forced removal on a full volume, and `add-member` without file descriptors | Deleted without successors. Both worked in one run on real processes |
 | The refusal of a batch that is damaged on both copies became an expected failure | Weaker: the start must still fail, but its message is not checked |
 | `start_fragmented_store` paces its writes, volumes have 512 KiB more, and one test skips the first 60 ms of a follower's reports | Accepted: the first two only build the same state, and a report is a tick old |

@@ -9,4 +9,4 @@ Scripts: mirrors/known-k35-damaged-cleaner-output (K35)
 - **Fix, for a group:** the leader [transfers the leadership](damage-in-segment-that-others-cleaned.md) to a follower that still has the cleaned segments.
 - **Tried, for mirrors:** I automated the runbook's procedure: after a failed repair of a sealed segment, the node fails its log, and opens again with that segment marked as damaged. In the simulation that restored every row. But when the mirror's copy was damaged too, each read of the value stopped the node, and the next start failed with `of mirror 0 is damaged`, three times in three. One unreadable value then became an outage that any client could repeat, so I did not keep it. A repair without a restart would have to rebuild the batch from the mirror's cleaned segments, and the node keeps no map from the output to them.
 - **Damage before the swap:** a tester's fault, which overwrites a block of each new output, once made a leader exit with `record metadata differs from what the cleaner has just written`. That is intended: the cleaned segments are still listed, and the restart discards an output that no checkpoint knows. Carrying on would keep a damaged segment that no repair can replace. `damage_to_an_output_before_its_swap_stops_the_node_and_loses_nothing`, in `crates/xalog-engine/tests/engine/read_errors.rs`, checks it.
-- **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `damage_to_a_cleaner_output_that_no_follower_has_is_repaired`, which is expected to fail.
+- **Test:** `crates/xalog-simulation/tests/simulation/followers/damage.rs`, `damage_to_a_cleaner_output_that_no_follower_has_is_repaired`, which is expected to fail.

@@ -31,6 +31,12 @@ An option marked † was rejected by argument, and not built.
 | [Hard-linked copies](hard-links.md) | The writer checks the link count before each batch: 1.2 to 1.3 µs | Refusing to start†; copying at startup† |
 | [Resumed transfers and unrelated files](resumption-and-unrelated-files.md) | A hash of the whole input; a command for one node marks no store stale | Length and modification time; resuming only in the same incarnation† |
 | [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
+| [Salvage](salvage.md) | The index names the lost keys; without it, only rows after the last gap are current | The log alone; serving what is left† |
+| [Withdrawing mirrors](mirror-withdrawal.md) | Every replicated store is a group | Mirror mode, which has no quorum |
+| [The control plane](control-plane.md) | One state machine without I/O, for one to five voters | Rules in eight files of async tasks |
+| [Demotion](demotion.md) | A restart is safe from 3.25 s after another member's death | Failover while a paused member is demoted |
+| [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
+| [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
 
 ## Operations
 
@@ -40,6 +46,8 @@ An option marked † was rejected by argument, and not built.
 | [Roles](roles.md) | The subject's `OU`; deny by default; poll the files for renewals | An authority for each role†; lists of names†; SIGHUP† |
 | [Import formats](import-formats.md) | Resume by row count; one explicit type for numbers | A byte offset; inferring each row's type† |
 | [The rolling upgrade](upgrade.md) | Store by store; every wrong order is refused with its cause | Messages with their own version† |
+| [Timelines](timelines.md) | Ancestry orders restores | Clocks |
+| [Names and certificates](names.md) | Lookups outlive connection attempts | Longer timeouts†; a resolver library† |
 
 ## The node's request path
 
@@ -84,6 +92,11 @@ An option marked † was rejected by argument, and not built.
 | [The JTA decision log](java-decision-log.md) | One checksummed, locked file for both managers | The managers' own logs; the Artemis journal |
 | [Java retries](java-retries.md) | Branches report to the thread's current attempt | Searching the exception's causes†; a variant for each transaction API† |
 | [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
+| [One XAResource](java-single-resource.md) | A one-phase commit runs the one-sync protocol | A resource for each store, as the default |
+| [JVMs without a disk](ordered-ids.md) | A rename at the vote, and one watermark for each node | A released range for each dead JVM |
+| [Supported pools](java-supported-resources.md) | A short tested list, and refusals | Guards that inspect call stacks |
+| [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
+| [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 
 ## Checks
 
@@ -97,6 +110,9 @@ An option marked † was rejected by argument, and not built.
 | [Following the manual](manual-walkthrough.md) | No wrong answer; five faults in recovery and in the commands | A note in the manual for each† |
 | [Benchmark audit](benchmark-audit.md) | A linear hash of counters and keys | A model of every row†; totals only† |
 | [Benchmark processes](benchmark-processes.md) | Child processes join a group; goodput and refusals beside latency | Pipes to the parent†; one latency for commits and refusals† |
+| [The group model](group-model.md) | One Spin model with 30 mutations; it and a review found five faults | Three models of fixed sizes |
+| [The group simulation](group-simulation.md) | One to five voters, and recovery once faults stop | The mirrored simulation |
+| [Check of the known losses](known-losses-check.md) | Two wrong answers, both fixed | |
 
 ## Records
 
@@ -509,6 +525,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
+- [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
 - [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)

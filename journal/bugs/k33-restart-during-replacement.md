@@ -9,7 +9,7 @@ Scripts: none (K33)
 - **Fix:** the removed follower is a witness too. The leader already tells it of its removal. Once the process that was admitted has stored the new membership, and still has the leader's epoch, the previous members can elect nobody, and the new member joins. `failover.pml` has this step, and no violation within any of its bounds. It found none without the condition of admission either, within one restart, but that condition costs nothing unless both followers restart.
 - **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_restart_during_a_replacement` and `removed_member_that_has_restarted_is_no_witness`.
 
-A restart of [the leader](leader-crash-during-replacement-blocks-election.md) or of [every member](power-loss-during-replacement-blocks-election.md) in that interval remains open; `group_recovers_from_a_crash_of_its_leader_during_a_replacement` and `group_recovers_from_a_crash_of_every_member_during_a_replacement` are expected to fail. If the removed member is dead, the restart is a second failure, and needs `admit-member` as it does without a replacement. A disk that is lost during a replacement can also stop the group, which the random schedules accept. A removed member runs on as `joining`, and the manual tells the operator to stop it.
+A restart of [the leader](leader-crash-during-replacement-blocks-election.md) or of [every member](power-loss-during-replacement-blocks-election.md) in that interval remained open until the new control plane; `group_recovers_from_a_crash_of_its_leader_during_a_replacement` and `group_recovers_from_a_crash_of_every_member_during_a_replacement` were expected to fail. If the removed member is dead, the restart is a second failure, and needs `admit-member` as it does without a replacement. A disk that is lost during a replacement can also stop the group, which the random schedules accept. A removed member runs on as `joining`, and the manual tells the operator to stop it.
 
 f21de63 fixed the restarts that remain, and [was undone](elected-version-lets-new-member-join.md). `election_does_not_let_the_new_member_join` in `directed_tests/replacement.rs` runs the schedule in which it lost commits.
 

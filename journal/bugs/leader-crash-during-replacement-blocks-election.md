@@ -8,7 +8,7 @@ Scripts: mirrors8/leader-crash-during-replacement-blocks-election (the rest of K
 - **Cause:** the new member abstains until it has joined, the removed one is no voter of the new membership, and the restarted leader is not admitted. Only a leader sends the membership to the new member.
 - **Tried:** in f21de63, a candidate let the new member join with its vote once the previous members could elect nobody. The retained follower showed that if it had received the change while it was admitted, and had voted for no successor of its author. That passed Spin, 120,000 simulated schedules and this bug's script, but [lost acknowledged commits](elected-version-lets-new-member-join.md) on real processes, and was undone. Left to try: the same without the shortcut for an elected membership, under a model with five epochs.
 - **Wrong guess:** that any admitted voter except the change's author is a witness. Spin refuted it, but only with three epochs. A alone stores {A, B, D}. B votes for C, which is then elected again by A and commits with it. A is rolled back. B, which is still admitted and has heard nothing since its vote, stores A's change, and wins with A and D.
-- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_crash_of_its_leader_during_a_replacement`, which is expected to fail.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_crash_of_its_leader_during_a_replacement`, which was an expected failure until the fix.
 
 ## The fix
 

@@ -7,7 +7,7 @@ Scripts: mirrors8/power-loss-during-replacement-blocks-election (the rest of K33
 - **Symptom:** all members are killed after only the leader has stored the new membership. All four stay `joining` on intact disks until `admit-member` has run on two of them. Nothing is lost.
 - **Cause:** after a restart of all, an election needs all three votes. The old leader refuses the previous membership (`VERSION_CHECK`), and the new member abstains until it has joined (`EMPTY_ABSTENTION`). [The removed member witnesses](k33-restart-during-replacement.md) only for a leader that is still running.
 - **Tried:** in f21de63, a candidate with the new membership also asked the removed member for its vote, since three promises at one time are a quorum of the previous membership. A second replacement had to wait until the retained follower had stored the first. It was undone with [the rule that lost commits](elected-version-lets-new-member-join.md). An election in the previous membership lost earlier: the old leader would have to store both, and it would not help once a follower has the new one.
-- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_crash_of_every_member_during_a_replacement`, which is expected to fail.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_a_crash_of_every_member_during_a_replacement`, which was an expected failure until the fix.
 
 ## The fix
 

@@ -31,7 +31,7 @@ No run had a safety violation. Three bugs of liveness all involve a group that s
 | A sole voter stopped committing after it had replaced a learner of its `--peer` | 1 of about 160 | First a special case for replacements; then the next fix, which covers both |
 | A voter that restarted with `--peer` during a change from two voters to one never committed | 6 of about 2,500 | A sole voter waits only for the peers that it lists |
 
-The first liveness check looked only at the members' states. It would have passed the last two, where every member looked healthy.
+After these fixes, 26,072 schedules of 3,259 seeds passed. The previous simulation's liveness check looked only at the members' states. It would have missed the last two bugs, where every member looked healthy.
 
 Two sets of failures were the simulation's own. It put the image from `xalog init` on another member's machine, which is refused as a copy; I first blamed a reused backup. And its operator distrusted a member that had already recovered from an earlier loss.
 
@@ -39,7 +39,7 @@ Two sets of failures were the simulation's own. It put the image from `xalog ini
 
 The patches of the mirrored simulation that changed shared code now run on groups, and each rule of the control plane has one. To compare them quickly, one build had all mutations behind an environment variable.
 
-The `group-` patches are caught by random schedules. These survived 2,400 of them, because a loss needs several coincidences, so each has a fixed schedule that checks the rule itself:
+The `group-` patches are caught by random schedules, most within 50 seeds. `group-confirmation-precedes-local-sync` needed about 1,000. These survived 2,400 schedules, because a loss needs several coincidences, so each has a fixed schedule that checks the rule itself:
 
 | Patch | The fixed schedule |
 |---|---|

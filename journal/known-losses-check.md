@@ -7,7 +7,7 @@ A model that wrote none of the code followed the manual on real processes, with 
 | [Timelines](timelines.md) | Two groups and a single node, backed up under bookings: partial, repeated and second-generation restores, a failover around the check, waivers, a rehearsal, and returning disks and clients | As documented |
 | Timelines of format 3 | Two groups that `0d4ad8fc` had restored, upgraded before the check, after a vote, and half restored | [A split fleet passed its check](bugs/upgrade-forgets-first-vote.md). On the same directories, it passed 3 of 3 times before the fix, and 0 of 3 after |
 | [Conversion](mirror-withdrawal.md) | Seven stores of `0d4ad8fc`, stopped or killed under load with three branches in doubt; some had a lagging or old copy | Six kept every acknowledged row and branch through a failover. The one whose node had lost its disk waited, as documented |
-| [Salvage](salvage.md) | 3,156 copies of single nodes, members and backups with one to three random faults, against a model | Three had old rows in `current.jsonl`; see below |
+| [Salvage](salvage.md) | 3,153 copies of single nodes, members and backups with one to three random faults, against a model | Three had old rows in `current.jsonl`; see below |
 | URLs | Four forms in every path argument of every command | All refused, and nothing created |
 | `members` | 300 calls with a follower cut off by proxies | Never its view. A cut-off leader printed its own with status 0 in 2 of 150 calls, and in 0 of 150 after a fix |
 | Two histories | Six ways to make a group of two diverge | Neither copy was overwritten |

@@ -79,10 +79,15 @@ impl<'a> Batch<'a> {
         if self.has_proven_positions(has_only_value_damage) {
             Ok(())
         } else if self.location.segment.is_head() {
-            self.visit_records_in_sequence(self.header.first_sequence, |_| Ok(())).map(drop)
+            self.check_records().map(drop)
         } else {
             Err(self.to_damage_error())
         }
+    }
+
+    /// Fails if a replay of this batch of a head segment would. A replay reads no value. Returns the tip after it.
+    pub fn check_records(&self) -> Result<LogTip, LogError> {
+        self.visit_records_in_sequence(self.header.first_sequence, |_| Ok(()))
     }
 
     /// For a batch of a head segment, whose records must count from `first_sequence`. Returns the tip after it.

@@ -23,7 +23,7 @@ pub use self::{
     leader::{FollowerPlan, ReplicationPlan, Successor},
     leader_health::LogPhase,
     membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
-    messages::{Heartbeat, MemberRole, RecordId, StoredState, Tip},
+    messages::{DamageReport, Heartbeat, MemberRole, RecordId, StoredState, Tip},
     report::{LeaderHint, MemberList, MemberPhase, MemberReport, MemberSummary, VotingRole},
 };
 use self::{
@@ -69,10 +69,11 @@ impl Config {
 /// The log of a directory that no engine has open.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogReport {
-    /// `None` if the log is missing, damaged or without a batch.
+    /// `None` if the log is missing or without a batch, or if damage hides its end.
     pub tip: Option<Tip>,
     /// Of a damaged log: the last record that its headers show as acknowledged.
     pub lost_record: Option<RecordId>,
+    pub damage: DamageReport,
     /// A new epoch must exceed it.
     pub epoch_floor: u64,
     /// `None` without a manifest.
@@ -371,6 +372,7 @@ impl Machine {
             is_admitted: self.is_admitted,
             tip: self.log.tip,
             lost_record: self.log.lost_record,
+            damage: self.get_own_damage(),
             timeline_id: self.log.timeline_id,
             grants_pre_vote: self.grants_pre_vote(),
             requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),

@@ -1,6 +1,7 @@
 //! A member's directory while it does not lead: a replica that obeys its promised epoch only.
 
 use std::{
+    convert::Infallible,
     path::Path,
     sync::{Arc, atomic::Ordering},
 };
@@ -13,7 +14,7 @@ use xalog_log::{IoAction, LogError, LogTip, Manifest};
 use xalog_platform::Environment;
 
 use crate::{
-    control::{LogReport, RecordId, StoredState},
+    control::{DamageReport, LogReport, RecordId, StoredState},
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
@@ -21,7 +22,7 @@ use crate::{
     replica::Replica,
     space_guard::SpaceGuard,
     state::{ReplicaState, Role},
-    tuning::SCRUB_RETRY_DELAY,
+    tuning::{MAX_REPAIR_RETRY_DELAY, MIN_REPAIR_RETRY_DELAY, SCRUB_RETRY_DELAY},
 };
 
 impl LogReport {
@@ -32,6 +33,7 @@ impl LogReport {
                 .map_or(0, Manifest::get_incarnation_floor)
                 .max(tip.map_or(0, |tip| tip.incarnation)),
             lost_record: None,
+            damage: DamageReport::default(),
             timeline_id: manifest.map(|manifest| manifest.timelines.get_current_id()),
         }
     }
@@ -112,14 +114,19 @@ impl Follower {
         result.map_err(ReplicationError::from).inspect_err(|error| self.record_failure(error))?;
         *promise = Promise::new(&state.stored);
         // Any adoption has ended.
-        self.replica.staging.repairs_received_segments.store(false, Ordering::Relaxed);
+        self.replica.staging.is_adopting.store(false, Ordering::Relaxed);
         Ok(self.describe_log())
     }
 
     /// Blocks while an append or an installation runs.
     pub fn describe_log(&self) -> LogReport {
         let log = LogReport::new(self.replica.get_tip(), self.replica.get_manifest().as_deref());
-        LogReport { lost_record: self.lost_record.filter(|_| log.tip.is_none()), ..log }
+        let requests = self.replica.repair_requests.lock();
+        let damage = DamageReport {
+            segment_count: requests.get_segment_count(),
+            repair_request_count: requests.get_request_count(),
+        };
+        LogReport { lost_record: self.lost_record.filter(|_| log.tip.is_none()), damage, ..log }
     }
 
     fn refill_reserve(&self, length: Option<u64>) -> Result<()> {
@@ -177,6 +184,17 @@ impl Follower {
             biased;
             failure = self.failure.wait() => failure.clone(),
             () = xalog_engine::scrub_files(list_segments, check_segment) => unreachable!("scrubbing never ends"),
+            never = self.repeat_repair_requests() => match never {},
+        }
+    }
+
+    /// A transfer may have failed, or the member with the intact batch may have been down.
+    async fn repeat_repair_requests(&self) -> Infallible {
+        let mut delay = MIN_REPAIR_RETRY_DELAY;
+        loop {
+            sleep(delay).await;
+            let has_damage = self.replica.repair_requests.lock().repeat_requests();
+            delay = if has_damage { MAX_REPAIR_RETRY_DELAY.min(2 * delay) } else { MIN_REPAIR_RETRY_DELAY };
         }
     }
 

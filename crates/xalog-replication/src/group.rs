@@ -179,6 +179,11 @@ impl GroupMember {
         self.machine.wait_until(is_following).await;
     }
 
+    /// See [`Machine::get_repair_request_count`].
+    pub(crate) fn get_repair_request_count(&self, address: &str) -> u64 {
+        self.machine.lock().get_repair_request_count(address)
+    }
+
     /// See [`Machine::is_standalone`].
     pub fn is_standalone(&self) -> bool {
         self.machine.lock().is_standalone()

@@ -11,7 +11,7 @@ use tokio::{
 use xalog_engine::TableSummary;
 use xalog_log::{
     Batch, Location, Log, LogDirectory, LogError, PinHolder, ReadError, SegmentId, SegmentPin,
-    batch::{BATCH_HEADER_SIZE, SegmentTag},
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
 
@@ -20,7 +20,7 @@ use crate::{
     exhaustion::retry_while_exhausted,
     protocol::{Request, run_blocking},
     replicator::{LeaderReplicator, RepairRequest, ReplicatorState},
-    snapshot::{MAX_CHUNK_SIZE, find_readable_header},
+    snapshot::{MAX_CHUNK_SIZE, catch_file_damage, find_readable_header},
     tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
@@ -78,6 +78,19 @@ fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool
     log.overwrite_batch(&batch).map(|()| true)
 }
 
+/// Returns the offset of the first valid header after `location` in its segment.
+fn find_next_header_offset(directory: &LogDirectory, location: Location) -> Result<Option<u32>, LogError> {
+    let Some(mut reader) = catch_file_damage(directory.open_reader(location.segment))? else {
+        return Ok(None);
+    };
+    for offset in (location.offset..reader.get_file_length() as u32).step_by(BLOCK_SIZE).skip(1) {
+        if catch_file_damage(reader.read_header(offset))?.flatten().is_some() {
+            return Ok(Some(offset));
+        }
+    }
+    Ok(None)
+}
+
 impl LeaderReplicator {
     pub async fn supply_table_copies(self: Arc<Self>) {
         self.engine.supply_table_copies(|table| self.restore_table(table)).await;
@@ -131,7 +144,8 @@ impl LeaderReplicator {
         }
     }
 
-    /// Returns the number of batches that it replaced.
+    /// Returns the number of batches that it replaced. A batch that no follower supplies does not stop it, and is an
+    /// error only if that number is 0.
     async fn repair_segment(self: &Arc<Self>, segment: SegmentId) -> Result<usize> {
         let log = self.engine.get_log();
         // Keeps the file from being recycled, which would turn a repair into damage.
@@ -142,20 +156,31 @@ impl LeaderReplicator {
         {
             return Ok(0);
         }
-        let (mut offset, mut batch_count) = (0, 0);
-        loop {
+        let (mut next_offset, mut repaired_offset, mut batch_count, mut first_error) =
+            (Some(0), None, 0, None);
+        while let Some(start_offset) = next_offset {
             let directory = log.get_directory().clone();
-            let job = move || Ok(directory.find_segment_damage(segment, offset, tip)?);
-            match run_blocking(&self.member.environment, job).await? {
-                None => return Ok(batch_count),
-                Some(same) if same == offset && batch_count > 0 => {
-                    fail!(Refused, "offset {offset} stays damaged")
-                }
-                Some(damaged_offset) => offset = damaged_offset,
+            let job = move || Ok(directory.find_segment_damage(segment, start_offset, tip)?);
+            let Some(offset) = run_blocking(&self.member.environment, job).await? else { break };
+            if repaired_offset == Some(offset) {
+                fail!(Refused, "offset {offset} stays damaged")
             }
-            self.repair_batch(Location { segment, offset }).await?;
-            batch_count += 1;
+            let location = Location { segment, offset };
+            match self.repair_batch(location).await {
+                Ok(()) => {
+                    (next_offset, repaired_offset, batch_count) =
+                        (Some(offset), Some(offset), batch_count + 1)
+                }
+                Err(error @ ReplicationError::Unreachable(_)) => {
+                    first_error.get_or_insert(error);
+                    let directory = log.get_directory().clone();
+                    let job = move || Ok(find_next_header_offset(&directory, location)?);
+                    next_offset = run_blocking(&self.member.environment, job).await?;
+                }
+                Err(error) => return Err(error),
+            }
         }
+        first_error.filter(|_| batch_count == 0).map_or(Ok(batch_count), Err)
     }
 
     /// Returns the batch and whether the follower is matched, or `None` if it refuses or is silent without a session.

@@ -1,6 +1,7 @@
 //! A data directory that no engine has open: a follower, a backup or a restored copy.
 
 mod damage;
+mod repair_requests;
 mod space;
 mod standby;
 
@@ -24,6 +25,7 @@ use xalog_platform::Environment;
 pub use self::damage::LogScanner;
 use self::{
     damage::Damage,
+    repair_requests::RepairRequests,
     space::{DiscardOffer, SnapshotFiles},
 };
 use crate::{
@@ -40,12 +42,13 @@ enum Content {
     Intact(FollowerLog),
 }
 
-/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer`.
+/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer` or `repair_requests`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     pub staging: Staging,
     /// Segments and tables that a snapshot must replace, although their versions match.
     pub damaged_names: Mutex<BTreeSet<String>>,
+    pub(crate) repair_requests: Mutex<RepairRequests>,
     content: Mutex<Content>,
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
@@ -92,6 +95,7 @@ impl Replica {
             staging: Staging::new(files.clone()),
             files,
             damaged_names: Mutex::default(),
+            repair_requests: Mutex::default(),
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
@@ -174,7 +178,7 @@ impl Replica {
         *content = Content::Damaged(Damage { reached_tip: None, ..content.describe_damage(error) });
     }
 
-    /// Marks the copy as damaged if the segment is, so that the leader sends it again. Returns false, without
+    /// Requests the repair of a damaged segment. The copy loses its tip only if the damage hides that. Returns false, without
     /// a check, while it is unknown what the segment should hold. Fails only if the process lacks file descriptors or memory.
     pub fn check_segment(&self, segment: SegmentId) -> Result<bool> {
         let Some((directory, Some(tip))) = self.get_log() else {
@@ -192,7 +196,13 @@ impl Replica {
             && let Some(offset) = find_damage()?
         {
             let path = directory.get_segment_path(segment);
-            self.content.lock().mark_damaged(LogError::from_corruption(&path, offset, "batch is damaged"));
+            let error = LogError::from_corruption(&path, offset, "batch is damaged");
+            if self.is_log_end_hidden(&directory, segment)? {
+                self.content.lock().mark_damaged(error);
+            } else {
+                tracing::error!(%error, "requesting the repair of a segment; the copy still counts");
+                self.repair_requests.lock().request_repair(segment);
+            }
         }
         Ok(is_current)
     }
@@ -271,8 +281,9 @@ impl Replica {
             Request::ReadFile { name, offset, length } => self.files.read_chunk(&name, offset, length)?,
             Request::ListMissingFiles { identity, tip, files } => {
                 let _guard = self.removed_segments.lock();
-                let absent_files = self.list_absent_files(identity, tip, &files)?;
+                let mut absent_files = self.list_absent_files(identity, tip, &files)?;
                 self.staging.create_directories()?;
+                absent_files.extend(self.select_files_for_repair(&files, &absent_files)?);
                 self.staging.delete_staged_except(&absent_files)?;
                 let mut missing_files = absent_files.clone();
                 missing_files.retain(|file| !self.staging.is_staged(file));
@@ -289,6 +300,8 @@ impl Replica {
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install { snapshot, .. } => {
                 self.install_snapshot(*snapshot)?;
+                self.get_manifest()
+                    .inspect(|manifest| self.repair_requests.lock().retain_listed_segments(manifest));
                 self.report_installation();
                 Bytes::new()
             }
@@ -376,10 +389,17 @@ impl Replica {
     fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         let mut removed_segments = self.removed_segments.lock();
         let covering_log = self.get_covering_log(snapshot.tip);
-        let staged_files = self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files)?;
+        let mut staged_files = self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files)?;
         if let Some(file) = staged_files.iter().find(|file| !self.staging.is_staged(file)) {
             fail!(Refused, "the snapshot's {} has not arrived", file.name);
         }
+        let mut repaired_files = self.list_damaged_files(&snapshot.files, &staged_files);
+        repaired_files.retain(|file| self.staging.is_staged(file));
+        // Head segments differ in length between copies, so the log would not open with its own manifest.
+        let repairs_head = repaired_files.iter().filter_map(FileEntry::get_segment).any(SegmentId::is_head);
+        let interrupts_appends = repairs_head && covering_log.is_some();
+        let covering_log = covering_log.filter(|_| !repairs_head);
+        staged_files.extend(repaired_files);
         let files =
             SnapshotFiles { tip: snapshot.tip, all_files: &snapshot.files, absent_files: &staged_files };
         self.ensure_free_space(
@@ -402,6 +422,7 @@ impl Replica {
             }
             let old_manifest = directory.get_manifest();
             self.staging.commit_installation(&mut installation)?;
+            self.record_replacements(&installation.staged_files);
             let result = block_while_exhausted(|| {
                 self.staging.rename_files(&installation)?;
                 self.staging.merge_manifest(&installation, &directory)?;
@@ -421,6 +442,12 @@ impl Replica {
                 .iter()
                 .any(|file| file.get_segment() == Some(tip.last_batch.segment));
         if replaces_tail && reached_tip > Some(tip) {
+            if interrupts_appends {
+                fail!(
+                    SnapshotNeeded,
+                    "it repairs a head segment, which needs a transfer without concurrent appends"
+                );
+            }
             fail!(Refused, "this copy of the log is ahead of the snapshot, or was before it was damaged");
         }
         self.staging.commit_installation(&mut installation)?;
@@ -428,6 +455,7 @@ impl Replica {
         *content = Content::Damaged(content.describe_damage(error));
         removed_segments.clear();
         self.damaged_names.lock().clear();
+        self.record_replacements(&installation.staged_files);
         block_while_exhausted(|| self.apply_to_closed_log(&installation)).map_err(convert_to_final_error)?;
         match block_while_exhausted(|| Ok(open_log(&self.files)?))? {
             Content::Damaged(damage) => *content = Content::Damaged(Damage { reached_tip, ..damage }),

@@ -22,11 +22,9 @@ use xalog_engine::{
 };
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
-    SegmentId,
-    batch::{BLOCK_SIZE, BatchHeader},
-    metadata_file,
+    SegmentId, batch::BLOCK_SIZE, metadata_file,
 };
-use xalog_platform::file_system::FileSystem;
+use xalog_platform::file_system::{File, FileSystem};
 
 use crate::{
     error::{ReplicationError, Result, fail},
@@ -50,8 +48,10 @@ pub struct Staging {
     pub files: Arc<StoreFiles>,
     /// Set by an owner that checks the received segments itself.
     pub accepts_damaged_segments: AtomicBool,
-    /// Set while the winner of an election adopts a log. Any other receiver refuses a damaged segment, so that its sender repairs it.
-    pub repairs_received_segments: AtomicBool,
+    /// Set while the winner of an election adopts a log, whose sender repairs nothing.
+    pub is_adopting: AtomicBool,
+    /// The segments that have arrived with damage since the last installation, and whether the staged file has some.
+    received_damage: Mutex<BTreeMap<SegmentId, bool>>,
     /// The bytes that this process has written to each unfinished file.
     partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,
 }
@@ -74,7 +74,8 @@ impl Staging {
         Self {
             files,
             accepts_damaged_segments: AtomicBool::new(false),
-            repairs_received_segments: AtomicBool::new(false),
+            is_adopting: AtomicBool::new(false),
+            received_damage: Mutex::default(),
             partial_lengths: Mutex::default(),
         }
     }
@@ -132,39 +133,56 @@ impl Staging {
             // A full segment must end with the batch that says so.
             let end_offset =
                 if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };
-            let open_received_segment = || self.files.open_segment(path.clone(), segment, salt);
-            let mut repaired_offset = None;
-            while let Some(offset) = open_received_segment()?.find_damage(0, end_offset)? {
-                let can_repair =
-                    self.repairs_received_segments.load(Ordering::Relaxed) && repaired_offset < Some(offset);
-                let header = if can_repair { open_received_segment()?.read_header(offset)? } else { None };
-                let Some(bytes) =
-                    header.and_then(|header| self.read_own_batch(salt, segment, offset, header))
-                else {
-                    return Err(ReplicationError::DamagedFile(entry.name.clone()));
-                };
-                file.write_at(&bytes, offset.into())
-                    .and_then(|()| file.sync())
-                    .with_path(IoAction::Write, &path)?;
-                repaired_offset = Some(offset);
-            }
+            self.merge_own_batches(&*file, &path, salt, segment, end_offset)?;
         }
         Ok(file_system.rename_file(&path, &staged_path).with_path(IoAction::Rename, &path)?)
     }
 
-    /// Returns this directory's batch at `offset` if it is readable, intact and has `header`. A header has the
-    /// incarnation, the sequence number and the checksum of the records, so no batch of another history matches.
-    fn read_own_batch(
+    /// Replaces each damaged batch of the received `file` with this directory's, or fails. That may be damaged too, but
+    /// in other values, so a damaged batch never replaces another.
+    fn merge_own_batches(
         &self,
+        file: &dyn File,
+        path: &Path,
         salt: u64,
         segment: SegmentId,
-        offset: u32,
-        header: BatchHeader,
-    ) -> Option<Vec<u8>> {
-        let path = self.files.log_directory.join(segment.to_string());
-        let mut reader = self.files.open_segment(path, segment, salt).ok()?;
-        let batch = reader.read_batch(offset).ok()??;
-        (batch.header == header && batch.is_intact()).then(|| batch.bytes.to_vec())
+        end_offset: u32,
+    ) -> Result<()> {
+        let mut reader = self.files.open_segment(path.into(), segment, salt)?;
+        let (mut next_offset, mut has_damage) = (0, false);
+        while let Some(offset) = reader.find_damage(next_offset, end_offset)? {
+            // The first refusal makes a leader repair its file from any follower.
+            let was_refused = self.received_damage.lock().insert(segment, true).is_some();
+            let may_merge = was_refused || self.is_adopting.load(Ordering::Relaxed);
+            let header = reader.read_header(offset)?.filter(|_| may_merge);
+            let mut own_reader = self
+                .files
+                .open_segment(self.files.log_directory.join(segment.to_string()), segment, salt)
+                .ok();
+            // A header has the incarnation, the sequence number and the checksum of the records, so no batch of another
+            // history matches.
+            let own_batch = own_reader.as_mut().and_then(|reader| reader.read_batch(offset).ok()?);
+            let Some(batch) = own_batch.filter(|batch| Some(batch.header) == header) else {
+                return Err(ReplicationError::DamagedFile(segment.to_string()));
+            };
+            file.write_at(batch.bytes, offset.into())
+                .and_then(|()| file.sync())
+                .with_path(IoAction::Write, path)?;
+            has_damage |= !batch.is_intact();
+            next_offset =
+                if batch.header.ends_segment { end_offset } else { offset + batch.bytes.len() as u32 };
+        }
+        self.received_damage.lock().entry(segment).and_modify(|is_damaged| *is_damaged = has_damage);
+        Ok(())
+    }
+
+    /// Returns the segments that this process has staged with damage since the last call.
+    pub fn take_damaged_segments(&self) -> BTreeSet<SegmentId> {
+        let received_damage = std::mem::take(&mut *self.received_damage.lock());
+        received_damage
+            .into_iter()
+            .filter_map(|(segment, has_damage)| has_damage.then_some(segment))
+            .collect()
     }
 
     /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.

@@ -33,6 +33,12 @@ pub const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 pub const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A follower's scrub waits for the repair of its copy, which it then reads on.
 pub const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The file transfers for one request of a repair: one that makes the leader repair its own file, one beside the
+/// appends, and one without them.
+pub const REPAIR_ATTEMPT_COUNT: u32 = 3;
+/// While damage remains, a follower repeats its request after a delay that doubles within these bounds.
+pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(10);
+pub const MAX_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
 // Connections
 

@@ -54,7 +54,12 @@ impl Snapshot {
             Phase::Serving(engine) => {
                 engine_status = tokio::task::spawn_blocking(move || engine.get_status()).await.ok();
             }
-            Phase::Following(_) => metrics.extend(measure_volume(node.log_directory.clone()).await),
+            Phase::Following(report) => {
+                metrics.extend(list_metrics! {
+                    damaged_segments = report.damaged_segment_count, "Segments in which the cleaner or the scrubber found corruption";
+                });
+                metrics.extend(measure_volume(node.log_directory.clone()).await);
+            }
             Phase::Stopping => {}
         }
         metrics.extend(node.tls.iter().flat_map(list_tls_metrics));

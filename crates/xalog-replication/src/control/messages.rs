@@ -65,6 +65,16 @@ pub struct RecordId {
     pub sequence: u64,
 }
 
+/// A follower's damage that does not hide its tip. No rule of admissions, elections or confirmations reads it.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct DamageReport {
+    #[prost(uint32, tag = 1)]
+    pub segment_count: u32,
+    /// Of this process. The leader starts a file transfer when it changes.
+    #[prost(uint64, tag = 2)]
+    pub repair_request_count: u64,
+}
+
 impl From<LogTip> for Tip {
     fn from(LogTip { incarnation, last_batch, sequence, .. }: LogTip) -> Self {
         Self {
@@ -148,6 +158,8 @@ pub struct Heartbeat {
     /// See [`super::LogReport::lost_record`].
     #[prost(message, optional, tag = 19)]
     pub lost_record: Option<RecordId>,
+    #[prost(message, required, tag = 30)]
+    pub damage: DamageReport,
 }
 
 impl Heartbeat {

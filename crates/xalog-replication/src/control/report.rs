@@ -3,7 +3,7 @@
 use prost::{Enumeration, Message};
 use xalog_log::StoreId;
 
-use super::{Heartbeat, Machine, Member, MemberKind, MemberRole, Membership};
+use super::{DamageReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderHint {
@@ -27,6 +27,8 @@ pub struct MemberReport {
     /// The elections that this process has started.
     pub election_count: u64,
     pub voter_count: usize,
+    /// Those that await a repair, while it follows.
+    pub damaged_segment_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
@@ -121,7 +123,21 @@ impl Machine {
             leader: self.find_leader(),
             election_count: self.timers.election_count,
             voter_count: membership.voters.ids.len(),
+            damaged_segment_count: self.get_own_damage().segment_count,
         }
+    }
+
+    /// A leader's engine tracks and repairs its own damage.
+    pub(super) fn get_own_damage(&self) -> DamageReport {
+        if self.is_leader() { DamageReport::default() } else { self.log.damage }
+    }
+
+    /// Of the member at `address`, by its latest heartbeat.
+    pub fn get_repair_request_count(&self, address: &str) -> u64 {
+        let member = self.stored.membership.find_by_address(address);
+        member
+            .and_then(|member| self.peers.find_latest(member))
+            .map_or(0, |peer| peer.damage.repair_request_count)
     }
 
     /// Of the members that may lead. Empty while a sole voter acknowledges alone.
@@ -165,6 +181,10 @@ impl Machine {
             Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
         } else if !peer.is_admitted && !membership.is_witness_quorum(is_witness) {
             Some("it is admitted only after more voters confirm this leader".into())
+        } else if let count @ 1.. = peer.damage.segment_count {
+            Some(format!(
+                "it has damaged batches in {count} of its segments; if that lasts, see \"Corruption\" in docs/runbook.md"
+            ))
         } else {
             None
         }

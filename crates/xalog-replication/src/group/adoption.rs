@@ -24,7 +24,7 @@ impl GroupMember {
         sources: &[String],
     ) -> Result<LogReport> {
         let mut errors = Vec::new();
-        follower.replica.staging.repairs_received_segments.store(true, Ordering::Relaxed);
+        follower.replica.staging.is_adopting.store(true, Ordering::Relaxed);
         for address in sources {
             let start_time = Instant::now();
             tracing::info!(address, last_record = tip.sequence, "catching up from a voter");

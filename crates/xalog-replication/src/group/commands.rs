@@ -138,7 +138,7 @@ impl GroupMember {
     /// it, or have not received it from the cleaner yet. A successor's file transfer then replaces it here. Every copy may
     /// be damaged, so a process tries this once for each segment.
     pub(crate) async fn transfer_for_damage(self: &Arc<Self>, segment: SegmentId) {
-        // As a follower, this member loses its admission to the damage, so the others must be a quorum.
+        // As a follower, this member may lose its admission to the damage, so the others must be a quorum.
         if self.find_stop_objection().is_some() || !self.unrepaired_segments.lock().insert(segment) {
             return;
         }

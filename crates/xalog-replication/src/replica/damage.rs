@@ -1,12 +1,15 @@
-//! What a copy still shows of itself when its log does not open.
+//! Which damage takes the tip of a copy, and what the copy then still shows of itself.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use xalog_log::{
-    Batch, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogError, LogTip, MANIFEST_FILE_NAME,
-    MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, SegmentReader,
+    Batch, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip,
+    MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, SegmentReader,
     batch::{BLOCK_SIZE, BatchHeader},
     metadata_file,
 };
@@ -14,7 +17,7 @@ use xalog_log::{
 use super::{Content, Replica};
 use crate::{
     error::Result,
-    snapshot::{StoreFiles, catch_file_damage},
+    snapshot::{FileEntry, StoreFiles, catch_file_damage},
 };
 
 pub(super) struct Damage {
@@ -174,6 +177,84 @@ impl Replica {
         LogScanner { files: &self.files, salt, is_damaged: matches!(*content, Content::Damaged(_)) }
     }
 
+    /// Whether the damage in `segment` keeps a replay from the checkpoint, as after a restart or an election, from
+    /// reaching the tip.
+    pub(super) fn is_log_end_hidden(&self, directory: &LogDirectory, segment: SegmentId) -> Result<bool> {
+        let Some(tip) = self.get_tip() else { return Ok(true) };
+        let first_batch = Location { segment, offset: 0 };
+        let start = self
+            .files
+            .read_checkpoint()?
+            .map_or(first_batch, |(_, header)| header.position.batch.max(first_batch));
+        if !segment.is_head() || start.segment != segment {
+            return Ok(false);
+        }
+        let check_replay = || {
+            let (mut reader, mut location) = (directory.open_reader(segment)?, start);
+            while location.segment == segment && location < tip.next_batch {
+                let Some(batch) = reader.read_batch(location.offset)? else { return Ok(false) };
+                // Any damage to the last batch may pass for a torn write.
+                if location == tip.last_batch && !batch.is_intact() {
+                    return Ok(false);
+                }
+                location = batch.check_records()?.next_batch;
+            }
+            let listed_length = directory.get_manifest().segments.get(&segment).copied();
+            Ok(listed_length <= Some(reader.get_file_length() as u32))
+        };
+        Ok(catch_file_damage(check_replay())? != Some(true))
+    }
+
+    /// Returns those of a snapshot's `files` that this copy has with damage.
+    pub(super) fn list_damaged_files(
+        &self,
+        files: &[FileEntry],
+        absent_files: &[FileEntry],
+    ) -> Vec<FileEntry> {
+        let requests = self.repair_requests.lock();
+        let is_damaged =
+            |file: &FileEntry| file.get_segment().is_some_and(|segment| requests.contains_segment(segment));
+        files.iter().filter(|file| is_damaged(file) && !absent_files.contains(file)).cloned().collect()
+    }
+
+    /// Returns the damaged files that a transfer is to send besides `absent_files`. A repair delays no election. It takes
+    /// at most half of the spare space, because a discard for more could delete the only intact copy of another batch.
+    pub(super) fn select_files_for_repair(
+        &self,
+        files: &[FileEntry],
+        absent_files: &[FileEntry],
+    ) -> Result<Vec<FileEntry>> {
+        let mut damaged_files = self.list_damaged_files(files, absent_files);
+        if damaged_files.is_empty() || self.staging.is_adopting.load(Ordering::Relaxed) {
+            return Ok(Vec::new());
+        }
+        let absent_bytes = absent_files.iter().map(|file| file.length).sum();
+        let mut spare_bytes = self.measure_available_bytes()?.saturating_sub(absent_bytes) / 2;
+        damaged_files.retain(|file| {
+            let take_attempt = |segment| self.repair_requests.lock().take_attempt(segment);
+            let is_selected = self.staging.is_staged(file)
+                || (file.length <= spare_bytes && file.get_segment().is_some_and(take_attempt));
+            spare_bytes = spare_bytes.saturating_sub(if is_selected { file.length } else { 0 });
+            is_selected
+        });
+        Ok(damaged_files)
+    }
+
+    /// Follows the commit of an installation of `staged_files`.
+    pub(super) fn record_replacements(&self, staged_files: &[FileEntry]) {
+        let (damaged_segments, mut requests) =
+            (self.staging.take_damaged_segments(), self.repair_requests.lock());
+        for segment in staged_files.iter().filter_map(FileEntry::get_segment) {
+            let is_damaged = damaged_segments.contains(&segment);
+            if is_damaged {
+                tracing::error!(%segment, "a batch stays damaged, because the sender's is damaged too");
+            } else if requests.contains_segment(segment) {
+                tracing::warn!(%segment, "repaired a damaged segment");
+            }
+            requests.record_replacement(segment, is_damaged);
+        }
+    }
+
     /// [`Self::check_segment`] while the copy awaits its repair, which then replaces this segment too if necessary.
     pub(super) fn check_segment_of_damaged_copy(&self, segment: SegmentId) -> Result<bool> {
         let _guard = self.removed_segments.lock();
@@ -185,7 +266,7 @@ impl Replica {
         let is_intact = matches!(result, Some(Some(None)));
         if !is_intact {
             tracing::error!(%segment, "the copy is damaged in another segment");
-            self.damaged_names.lock().insert(segment.to_string());
+            self.repair_requests.lock().request_repair(segment);
         }
         Ok(true)
     }

@@ -105,12 +105,14 @@ impl Session<'_> {
     }
 
     /// Sends the cleaner's output and the index, which lets the follower remove what the leader has
-    /// removed. A failure interrupts the log only if the follower has restarted or is to discard its copy.
+    /// removed, and the segments whose repair it requests. A failure interrupts the log only if the follower has
+    /// restarted, repairs a head segment or is to discard its copy.
     pub(super) async fn send_checkpoints(&self, link: &Link) -> Result<Infallible> {
         let (engine, transfer) = (&self.replicator.engine, self.connect_transfer(Pace::BACKGROUND)?);
         let mut sent_state = None;
         loop {
-            let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
+            let request_count = self.replicator.member.get_repair_request_count(self.address);
+            let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest(), request_count));
             // Only a snapshot ends the error of a follower that was left behind.
             if state == sent_state && self.inspect(|follower| follower.checkpoint_error.is_none()) {
                 // Another process may have taken or freed space.
@@ -130,7 +132,9 @@ impl Session<'_> {
                     {
                         return Err(ReplicationError::SnapshotNeeded(message));
                     }
-                    Err(error @ ReplicationError::HandshakeNeeded) => return Err(error),
+                    Err(
+                        error @ (ReplicationError::HandshakeNeeded | ReplicationError::SnapshotNeeded(_)),
+                    ) => return Err(error),
                     Err(error) => {
                         self.report_checkpoint_error(&error);
                         self.refresh_space_report(link).await;

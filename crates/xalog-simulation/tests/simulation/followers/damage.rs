@@ -349,6 +349,11 @@ fn check_commit_after_scrub(value_bytes: [Option<u8>; 2]) {
         setup.write_rows([20], Some(1)).await;
         setup.audit_rows(setup.get_engine()).await;
         setup.audit_follower().await;
+        let is_lost = value_bytes[0] == value_bytes[1];
+        assert_eq!(setup.get_follower_report(0).damaged_segment_count, u32::from(is_lost));
+        if is_lost {
+            return;
+        }
         let read_batches = |disk: &SimulatedDisk| disk.read_file(&path)[..intact_bytes.len()].to_vec();
         assert!(read_batches(&setup.leader_disk) == intact_bytes, "{path:?} of the leader is damaged");
         assert!(
@@ -363,9 +368,7 @@ fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_only_on_the_fol
     check_commit_after_scrub([None, Some(7)]);
 }
 
-/// An open bug: see `journal/bugs/scrub-of-damaged-value-stops-the-store.md`.
 #[test]
-#[should_panic(expected = "a commit timed out")]
 fn a_store_commits_after_the_scrub_finds_a_value_that_is_damaged_on_every_copy() {
     check_commit_after_scrub([Some(7), Some(7)]);
 }
@@ -405,9 +408,7 @@ fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch() {
     });
 }
 
-/// An open bug: see `journal/bugs/scrub-of-damaged-value-stops-the-store.md`.
 #[test]
-#[should_panic(expected = "the leader does not start")]
 fn a_damaged_leader_starts_if_a_live_value_of_the_same_segment_is_damaged_on_both_copies() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(true).await;
@@ -429,15 +430,16 @@ fn a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header() {
     });
 }
 
-/// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
 #[test]
-#[should_panic(expected = "the leader does not start")]
 fn a_damaged_leader_starts_after_its_only_follower_has_found_a_different_damaged_batch() {
     build_runtime().block_on(async {
         let mut setup = damage_one_segment_on_both_copies(false).await;
         // For the follower's scrub.
         sleep(Duration::from_secs(60)).await;
         setup.start_leader().await;
+        setup.audit_rows(setup.get_engine()).await;
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
     });
 }
 

@@ -3,6 +3,7 @@
 mod damage;
 mod fixture;
 mod network;
+mod repair_requests;
 mod slow_disk;
 mod space;
 mod stale_mark;

@@ -1,0 +1,199 @@
+//! Followers that count although they have damaged batches, and request their repair.
+
+use std::{path::PathBuf, time::Duration};
+
+use tokio::time::sleep;
+use xalog_log::SegmentId;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_replication::control::MemberPhase;
+
+use super::fixture::{CAPACITY, Setup};
+
+/// Includes a follower's first scrub, and its first repeated request.
+const SCRUB_DURATION: Duration = Duration::from_secs(60);
+
+/// A segment from before the checkpoint, in which the values of rows 0, 1 and 2 repeat the bytes 7, 8 and 9.
+struct Segment {
+    path: PathBuf,
+    intact_bytes: Vec<u8>,
+}
+
+impl Segment {
+    fn read_from_leader(setup: &Setup, segment: SegmentId) -> Self {
+        let path = setup.get_engine().get_log().get_segment_path(segment);
+        Self { intact_bytes: setup.leader_disk.read_file(&path), path }
+    }
+
+    fn find_value(&self, value_byte: u8) -> usize {
+        self.intact_bytes.windows(100).position(|bytes| bytes == [value_byte; 100]).unwrap() + 10
+    }
+
+    fn damage_value(&self, disk: &SimulatedDisk, value_byte: u8) {
+        disk.flip_bit(&self.path, self.find_value(value_byte) as u64, 0);
+    }
+
+    fn damage_header(&self, disk: &SimulatedDisk, value_byte: u8) {
+        disk.flip_bit(&self.path, self.find_value(value_byte) as u64 / 4096 * 4096 + 30, 0);
+    }
+
+    fn is_value_intact(&self, disk: &SimulatedDisk, value_byte: u8) -> bool {
+        disk.read_file(&self.path)[self.find_value(value_byte)] == value_byte
+    }
+}
+
+/// Returns after every member's first scrub. In a sealed segment the three values share a batch.
+async fn start_store(follower_count: usize, is_sealed: bool) -> (Setup, Segment) {
+    let mut setup = Setup::start(follower_count, CAPACITY).await;
+    for (key, value_byte) in [(0, 7), (1, 8), (2, 9)] {
+        setup.write_rows([key], Some(value_byte)).await;
+    }
+    setup.write_rows(3..60, Some(1)).await;
+    setup.get_engine().write_checkpoint().await.unwrap();
+    let mut segment = SegmentId::from_head_number(0);
+    if is_sealed {
+        assert_eq!(setup.get_engine().clean_segments(vec![segment]).await.unwrap(), []);
+        segment = SegmentId::from_sealed_number(0);
+    }
+    sleep(SCRUB_DURATION).await;
+    let segment = Segment::read_from_leader(&setup, segment);
+    (setup, segment)
+}
+
+/// Restarts the first follower, and commits once a second around its scrub. Fails if it loses its admission.
+async fn scrub_follower(setup: &mut Setup) {
+    setup.start_follower(0);
+    setup.wait_until("the admission", || setup.get_follower_report(0).is_admitted).await;
+    for step in 0..SCRUB_DURATION.as_millis() / 20 {
+        sleep(Duration::from_millis(20)).await;
+        assert!(setup.get_follower_report(0).is_admitted);
+        if step % 50 == 0 && (25..45).contains(&(step / 50)) {
+            setup.write_rows([100], None).await;
+        }
+    }
+}
+
+fn assert_damage_is_reported(setup: &Setup) {
+    let follower = &setup.list_followers()[0];
+    assert_eq!(follower.phase(), MemberPhase::Counting);
+    assert!(follower.last_error().contains("damaged"), "{follower:?}");
+    assert_eq!(setup.get_follower_report(0).damaged_segment_count, 1);
+}
+
+#[test]
+fn a_follower_stays_admitted_while_a_transfer_beside_commits_repairs_it() {
+    for (is_sealed, damages_header) in [(false, false), (false, true), (true, false), (true, true)] {
+        build_runtime().block_on(async {
+            let (mut setup, segment) = start_store(1, is_sealed).await;
+            segment.damage_value(&setup.follower_disks[0], 7);
+            if damages_header {
+                segment.damage_header(&setup.follower_disks[0], 7);
+            }
+            // The follower's log is then ahead of each transfer that runs beside the appends.
+            setup.network.lock().file_delay = Duration::from_millis(1500);
+            scrub_follower(&mut setup).await;
+            assert!(segment.is_value_intact(&setup.follower_disks[0], 7));
+            assert_eq!(setup.get_follower_report(0).damaged_segment_count, 0);
+            setup.wait_for_follower().await;
+            setup.audit_follower().await;
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_is_damaged_on_every_copy_is_reported_and_stops_no_checkpoint() {
+    for damage_batch in [Segment::damage_value, Segment::damage_header] {
+        build_runtime().block_on(async {
+            let (mut setup, segment) = start_store(1, false).await;
+            damage_batch(&segment, &setup.leader_disk, 7);
+            damage_batch(&segment, &setup.follower_disks[0], 7);
+            scrub_follower(&mut setup).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            let read_checkpoint = |disk: &SimulatedDisk| disk.read_file("/data/index/checkpoint");
+            let has_checkpoint =
+                || read_checkpoint(&setup.leader_disk) == read_checkpoint(&setup.follower_disks[0]);
+            setup.wait_until("the checkpoint", has_checkpoint).await;
+            assert_damage_is_reported(&setup);
+        });
+    }
+}
+
+#[test]
+fn a_value_that_is_damaged_on_every_copy_stops_no_repair_of_a_later_batch() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(1, false).await;
+        [7, 8].into_iter().for_each(|value_byte| segment.damage_value(&setup.leader_disk, value_byte));
+        [7, 9].into_iter().for_each(|value_byte| segment.damage_value(&setup.follower_disks[0], value_byte));
+        scrub_follower(&mut setup).await;
+        assert!(segment.is_value_intact(&setup.leader_disk, 8));
+        assert!(segment.is_value_intact(&setup.follower_disks[0], 9));
+        assert_damage_is_reported(&setup);
+
+        setup.write_rows([0], Some(1)).await;
+        assert_eq!(
+            setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]).await.unwrap(),
+            []
+        );
+        setup.wait_for_follower().await;
+        assert_eq!(setup.get_follower_report(0).damaged_segment_count, 0);
+        setup.audit_follower().await;
+    });
+}
+
+#[test]
+fn a_damaged_batch_does_not_replace_one_that_has_the_only_intact_copy_of_a_value() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(1, true).await;
+        segment.damage_value(&setup.leader_disk, 7);
+        segment.damage_value(&setup.follower_disks[0], 8);
+        scrub_follower(&mut setup).await;
+        assert!(segment.is_value_intact(&setup.leader_disk, 8));
+        assert!(segment.is_value_intact(&setup.follower_disks[0], 7));
+        assert_damage_is_reported(&setup);
+    });
+}
+
+#[test]
+fn two_damaged_voters_elect_a_leader_and_are_repaired_when_the_only_intact_copy_returns() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(2, false).await;
+        setup.stop_follower(1);
+        // Until the demotion, after which either of the others may restart.
+        sleep(Duration::from_secs(10)).await;
+        segment.damage_value(&setup.leader_disk, 7);
+        segment.damage_value(&setup.follower_disks[0], 7);
+        scrub_follower(&mut setup).await;
+        setup.crash_leader();
+        setup.start_leader().await;
+        setup.write_rows(60..70, Some(1)).await;
+        sleep(SCRUB_DURATION).await;
+        assert_damage_is_reported(&setup);
+        assert_eq!(setup.get_engine().get_status().damaged_segment_count, 1);
+
+        setup.start_follower(1);
+        let is_repaired = || {
+            assert!(segment.is_value_intact(&setup.follower_disks[1], 7));
+            segment.is_value_intact(&setup.follower_disks[0], 7)
+        };
+        setup.wait_until("the repair", is_repaired).await;
+        assert!(segment.is_value_intact(&setup.leader_disk, 7));
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+    });
+}
+
+#[test]
+fn damage_after_the_checkpoint_ends_the_admission_only_if_it_stops_a_replay() {
+    for damages_header in [false, true] {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(1, CAPACITY).await;
+            setup.write_rows(0..2, Some(7)).await;
+            setup.crash_leader();
+            let damage_batch = if damages_header { Segment::damage_header } else { Segment::damage_value };
+            let segment = Segment::read_from_leader(&setup, SegmentId::from_head_number(0));
+            damage_batch(&segment, &setup.follower_disks[0], 7);
+            sleep(SCRUB_DURATION).await;
+            assert_eq!(setup.open_follower_copy().is_err(), damages_header);
+            assert_eq!(setup.get_follower_report(0).is_admitted, !damages_header);
+        });
+    }
+}

@@ -54,7 +54,12 @@ fn start_storage_workers(node: &Arc<Node>) {
     });
     node.spawn_worker("scrub", |node| {
         let report_error = |error| node.report_background_error(error);
-        Box::pin(node.scrubber.scrub_store(node.get_store_view(), &node.checkpointer, report_error))
+        Box::pin(node.scrubber.scrub_store(
+            node.get_store_view(),
+            &node.checkpointer,
+            &node.cleaner,
+            report_error,
+        ))
     });
 }
 

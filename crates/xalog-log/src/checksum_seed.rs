@@ -109,6 +109,12 @@ impl LogDirectory {
         Ok(recorded_seed.and_then(|text| text.parse().ok()).map_or(ChecksumSeed::UNBOUND, ChecksumSeed))
     }
 
+    /// Whether `segment` starts with a batch from before format version 3. False if that header is damaged. Blocks.
+    pub fn has_unbound_checksums(&self, segment: SegmentId) -> Result<bool, LogError> {
+        let header = self.open_reader(segment)?.read_header(0)?;
+        Ok(header.is_some_and(|header| header.seed == ChecksumSeed::UNBOUND))
+    }
+
     /// Whether the checksum at the start of `stored` was written at `location`, given its XOR with the CRC of its
     /// content.
     #[inline]

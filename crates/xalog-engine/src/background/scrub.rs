@@ -14,6 +14,7 @@ use xalog_platform::thread_priority::ThreadPriority;
 
 use crate::{
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer},
+    cleaner::Cleaner,
     error::StoreError,
     store_view::StoreView,
     tuning::{FIRST_SCRUB_DELAY, SCRUB_BYTES_PER_SECOND, SCRUB_INTERVAL, SCRUB_RETRY_DELAY},
@@ -54,6 +55,7 @@ impl Scrubber {
         &self,
         store: StoreView<'_>,
         checkpointer: &Checkpointer,
+        cleaner: &Cleaner,
         report_error: impl Fn(StoreError),
     ) {
         store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
@@ -82,20 +84,28 @@ impl Scrubber {
                     Ok(()) => break,
                 }
             }
+            // The cleaner may have removed the segment. After any other error, the next scrub tries again.
+            if let StoreFile::Segment(segment) = file
+                && store.log.has_unbound_checksums(segment).unwrap_or(false)
+            {
+                cleaner.report_unbound_segment(segment);
+            }
             self.checked_bytes.fetch_add(length, Ordering::Relaxed);
         })
         .await
     }
 
     async fn check_segment(&self, store: StoreView<'_>, segment: SegmentId) -> Result<(), StoreError> {
-        let damage = store.log.find_segment_damage(segment, 0, store.log.get_tip())?;
+        let find_damage = || store.log.find_segment_damage(segment, 0, store.log.get_tip());
+        let damage = find_damage()?;
         // If the damage remains, it may no longer affect a live value.
         store.state.segments.lock().clear_damage(segment);
         // A segment's file is deleted or recycled only after the manifest omits it.
         if let Some(offset) = damage.filter(|_| store.log.get_manifest().segments.contains_key(&segment)) {
             let error =
                 LogError::from_corruption(&store.log.get_segment_path(segment), offset, "batch is damaged");
-            if !store.repair_from_mirror(&error).await {
+            // A repair may have replaced only some of the damaged batches.
+            if !store.repair_from_mirror(&error).await || find_damage()?.is_some() {
                 tracing::error!(%error, "scrubbing found damage that no mirror has repaired");
                 self.damaged_segments.lock().insert(segment);
                 return Ok(());

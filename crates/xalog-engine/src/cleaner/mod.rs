@@ -60,6 +60,8 @@ pub struct Cleaner {
     pub trigger: Trigger,
     /// [`CleaningMode::Full`] takes each of these once, however little of it is dead.
     pub requested_segments: Mutex<BTreeSet<SegmentId>>,
+    /// Those of formats 1 and 2 that the scrub has found. An idle cleaner takes each once, to bind its checksums.
+    unbound_segments: Mutex<BTreeSet<SegmentId>>,
     backlog: Mutex<Option<Backlog>>,
     last_sweep_times: Mutex<Option<Range<Instant>>>,
     /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
@@ -77,6 +79,12 @@ impl Cleaner {
     /// Waits for the running passes and sweeps. No other starts while the guard exists.
     pub async fn pause_for_repair(&self) -> tokio::sync::RwLockWriteGuard<'_, ()> {
         self.pause_lock.write().await
+    }
+
+    /// The scrub calls this, and so limits the rate of the rewrites to its own.
+    pub fn report_unbound_segment(&self, segment: SegmentId) {
+        self.unbound_segments.lock().insert(segment);
+        self.trigger.wake_workers();
     }
 
     /// 0 where new branches begin to be slowed, and 1 where they stop. It is 0 unless a pass or a checkpoint

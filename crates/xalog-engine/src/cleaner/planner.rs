@@ -11,7 +11,8 @@ use super::{
     policy::{Candidate, CleaningMode, Policy, compute_allowed_dead_bytes, compute_max_log_bytes},
     sweep::SweepPlan,
     tuning::{
-        FREE_BYTES_PER_RETIRED_BYTE, MIN_PACE_FACTOR, MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK,
+        FREE_BYTES_PER_RETIRED_BYTE, MIN_FREE_SEGMENT_COUNT_FOR_REWRITE, MIN_PACE_FACTOR,
+        MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK,
     },
     usage::{SpaceUsage, get_min_horizon, measure_segments},
 };
@@ -68,6 +69,11 @@ fn list_candidates(
     });
     candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
     (candidates, damaged_segments, space, busy_dead_bytes)
+}
+
+/// Returns the first of `candidates` that is in `segments`, and removes it from those.
+fn take_victim(segments: &mut BTreeSet<SegmentId>, candidates: &[Candidate]) -> Option<Candidate> {
+    candidates.iter().copied().find(|candidate| segments.remove(&candidate.segment))
 }
 
 impl Cleaner {
@@ -127,12 +133,22 @@ impl Cleaner {
         };
         let work = self.choose_work(store, checkpointer, &policy, &candidates, volume.as_ref(), may_sweep);
         self.set_stalled(work.is_none() && volume.as_ref().is_some_and(VolumeState::is_stalled));
+        let max_log_bytes = compute_max_log_bytes(live_bytes, output_size, slack_bytes);
         *self.backlog.lock() = Some(Backlog {
-            max_log_bytes: compute_max_log_bytes(live_bytes, output_size, slack_bytes),
+            max_log_bytes,
             dead_bytes,
             free_bytes,
             has_work: work.is_some() || has_other_work,
         });
+
+        // A rewrite frees no space, so it yields to all work that does, and its output must not slow new branches.
+        let may_rewrite = mode == CleaningMode::Normal
+            && volume.is_none()
+            && !has_other_work
+            && manifest.sum_segment_lengths() + store.log.get_recyclable_bytes() + output_size
+                <= max_log_bytes
+            && free_bytes >= MIN_FREE_SEGMENT_COUNT_FOR_REWRITE * output_size;
+        let work = work.or_else(|| may_rewrite.then(|| self.choose_rewrite(&candidates))?);
 
         // From 0 where cleaning starts to 1, and no pacing, well before new branches are slowed.
         let excess_bytes = dead_bytes.saturating_sub(policy.allowed_dead_bytes + 2 * output_size);
@@ -156,6 +172,12 @@ impl Cleaner {
         }
     }
 
+    fn choose_rewrite(&self, candidates: &[Candidate]) -> Option<Work<Vec<Candidate>>> {
+        let victim = take_victim(&mut self.unbound_segments.lock(), candidates)?;
+        tracing::info!(segment = %victim.segment, "rewriting a segment from before format version 3");
+        Some(Work::Pass(vec![victim]))
+    }
+
     /// Prefers marked victims to a sweep, and a sweep to victims that need lookups.
     fn choose_work(
         &self,
@@ -166,11 +188,10 @@ impl Cleaner {
         volume: Option<&VolumeState>,
         may_sweep: bool,
     ) -> Option<Work<Vec<Candidate>>> {
-        if policy.mode == CleaningMode::Full {
-            let mut requested = self.requested_segments.lock();
-            if let Some(victim) = candidates.iter().find(|candidate| requested.remove(&candidate.segment)) {
-                return Some(Work::Pass(vec![*victim]));
-            }
+        if policy.mode == CleaningMode::Full
+            && let Some(victim) = take_victim(&mut self.requested_segments.lock(), candidates)
+        {
+            return Some(Work::Pass(vec![victim]));
         }
         let choose_victims = |candidates: &[Candidate]| match volume {
             Some(volume) => volume.choose_work(candidates, policy),

@@ -22,6 +22,8 @@ pub const FULL_MODE_PINNED_RATIO: f64 = 0.005;
 pub const BEHIND_RATIO: f64 = 0.46;
 /// Spare, recyclable, retired and unreplayed segments, and the slack before cleaning starts.
 pub const OVERHEAD_SEGMENT_COUNT: f64 = 11.0;
+/// Segments of formats 1 and 2 are rewritten only while the free space for values would hold this many segments.
+pub const MIN_FREE_SEGMENT_COUNT_FOR_REWRITE: u64 = 32;
 
 // The victims of a pass.
 

@@ -9,7 +9,7 @@ use xalog_engine::{
     offline::OfflineStore,
     records::{LogRecord, VALUE_CHECKSUM_SIZE, compute_value_checksum, get_payload_location},
 };
-use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
+use xalog_log::{MIN_SEGMENT_SIZE, SegmentId, metadata_file::FORMAT_VERSION};
 use xalog_platform::{
     scheduler::Scheduler, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler,
 };
@@ -72,6 +72,10 @@ async fn write_fixture() {
 }
 
 fn open_fixture(version: u32) -> TestNode {
+    TestNode::open(load_fixture(version).into(), get_options())
+}
+
+fn load_fixture(version: u32) -> SimulatedDisk {
     let bytes =
         lz4_flex::block::decompress_size_prepended(&fs::read(get_fixture_path(version)).unwrap()).unwrap();
     let disk = SimulatedDisk::new(1);
@@ -79,7 +83,7 @@ fn open_fixture(version: u32) -> TestNode {
         disk.get_file_system().create_directory(path.parent().unwrap()).unwrap();
         disk.write_file(path, &content);
     }
-    TestNode::open(disk.into(), get_options())
+    disk
 }
 
 /// Flips a bit at each of `offsets` in the first or last value of a sealed record, counted from its checksum, and
@@ -217,6 +221,66 @@ async fn clean_fixture(version: u32) -> TestNode {
     node
 }
 
+fn list_unbound_segments(node: &TestNode) -> Vec<SegmentId> {
+    let (log, mut segments) = (node.engine.get_log(), node.engine.get_log().list_segments());
+    segments.retain(|segment| log.has_unbound_checksums(*segment).unwrap());
+    segments
+}
+
+/// Fills the fixture's last segment, with so many live rows that its dead data is not worth cleaning. Returns before the
+/// first scrub.
+async fn extend_fixture(version: u32) -> TestNode {
+    let options = EngineOptions { is_cleaner_enabled: true, ..get_options() };
+    let node = TestNode::open(load_fixture(version).into(), options);
+    for index in 0..100 {
+        let key = format!("live/{index}");
+        node.start(&key, vec![put(&key, vec![1; 15_000])], Commit).await.unwrap();
+    }
+    node.engine.write_checkpoint().await.unwrap();
+    node
+}
+
+async fn wait_for_scrub(node: TestNode) -> TestNode {
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cleaner_rewrites_exactly_the_segments_of_versions_1_and_2() {
+    for version in 1..=FORMAT_VERSION {
+        let node = extend_fixture(version).await;
+        let (mut segments, unbound_segments) =
+            (node.engine.get_log().list_segments(), list_unbound_segments(&node));
+        assert_eq!(unbound_segments.is_empty(), version > 2);
+        let node = wait_for_scrub(node).await;
+        segments.retain(|segment| !node.engine.get_log().list_segments().contains(segment));
+        assert_eq!(segments, unbound_segments, "version {version}");
+        assert_eq!(list_unbound_segments(&node), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_of_an_earlier_version_are_not_rewritten_while_the_volume_is_nearly_full() {
+    let node = extend_fixture(2).await;
+    let unbound_segments = list_unbound_segments(&node);
+    node.disk.set_capacity(node.disk.get_used_bytes() + 30 * MIN_SEGMENT_SIZE);
+    let node = wait_for_scrub(node).await;
+    node.start("admitted", vec![put("key", "value")], Commit).await.unwrap();
+    assert_eq!(list_unbound_segments(&node), unbound_segments);
+    node.disk.set_capacity(1 << 30);
+    node.engine.write_checkpoint().await.unwrap();
+    assert_eq!(list_unbound_segments(&wait_for_scrub(node).await), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_segment_of_an_earlier_version_stays_and_stops_no_other_rewrite() {
+    let node = extend_fixture(2).await;
+    misplace_value(&node, "old");
+    let node = wait_for_scrub(node).await;
+    assert_eq!(list_unbound_segments(&node), [SegmentId::from_sealed_number(0)]);
+    assert_eq!(get_code(node.read(get("old/kept")).await), ErrorCode::DataCorrupted);
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log() {
     if std::env::var_os("XALOG_WRITE_FIXTURE").is_some() {
@@ -226,7 +290,8 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
         let from_checkpoint = open_fixture(version);
         assert!(!from_checkpoint.engine.get_status().recovery.was_rebuilt);
         let (cleaned, rebuilt) = (clean_fixture(version).await, clean_fixture(version).await.rebuild().await);
-        for node in [from_checkpoint, open_fixture(version).rebuild().await, cleaned, rebuilt] {
+        let rewritten = wait_for_scrub(extend_fixture(version).await).await.rebuild().await;
+        for node in [from_checkpoint, open_fixture(version).rebuild().await, cleaned, rebuilt, rewritten] {
             let listed = node.recover(0, Vec::new()).await;
             assert_eq!((listed.branches.len(), listed.heuristic_branches.len()), (2, 2));
             for prefix in ["old", "new"] {

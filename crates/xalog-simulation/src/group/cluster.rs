@@ -287,6 +287,7 @@ impl Group {
         let is_current = |index: &usize| {
             let member = members.iter().find(|member| member.address == format_address(*index));
             self.is_admitted(*index)
+                && self.get_report(*index).is_some_and(|report| report.damaged_segment_count == 0)
                 && matches!(
                     member.map(|member| (member.role(), member.phase())),
                     Some(

@@ -72,6 +72,8 @@ pub struct GroupMember {
     transfer_lock: tokio::sync::Mutex<()>,
     /// Those for whose damage this process has transferred its leadership.
     unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
+    /// Damage that has ended a leadership. The directory opens without a tip next.
+    tail_damage: Mutex<Option<LogError>>,
     vm_generation: Option<VmGeneration>,
     failure: SetOnce<ReplicationError>,
 }
@@ -102,6 +104,7 @@ impl GroupMember {
             next_heartbeats: Mutex::default(),
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
+            tail_damage: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),
         });
@@ -157,6 +160,20 @@ impl GroupMember {
     fn step_down(self: &Arc<Self>, epoch: u64, reason: &'static str, successor_id: Option<u64>) {
         let event = Event::StepDown { reason, successor_id };
         self.machine.modify(|machine| machine.leads_epoch(epoch).then(|| self.run_step(machine, event)));
+    }
+
+    /// Gives up the tip of a log that would win every election, but that no follower can receive because of `error`.
+    pub(crate) fn step_down_without_tip(self: &Arc<Self>, epoch: u64, error: LogError) {
+        let event = Event::StepDown {
+            reason: "a batch that no write quorum has received is damaged",
+            successor_id: None,
+        };
+        self.machine.modify(|machine| {
+            machine.leads_epoch(epoch).then(|| {
+                *self.tail_damage.lock() = Some(error);
+                self.run_step(machine, event)
+            })
+        });
     }
 
     async fn wait_for_step_down(&self, epoch: u64) -> LogError {

@@ -225,6 +225,15 @@ impl LeaderReplicator {
                 return Ok(());
             }
         }
+        if self.state.lock().is_unreplicated(location) {
+            let log = self.engine.get_log();
+            let error = LogError::from_corruption(
+                &log.get_segment_path(location.segment),
+                location.offset,
+                "batch is damaged",
+            );
+            self.member.step_down_without_tip(log.get_incarnation(), error);
+        }
         fail!(
             Unreachable,
             "no follower has supplied the batch at offset {}; if the followers count, move the segment out of log/ \

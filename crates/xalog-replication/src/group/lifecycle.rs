@@ -40,7 +40,7 @@ impl GroupMember {
                 return self.open_alone(state, has_state_files, options, progress).await;
             }
         }
-        let mut damage = None;
+        let mut damage = self.tail_damage.lock().take();
         loop {
             let follower = self.open_follower(synced_tip.take(), damage.take(), &options).await?;
             progress.report_locked();

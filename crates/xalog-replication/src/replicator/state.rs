@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use xalog_log::LogTip;
+use xalog_log::{Location, LogTip};
 
 use crate::{
     append_stream::AppendSender, control::ReplicationPlan, space_policy::CleaningBudget,
@@ -94,6 +94,15 @@ impl ReplicatorState {
         self.plan.is_write_quorum(|id| {
             self.followers.values().any(|follower| follower.id == id && condition(follower))
         })
+    }
+
+    /// Whether the handshakes show that no write quorum has received the batch at `location` from an earlier leader.
+    pub fn is_unreplicated(&self, location: Location) -> bool {
+        let lacks_batch =
+            |tip: LogTip| tip.incarnation < self.sent_tip.incarnation && tip.next_batch <= location;
+        location.segment.is_head()
+            && self.is_write_quorum(|_| true)
+            && !self.is_write_quorum(|follower| !follower.highest_tip.is_some_and(lacks_batch))
     }
 
     /// The greatest value that a write quorum has confirmed. The leader has `own_value`.

@@ -2,12 +2,14 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xalog_log::SegmentId;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
-use xalog_replication::control::MemberPhase;
+use xalog_proto::{Completion, Xid};
+use xalog_replication::control::{MemberPhase, MemberRole};
+use xalog_simulation::requests::{build_execute, build_put};
 
-use super::fixture::{CAPACITY, Setup};
+use super::fixture::{CAPACITY, LEADER_ADDRESS, Setup};
 
 /// Includes a follower's first scrub, and its first repeated request.
 const SCRUB_DURATION: Duration = Duration::from_secs(60);
@@ -196,4 +198,59 @@ fn damage_after_the_checkpoint_ends_the_admission_only_if_it_stops_a_replay() {
             assert_eq!(setup.get_follower_report(0).is_admitted, !damages_header);
         });
     }
+}
+
+/// Its log is the latest, so it wins every election, but it cannot send that batch.
+#[test]
+fn a_damaged_batch_that_no_follower_has_received_is_discarded() {
+    for follower_count in [1, 2] {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(follower_count, CAPACITY).await;
+            setup.write_rows([0], Some(1)).await;
+            (0..follower_count).for_each(|index| setup.stop_follower(index));
+            for key in [b"a", b"b"] {
+                let xid = Xid { global_transaction_id: key.into(), ..Xid::default() };
+                let request = build_execute(xid, vec![build_put(key, &[7; 200])], Completion::Commit);
+                let client = "client".into();
+                let commit = setup.get_engine().handle_durably(request, &client);
+                assert!(timeout(Duration::from_millis(10), commit).await.is_err());
+            }
+            setup.crash_leader();
+            let last_segment = setup.get_engine().get_log().get_tip().last_batch.segment;
+            Segment::read_from_leader(&setup, last_segment).damage_value(&setup.leader_disk, 7);
+            setup.start_leader_process(follower_count);
+            sleep(SCRUB_DURATION).await;
+            (0..follower_count).for_each(|index| setup.start_follower(index));
+            let has_recovered = || {
+                setup.get_member(LEADER_ADDRESS).get_report().role == MemberRole::Leader
+                    && setup.has_follower_caught_up()
+            };
+            setup.wait_until("the recovery", has_recovered).await;
+            setup.audit_follower().await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_batch_that_a_stopped_follower_may_have_is_kept() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, CAPACITY).await;
+        setup.stop_follower(0);
+        setup.write_rows(0..2, Some(7)).await;
+        let segment = Segment::read_from_leader(&setup, SegmentId::from_head_number(0));
+        // Until the demotion.
+        sleep(Duration::from_secs(10)).await;
+        setup.crash_leader();
+        setup.start_leader().await;
+        setup.stop_follower(1);
+        segment.damage_value(&setup.leader_disk, 7);
+        setup.start_follower(0);
+        setup.wait_until("the failure", || setup.list_followers()[0].last_error().contains("damaged")).await;
+        sleep(SCRUB_DURATION).await;
+        assert!(!segment.is_value_intact(&setup.leader_disk, 7));
+        assert!(setup.get_member(LEADER_ADDRESS).get_report().is_admitted);
+        setup.start_follower(1);
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+    });
 }

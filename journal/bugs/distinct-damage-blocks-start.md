@@ -7,6 +7,7 @@ Scripts: core19/distinct-damage-blocks-start, storage20/scrubbed-mirror-blocks-r
 - **Symptom:** The node's log does not open, and its only mirror has a damaged value in another batch of the same segment. Each start exits with 8, although every batch is intact on one copy. Nothing is lost.
 - **Cause:** A starting node fetches whole segments, and refused one with any damaged batch.
 - **Fix:** It replaces a damaged batch of the received file with its own, if that is intact and has the same header. An incarnation writes each location once, so the two are the same batch. The whole file is then checked again, and the mirror's scrub leads to the repair of the mirror. The tester's script passes.
-- **Still open:** The start fails if the mirror's damage is in a header too: nothing then shows that the node's batch is not from a discarded history. It also fails once the mirror has found its own damage, and so no longer counts; a second tester saw that in 3 of 3 runs. Elections are unchanged; the tester once saw a group without a leader after two members had restarted with different damaged headers. Left to try: identify such a batch by its neighbours, as a running node's repair does.
+- **Second fix:** A follower that has found a damaged value [keeps its vote](../damage-by-batch.md), so the other member starts from it.
+- **Still open:** If a header or a record after the checkpoint is damaged on every copy, no log has a tip, and the group elects nobody. The tester once saw that with different damaged headers. Left to try: let members without a tip exchange batches, and identify each by its neighbours, as a leader's repair does.
 - **Option that lost, not built:** Accepting the damaged segment would overwrite the only intact copy of that batch.
-- **Test:** In `crates/xalog-simulation/tests/simulation/followers/damage.rs`, on a group of two, `a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch` and `a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header` pass. `a_damaged_leader_starts_after_its_only_follower_has_found_a_different_damaged_batch` is expected to fail.
+- **Test:** In `crates/xalog-simulation/tests/simulation/followers/damage.rs`, on a group of two, `a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_batch`, `a_leader_starts_if_each_copy_of_a_segment_has_a_different_damaged_header` and `a_damaged_leader_starts_after_its_only_follower_has_found_a_different_damaged_batch`.

@@ -45,7 +45,7 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
         mirrors = followers.len(), "Followers that this leader has";
         counting_mirrors = count_followers(MemberPhase::Counting), "Other voters that keep up and can confirm records";
         following_learners = count_followers(MemberPhase::Following), "Learners that keep up";
-        failing_mirrors = followers.iter().filter(|follower| follower.last_error.is_some()).count(), "Followers that are unreachable or refuse checkpoints";
+        failing_mirrors = followers.iter().filter(|follower| follower.last_error.is_some()).count(), "Followers that are unreachable, have damaged segments or refuse checkpoints";
         mirror_lag_records = max_lag, "Records that the slowest follower has not confirmed";
         catch_up_remaining_bytes = progress.get_total_bytes().saturating_sub(progress.get_completed_bytes()), "Bytes left of a file transfer to or from another member";
     };

@@ -16,6 +16,11 @@ final class ParallelRequests {
 
     /** Returns at the first failure, so that the other branches can give up their locks at once. */
     static ParallelRequests runRequests(List<Branch> branches, Function<Branch, Branch.Request> starter) {
+        return runRequests(branches, starter, null);
+    }
+
+    static ParallelRequests runRequests(
+            List<Branch> branches, Function<Branch, Branch.Request> starter, Runnable successAction) {
         ParallelRequests result = new ParallelRequests();
         List<Call> calls = new ArrayList<>(branches.size());
         int failedIndex = -1;
@@ -25,7 +30,12 @@ final class ParallelRequests {
                 result.requests.add(request);
                 calls.add(request.getCall());
             }
-            failedIndex = Call.waitForFirstFailure(calls);
+            failedIndex = Call.waitForFirstFailure(calls, () -> {
+                if (successAction != null) {
+                    result.requests.forEach(Branch.Request::getResponse);
+                    successAction.run();
+                }
+            });
         } catch (XalogException failure) {
             result.hasUnsentRequest = true;
             result.failures.add(failure);

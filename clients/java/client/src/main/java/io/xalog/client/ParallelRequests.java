@@ -57,7 +57,7 @@ final class ParallelRequests {
 
     /** Whether one of the requests is certain never to produce a vote. */
     boolean excludesVote() {
-        return hasUnsentRequest || failures.stream().anyMatch(XalogException::excludesVote);
+        return hasUnsentRequest || !failures.isEmpty() && failures.stream().anyMatch(XalogException::excludesVote);
     }
 
     /** Returns the requests in the order of their branches, or throws the first failure. */

@@ -3,6 +3,7 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.ExecuteRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,8 @@ final class TransactionAttempt {
         TransactionAttempt outer = CURRENT.get();
         List<TransactionAttempt> outerObservers = listObservers();
         CURRENT.set(this);
-        OBSERVERS.set(Stream.concat(outerObservers.stream(), Stream.of(this)).toList());
+        OBSERVERS.set(outerObservers.isEmpty() ? List.of(this)
+                : Stream.concat(outerObservers.stream(), Stream.of(this)).toList());
         try {
             return work.call();
         } finally {
@@ -65,6 +67,9 @@ final class TransactionAttempt {
         List<TransactionAttempt> observers = OBSERVERS.get();
         if (observers == null || observers.isEmpty()) {
             return List.of();
+        }
+        if (observers.size() == 1 && !observers.get(0).isFinished) {
+            return observers;
         }
         List<TransactionAttempt> running = observers.stream().filter(observer -> !observer.isFinished).toList();
         OBSERVERS.set(running);
@@ -107,7 +112,14 @@ final class TransactionAttempt {
 
     /** The branches that started before the first branch of innerBranch's global transaction. */
     synchronized List<Branch> listOuterBranches(Branch innerBranch) {
-        return branches.stream().takeWhile(branch -> !getGlobalId(branch).equals(getGlobalId(innerBranch))).toList();
+        List<Branch> outerBranches = new ArrayList<>(0);
+        for (Branch branch : branches) {
+            if (getGlobalId(branch).equals(getGlobalId(innerBranch))) {
+                break;
+            }
+            outerBranches.add(branch);
+        }
+        return outerBranches;
     }
 
     /** Keeps the first failure, which caused the others, unless a later one forbids a retry. */

@@ -55,8 +55,15 @@ final class WriteBuffer {
     }
 
     private boolean canDeferLocks(List<Operation> newOperations) {
-        return deferral == Deferral.ALL || deferral == Deferral.UNCONDITIONAL_WRITES
-                && newOperations.stream().allMatch(WriteBuffer::isUnconditionalWrite);
+        if (deferral != Deferral.UNCONDITIONAL_WRITES) {
+            return deferral == Deferral.ALL;
+        }
+        for (Operation operation : newOperations) {
+            if (!isUnconditionalWrite(operation)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean isUnconditionalWrite(Operation operation) {
@@ -90,8 +97,10 @@ final class WriteBuffer {
     }
 
     private void recordWrites(List<Operation> newOperations) {
-        hasWrites = hasWrites || newOperations.stream().anyMatch(operation ->
-                operation.hasPut() || operation.hasDelete() || operation.hasAdd() || operation.hasIncrement());
+        for (int index = 0; index < newOperations.size() && !hasWrites; index++) {
+            Operation operation = newOperations.get(index);
+            hasWrites = operation.hasPut() || operation.hasDelete() || operation.hasAdd() || operation.hasIncrement();
+        }
     }
 
     /** Empties the buffer after the node has acknowledged it, together with additionalOperations. */

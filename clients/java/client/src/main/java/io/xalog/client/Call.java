@@ -125,10 +125,6 @@ final class Call {
      * that failed, or -1.
      */
     static int waitForFirstFailure(List<Call> calls) {
-        return waitForFirstFailure(calls, () -> { });
-    }
-
-    static int waitForFirstFailure(List<Call> calls, Runnable successAction) {
         CompletableFuture<Integer> failedIndex = new CompletableFuture<>();
         AtomicInteger remainingCount = new AtomicInteger(calls.size());
         long[] initialResponseCounts = new long[calls.size()];
@@ -139,7 +135,6 @@ final class Call {
                 if (failure != null || response.hasError()) {
                     failedIndex.complete(callIndex);
                 } else if (remainingCount.decrementAndGet() == 0) {
-                    successAction.run();
                     failedIndex.complete(-1);
                 }
             });

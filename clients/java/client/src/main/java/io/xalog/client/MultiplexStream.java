@@ -12,9 +12,6 @@ import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,13 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private static final int MAX_REQUEST_SIZE = 72 << 20;
-    // Experimental switches that require xalog.loops=1; see journal/java-client-cpu.md.
-    private static final boolean SENDS_ON_LOOP = Boolean.getBoolean("xalog.sendOnLoop");
-    private static final int LINGER_MICROS = Integer.getInteger("xalog.linger", 0);
 
-    private final ConcurrentLinkedQueue<MultiplexRequest> sendQueue = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isSendScheduled = new AtomicBoolean();
-    private final AtomicBoolean hasTimer = new AtomicBoolean();
     private final ManagedChannel channel;
     private final ClientCall<MultiplexRequest, MultiplexResponse> call;
     /** Serializes the sends without blocking: a thread that finds it busy leaves its request to the busy one. */
@@ -54,10 +45,6 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     /** The future fails with a StatusException if the stream closes first. */
     CompletableFuture<MultiplexResponse> sendRequest(MultiplexRequest.Builder builder) {
-        return sendRequest(builder, false);
-    }
-
-    CompletableFuture<MultiplexResponse> sendRequest(MultiplexRequest.Builder builder, boolean mayLinger) {
         MultiplexRequest request = builder.setRequestId(nextRequestId.incrementAndGet()).build();
         // The node ends a stream that carries an oversized message, which would fail the other requests.
         if (request.getSerializedSize() > MAX_REQUEST_SIZE) {
@@ -69,29 +56,10 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         // close() sets closeStatus before it visits pendingRequests, so one of the two fails this request.
         if (isClosed()) {
             failPendingRequests();
-        } else if (!SENDS_ON_LOOP) {
-            sender.execute(() -> call.sendMessage(request));
         } else {
-            sendQueue.add(request);
-            if (mayLinger && LINGER_MICROS > 0) {
-                if (!hasTimer.getAndSet(true)) {
-                    ChannelFactory.EVENT_LOOPS.schedule(() -> sendQueued(hasTimer), LINGER_MICROS,
-                            TimeUnit.MICROSECONDS);
-                }
-            } else if (!isSendScheduled.getAndSet(true)) {
-                ChannelFactory.EVENT_LOOPS.execute(() -> sendQueued(isSendScheduled));
-            }
+            sender.execute(() -> call.sendMessage(request));
         }
         return response;
-    }
-
-    private void sendQueued(AtomicBoolean isScheduled) {
-        isScheduled.set(false);
-        sender.execute(() -> {
-            for (MultiplexRequest request = sendQueue.poll(); request != null; request = sendQueue.poll()) {
-                call.sendMessage(request);
-            }
-        });
     }
 
     boolean isClosed() {

@@ -290,7 +290,7 @@ final class NodeApi {
             }
         }
         CompletableFuture<MultiplexResponse> answer = new CompletableFuture<>();
-        stream.sendRequest(request.toBuilder(), request.hasCommit()).whenComplete((response, failure) -> {
+        stream.sendRequest(request.toBuilder()).whenComplete((response, failure) -> {
             if (failure == null && isAnswer(request, response)) {
                 answer.complete(response);
             } else {

@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
  * A single store commits at once instead of voting. journal/java-single-resource.md has the design.
  */
 final class OneSyncCommit {
-    /** Experimental, and unsafe if an Error follows the last vote; see journal/java-client-cpu.md. */
-    private static final boolean COMMITS_ON_LOOP = Boolean.getBoolean("xalog.commitOnLoop");
     private static final int MAX_UNKNOWN_COUNT = 50_000;
     private static final long RESOLUTION_INTERVAL_MILLIS = 1000;
     /** The latest commits that were reported as unknown, by both the manager's XID and the ordered one. */
@@ -39,7 +37,6 @@ final class OneSyncCommit {
     /** Null if the transaction has used no store. */
     private final XalogXid orderedXid;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    private CompletableFuture<Boolean> earlyDelivery;
 
     OneSyncCommit(XalogFleet fleet, XalogXid orderedXid) {
         this.fleet = fleet;
@@ -97,8 +94,7 @@ final class OneSyncCommit {
             boolean isReadOnly = mayVoteReadOnly && voters.stream().noneMatch(Branch::hasWrites);
             transaction = isReadOnly ? null : description;
             ParallelRequests votes = ParallelRequests.runRequests(voters, voters.size() == 1 && !isReadOnly
-                    ? Branch::startOnePhaseCommit : branch -> branch.startMarkedVote(mayVoteReadOnly, context),
-                    COMMITS_ON_LOOP ? () -> earlyDelivery = applyDecision(branches, true, Outcome.COMMITTED) : null);
+                    ? Branch::startOnePhaseCommit : branch -> branch.startMarkedVote(mayVoteReadOnly, context));
             transaction = votes.excludesVote() ? null : transaction;
             votes.getAnsweredRequests();
         } catch (RuntimeException | Error failure) {
@@ -109,7 +105,7 @@ final class OneSyncCommit {
             return transaction == null ? applyDecision(branches, false, Outcome.ROLLED_BACK)
                     : withdrawVotes(transaction, voters, branches);
         }
-        return earlyDelivery != null ? earlyDelivery : applyDecision(branches, true, Outcome.COMMITTED);
+        return applyDecision(branches, true, Outcome.COMMITTED);
     }
 
     /** Lists the readers too, because a reader that has lost its locks must prevent the commit. */

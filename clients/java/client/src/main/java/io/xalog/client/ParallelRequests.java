@@ -16,11 +16,6 @@ final class ParallelRequests {
 
     /** Returns at the first failure, so that the other branches can give up their locks at once. */
     static ParallelRequests runRequests(List<Branch> branches, Function<Branch, Branch.Request> starter) {
-        return runRequests(branches, starter, null);
-    }
-
-    static ParallelRequests runRequests(
-            List<Branch> branches, Function<Branch, Branch.Request> starter, Runnable successAction) {
         ParallelRequests result = new ParallelRequests();
         List<Call> calls = new ArrayList<>(branches.size());
         int failedIndex = -1;
@@ -30,12 +25,7 @@ final class ParallelRequests {
                 result.requests.add(request);
                 calls.add(request.getCall());
             }
-            failedIndex = Call.waitForFirstFailure(calls, () -> {
-                if (successAction != null) {
-                    result.requests.forEach(Branch.Request::getResponse);
-                    successAction.run();
-                }
-            });
+            failedIndex = Call.waitForFirstFailure(calls);
         } catch (XalogException failure) {
             result.hasUnsentRequest = true;
             result.failures.add(failure);

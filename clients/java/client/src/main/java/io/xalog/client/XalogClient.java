@@ -30,6 +30,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     private final ByteString pinnedStoreId;
     private final Duration branchTimeout;
     private final boolean usesDeferredLocking;
+    private final ChannelFactory channelFactory;
     private final Connection connection;
     private final NodeApi node;
     private final byte[] localPrefix = new byte[LOCAL_PREFIX_SIZE];
@@ -40,7 +41,8 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         pinnedStoreId = builder.storeId;
         branchTimeout = builder.branchTimeout;
         usesDeferredLocking = builder.usesDeferredLocking;
-        connection = new Connection(endpoint, new ChannelFactory(builder.tlsFiles), pinnedStoreId);
+        channelFactory = new ChannelFactory(builder.tlsFiles);
+        connection = new Connection(endpoint, channelFactory, pinnedStoreId);
         node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
         new SecureRandom().nextBytes(localPrefix);
     }
@@ -106,6 +108,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     public void close() {
         OpenClients.removeClient(this);
         connection.close();
+        channelFactory.close();
         BranchTable.removeBranches(this);
     }
 

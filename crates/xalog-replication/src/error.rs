@@ -1,8 +1,7 @@
-use serde::{Deserialize, Serialize};
 use xalog_engine::StoreError;
 use xalog_log::LogError;
 
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum ReplicationError {
     /// The request may or may not have taken effect.
     #[error("{0}")]
@@ -29,7 +28,6 @@ pub enum ReplicationError {
     #[error("it has restarted since the last handshake")]
     HandshakeNeeded,
     /// An error of this process. It reaches another as `Refused`.
-    #[serde(skip)]
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -3,11 +3,9 @@
 //! `append_connection`.
 
 mod chunks;
+mod codec;
 
-use std::{
-    path::Path,
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::{
@@ -17,27 +15,27 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use prost::Message;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, HostCache, describe_status};
-use xalog_log::metadata_file::{self, FORMAT_VERSION};
+use xalog_log::LogError;
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 use xalog_tls::{Caller, Role};
 
-use self::chunks::{receive_message, split_message};
 pub(crate) use self::generated::Frame;
 use self::generated::{
     replication_client::ReplicationClient,
     replication_server::{Replication, ReplicationServer},
 };
+use self::{
+    chunks::{receive_message, split_message},
+    codec::DecodeError,
+};
 use crate::{
     append_connection::{self, ConnectionKind, ElectionPeer},
     authorization::{authorize_request, get_permitted_roles},
     error::{ReplicationError, Result},
-    protocol::{
-        Call, CallSender, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport,
-    },
+    protocol::{Call, CallSender, Peer, Reply, Transport},
     tuning::MAX_FRAME_SIZE,
 };
 
@@ -77,105 +75,39 @@ fn start_runtime(name: &str, thread_count: usize) -> Runtime {
     builder.worker_threads(thread_count).thread_name(name).enable_all().build().expect("cannot start threads")
 }
 
-fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xalog_log::LogError> {
-    metadata_file::decode(&frame.header, Path::new("the message"))
-}
-
-/// The content of `Frame::control` in a call.
-#[derive(Message)]
-struct ControlCall {
-    #[prost(oneof = "ControlRequest", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10")]
-    request: Option<ControlRequest>,
-}
-
-/// The same in a reply. One field is set.
-#[derive(Message)]
-struct ControlReply {
-    #[prost(oneof = "ControlResponse", tags = "1, 2")]
-    response: Option<ControlResponse>,
-    #[prost(string, optional, tag = 3)]
-    refusal: Option<String>,
-    #[prost(string, optional, tag = 4)]
-    unavailability: Option<String>,
-}
-
-fn encode_control(message: impl Message) -> Frame {
-    Frame { control: message.encode_to_vec().into(), ..Frame::default() }
-}
-
-fn encode_frame(header: &impl serde::Serialize, data: Bytes) -> Frame {
-    Frame { header: metadata_file::encode(header).into(), data, ..Frame::default() }
-}
-
 pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
-    match request {
-        Request::Control(request) => encode_control(ControlCall { request: Some(request) }),
-        request => encode_frame(&(epoch, request), data),
-    }
-}
-
-fn decode_request(frame: &Frame) -> Result<(u64, Request), Status> {
-    if !frame.control.is_empty() {
-        let call = ControlCall::decode(frame.control.clone())
-            .map_err(|error| Status::invalid_argument(error.to_string()))?;
-        return Ok((
-            0,
-            Request::Control(call.request.ok_or_else(|| Status::invalid_argument("the request is unknown"))?),
-        ));
-    }
-    // An earlier release cannot decode a reply, so its call must have no effect. It does print a status.
-    if let Some(version) =
-        metadata_file::peek_version(&frame.header).filter(|version| *version < FORMAT_VERSION)
-    {
-        return Err(Status::failed_precondition(format!(
-            "the caller has format version {version}, but the receiver has {FORMAT_VERSION}; {VERSION_ADVICE}"
-        )));
-    }
-    decode_header(frame).map_err(|error| Status::invalid_argument(error.to_string()))
+    Frame { message: codec::encode_request(epoch, request), data, ..Frame::default() }
 }
 
 /// Every call from another process passes through here, so none escapes the check of its role.
 pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status> {
-    let (epoch, request) = decode_request(&frame)?;
+    // Such a caller cannot decode a reply, but it prints a status.
+    if !frame.format_3_header.is_empty() {
+        return Err(Status::failed_precondition(format!(
+            "the caller has format version 3 or earlier, unlike the receiver; {VERSION_ADVICE}"
+        )));
+    }
+    let (epoch, request) =
+        codec::decode_request(&frame.message).map_err(|error| Status::invalid_argument(error.to_string()))?;
     authorize_request(caller, &request).map_err(|denial| Status::permission_denied(denial.0))?;
     Ok(Call { epoch, request, data: frame.data })
 }
 
 pub(crate) fn encode_reply(reply: Reply) -> Frame {
-    let empty_reply = ControlReply::default();
-    match reply.map_err(ReplicationError::into_remote) {
-        Ok((Response::Control(response), _)) => {
-            encode_control(ControlReply { response: Some(response), ..empty_reply })
-        }
-        Ok((response, data)) => encode_frame(&Result::<_>::Ok(response), data),
-        Err(ReplicationError::Refused(reason)) => {
-            encode_control(ControlReply { refusal: Some(reason), ..empty_reply })
-        }
-        Err(ReplicationError::Unreachable(reason)) => {
-            encode_control(ControlReply { unavailability: Some(reason), ..empty_reply })
-        }
-        Err(error) => encode_frame(&Result::<Response>::Err(error), Bytes::new()),
-    }
-}
-
-/// As a `LogError`, it would count as corruption of this process's store, and end the process for good.
-fn describe_undecodable_reply(error: impl std::fmt::Display) -> ReplicationError {
-    ReplicationError::Unreachable(format!("undecodable reply: {error}"))
+    let (response, data) = match reply {
+        Ok((response, data)) => (Ok(response), data),
+        Err(error) => (Err(error), Bytes::new()),
+    };
+    Frame { message: codec::encode_response(response), data, ..Frame::default() }
 }
 
 pub(crate) fn decode_reply(frame: Frame) -> Reply {
-    if frame.control.is_empty() {
-        return Ok((
-            decode_header::<Result<Response>>(&frame).map_err(describe_undecodable_reply)??,
-            frame.data,
-        ));
-    }
-    match ControlReply::decode(frame.control).map_err(describe_undecodable_reply)? {
-        ControlReply { response: Some(response), .. } => Ok((Response::Control(response), Bytes::new())),
-        ControlReply { refusal: Some(reason), .. } => Err(ReplicationError::Refused(reason)),
-        ControlReply { unavailability: Some(reason), .. } => Err(ReplicationError::Unreachable(reason)),
-        _ => Err(describe_undecodable_reply("the response is unknown")),
-    }
+    // As a `LogError`, either would count as a fault of this process's store, and end the process for good.
+    let response = codec::decode_response(&frame.message).map_err(|error| match error {
+        DecodeError::Manifest(LogError::NewerFormat { .. }) => ReplicationError::Refused(error.to_string()),
+        _ => ReplicationError::Unreachable(format!("undecodable reply: {error}")),
+    })?;
+    Ok((response?, frame.data))
 }
 
 #[derive(Clone)]

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
-use serde::{Deserialize, Serialize};
 use xalog_engine::mirroring::MirrorReserve;
 use xalog_log::{Identity, Location, LogError, LogTip};
 use xalog_platform::Environment;
@@ -62,7 +61,7 @@ pub enum ControlResponse {
     Members(MemberList),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Request {
     GetStatus,
     /// The data is batches of one segment. The response has the tip after them, or a later one if
@@ -120,12 +119,10 @@ pub enum Request {
     CheckTable {
         name: String,
     },
-    /// Protobuf, so that members of different releases understand it.
-    #[serde(skip)]
     Control(ControlRequest),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Response {
     /// With or without data.
     Done,
@@ -141,11 +138,10 @@ pub enum Response {
         snapshot: Box<Snapshot>,
         hold_duration: Duration,
     },
-    #[serde(skip)]
     Control(ControlResponse),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct ReplicaStatus {
     pub process_id: u64,
     /// `None` if the copy is empty or damaged.

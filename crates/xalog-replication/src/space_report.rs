@@ -3,11 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use xalog_engine::SpaceDemand;
 use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SpaceReport {
     /// Includes the reserve. It is measured last, so a file that is added meanwhile counts twice and is never missed.
     pub available_bytes: u64,

@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use serde::{Deserialize, Serialize};
 use xalog_log::ReplicaSpace;
 use xalog_proto::ErrorCode;
 
@@ -10,7 +9,7 @@ use super::{DiskSpace, MIN_LARGE_RECORD_SIZE, WriteKind, inode_reserve::RESERVED
 use crate::{request_error::RequestError, store_view::StoreView};
 
 /// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct MirrorReserve {
     pub length: u64,
     /// The bytes that must stay available after the mirror allocates a spare segment.

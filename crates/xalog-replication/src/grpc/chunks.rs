@@ -1,6 +1,6 @@
 //! Sends the large checkpoint of a snapshot in chunks, because encoding one message copies it twice.
 //!
-//! Each chunk is a frame without a header. The message follows them, with an empty checkpoint.
+//! Each chunk is a frame with only data. The message follows them, with an empty checkpoint.
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -50,7 +50,7 @@ pub(super) async fn receive_message<M: Message>(
 ) -> Result<Option<M>, Status> {
     let mut checkpoint = Vec::new();
     while let Some(frame) = frames.next().await.transpose()? {
-        if !frame.header.is_empty() || frame.data.is_empty() {
+        if !frame.message.is_empty() || !frame.format_3_header.is_empty() || frame.data.is_empty() {
             let mut message = decode_message(frame)?;
             if let Some(bytes) = message.get_checkpoint().filter(|bytes| bytes.is_empty()) {
                 *bytes = checkpoint.into();

@@ -1,0 +1,324 @@
+//! The protobuf encoding of calls and replies, which is independent of the store's format.
+//!
+//! Members of consecutive releases exchange these during an upgrade. So a tag or a kind is never reused, and a release
+//! relies on a new one only once the store's active format excludes the previous release.
+
+mod fields;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::{Enumeration, Message};
+use xalog_engine::mirroring::MirrorReserve;
+use xalog_log::{Identity, LogError};
+
+use self::fields::{
+    FileMessage, LocationMessage, SnapshotMessage, SpaceMessage, TipMessage, convert_files, decode_identity,
+    decode_snapshot, encode_snapshot,
+};
+use crate::{
+    error::{ReplicationError, Result},
+    protocol::{ControlRequest, ControlResponse, ReplicaStatus, Request, Response},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum DecodeError {
+    #[error(transparent)]
+    Protobuf(#[from] prost::DecodeError),
+    #[error("the message has the unknown kind {0}")]
+    UnknownKind(i32),
+    #[error("the message's field {0} is missing or invalid")]
+    InvalidField(&'static str),
+    #[error(transparent)]
+    Manifest(#[from] LogError),
+}
+
+fn require_field<T>(field: Option<impl Into<T>>, name: &'static str) -> Result<T, DecodeError> {
+    field.map(Into::into).ok_or(DecodeError::InvalidField(name))
+}
+
+fn decode_kind<T: TryFrom<i32>>(kind: i32) -> Result<T, DecodeError> {
+    T::try_from(kind).map_err(|_| DecodeError::UnknownKind(kind))
+}
+
+fn convert_to_nanoseconds(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+enum CallKind {
+    Control = 0,
+    GetStatus = 1,
+    Append = 2,
+    ReadAfter = 3,
+    ReadBatch = 4,
+    OpenSnapshot = 5,
+    CloseSnapshot = 6,
+    ReadFile = 7,
+    ListMissingFiles = 8,
+    WriteFile = 9,
+    Install = 10,
+    ReserveSpace = 11,
+    DiscardCopy = 12,
+    HoldCommits = 13,
+    TakeCut = 14,
+    WaitForWrites = 15,
+    CheckTable = 16,
+}
+
+/// Has the fields of the [`Request`] that `kind` names. The tags below 32 belong to [`ControlRequest`].
+#[derive(Message)]
+struct CallMessage {
+    #[prost(oneof = "ControlRequest", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10")]
+    control: Option<ControlRequest>,
+    #[prost(enumeration = "CallKind", tag = 32)]
+    kind: i32,
+    #[prost(fixed64, tag = 33)]
+    epoch: u64,
+    #[prost(message, optional, tag = 34)]
+    tip: Option<TipMessage>,
+    #[prost(uint64, tag = 35)]
+    segment_size: u64,
+    #[prost(message, optional, tag = 36)]
+    location: Option<LocationMessage>,
+    #[prost(string, tag = 37)]
+    name: String,
+    #[prost(uint64, tag = 38)]
+    offset: u64,
+    #[prost(uint32, tag = 39)]
+    length: u32,
+    #[prost(bytes = "vec", tag = 40)]
+    store_id: Vec<u8>,
+    #[prost(fixed64, tag = 41)]
+    salt: u64,
+    #[prost(message, repeated, tag = 42)]
+    files: Vec<FileMessage>,
+    #[prost(message, optional, boxed, tag = 43)]
+    snapshot: Option<Box<SnapshotMessage>>,
+    #[prost(fixed64, optional, tag = 44)]
+    process_id: Option<u64>,
+    #[prost(uint64, tag = 45)]
+    reserve_length: u64,
+    #[prost(uint64, tag = 46)]
+    spare_segment_floor: u64,
+    #[prost(fixed64, tag = 47)]
+    token: u64,
+    #[prost(uint64, tag = 48)]
+    timeout_ns: u64,
+}
+
+pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
+    let create_message = |kind: CallKind| CallMessage { kind: kind.into(), epoch, ..CallMessage::default() };
+    let message = match request {
+        Request::Control(request) => {
+            CallMessage { control: Some(request), ..create_message(CallKind::Control) }
+        }
+        Request::GetStatus => create_message(CallKind::GetStatus),
+        Request::Append { previous, segment_size } => {
+            CallMessage { tip: Some(previous.into()), segment_size, ..create_message(CallKind::Append) }
+        }
+        Request::ReadAfter { tip } => {
+            CallMessage { tip: Some(tip.into()), ..create_message(CallKind::ReadAfter) }
+        }
+        Request::ReadBatch { location } => {
+            CallMessage { location: Some(location.into()), ..create_message(CallKind::ReadBatch) }
+        }
+        Request::OpenSnapshot => create_message(CallKind::OpenSnapshot),
+        Request::CloseSnapshot => create_message(CallKind::CloseSnapshot),
+        Request::ReadFile { name, offset, length } => {
+            CallMessage { name, offset, length, ..create_message(CallKind::ReadFile) }
+        }
+        Request::ListMissingFiles { identity: Identity { store_id, salt }, tip, files } => CallMessage {
+            store_id: store_id.0.into(),
+            salt,
+            tip: Some(tip.into()),
+            files: convert_files(files),
+            ..create_message(CallKind::ListMissingFiles)
+        },
+        Request::WriteFile { salt, file, offset } => {
+            CallMessage { salt, files: vec![file.into()], offset, ..create_message(CallKind::WriteFile) }
+        }
+        Request::Install { snapshot, process_id } => CallMessage {
+            snapshot: encode_snapshot(*snapshot),
+            process_id,
+            ..create_message(CallKind::Install)
+        },
+        Request::ReserveSpace(MirrorReserve { length: reserve_length, spare_segment_floor }) => {
+            CallMessage { reserve_length, spare_segment_floor, ..create_message(CallKind::ReserveSpace) }
+        }
+        Request::DiscardCopy { token } => CallMessage { token, ..create_message(CallKind::DiscardCopy) },
+        Request::HoldCommits { timeout } => CallMessage {
+            timeout_ns: convert_to_nanoseconds(timeout),
+            ..create_message(CallKind::HoldCommits)
+        },
+        Request::TakeCut => create_message(CallKind::TakeCut),
+        Request::WaitForWrites => create_message(CallKind::WaitForWrites),
+        Request::CheckTable { name } => CallMessage { name, ..create_message(CallKind::CheckTable) },
+    };
+    message.encode_to_vec().into()
+}
+
+/// Also returns the epoch.
+pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError> {
+    let mut message = CallMessage::decode(bytes)?;
+    let CallMessage { segment_size, name, offset, length, salt, process_id, spare_segment_floor, .. } =
+        message;
+    let tip = require_field(message.tip, "tip");
+    let request = match decode_kind(message.kind)? {
+        CallKind::Control => Request::Control(require_field(message.control, "control")?),
+        CallKind::GetStatus => Request::GetStatus,
+        CallKind::Append => Request::Append { previous: tip?, segment_size },
+        CallKind::ReadAfter => Request::ReadAfter { tip: tip? },
+        CallKind::ReadBatch => Request::ReadBatch { location: require_field(message.location, "location")? },
+        CallKind::OpenSnapshot => Request::OpenSnapshot,
+        CallKind::CloseSnapshot => Request::CloseSnapshot,
+        CallKind::ReadFile => Request::ReadFile { name, offset, length },
+        CallKind::ListMissingFiles => Request::ListMissingFiles {
+            identity: decode_identity(&message.store_id, salt)?,
+            tip: tip?,
+            files: convert_files(message.files),
+        },
+        CallKind::WriteFile => {
+            Request::WriteFile { salt, file: require_field(message.files.pop(), "files")?, offset }
+        }
+        CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
+        CallKind::ReserveSpace => {
+            Request::ReserveSpace(MirrorReserve { length: message.reserve_length, spare_segment_floor })
+        }
+        CallKind::DiscardCopy => Request::DiscardCopy { token: message.token },
+        CallKind::HoldCommits => Request::HoldCommits { timeout: Duration::from_nanos(message.timeout_ns) },
+        CallKind::TakeCut => Request::TakeCut,
+        CallKind::WaitForWrites => Request::WaitForWrites,
+        CallKind::CheckTable => Request::CheckTable { name },
+    };
+    Ok((message.epoch, request))
+}
+
+/// Of a [`Response`], or from 32 on of a [`ReplicationError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
+enum ReplyKind {
+    Control = 0,
+    Done = 1,
+    Status = 2,
+    Tip = 3,
+    Snapshot = 4,
+    MissingFiles = 5,
+    Space = 6,
+    Cut = 7,
+    Unreachable = 32,
+    Superseded = 33,
+    Refused = 34,
+    Incomplete = 35,
+    DamagedFile = 36,
+    SnapshotNeeded = 37,
+    DiscardNeeded = 38,
+    HandshakeNeeded = 39,
+}
+
+/// The tags below 32 belong to [`ControlResponse`].
+#[derive(Message)]
+struct ReplyMessage {
+    #[prost(oneof = "ControlResponse", tags = "1, 2")]
+    control: Option<ControlResponse>,
+    #[prost(enumeration = "ReplyKind", tag = 32)]
+    kind: i32,
+    #[prost(message, optional, tag = 33)]
+    tip: Option<TipMessage>,
+    #[prost(message, optional, tag = 34)]
+    reached_tip: Option<TipMessage>,
+    #[prost(fixed64, tag = 35)]
+    process_id: u64,
+    #[prost(message, optional, boxed, tag = 36)]
+    snapshot: Option<Box<SnapshotMessage>>,
+    #[prost(fixed64, tag = 37)]
+    lease: u64,
+    #[prost(message, repeated, tag = 38)]
+    files: Vec<FileMessage>,
+    #[prost(message, optional, tag = 39)]
+    space: Option<SpaceMessage>,
+    #[prost(uint64, tag = 40)]
+    hold_duration_ns: u64,
+    /// An error's message, or the name of a damaged file.
+    #[prost(string, tag = 41)]
+    error_text: String,
+    #[prost(fixed64, tag = 42)]
+    token: u64,
+}
+
+pub(super) fn encode_response(response: Result<Response>) -> Bytes {
+    let create_message = |kind: ReplyKind| ReplyMessage { kind: kind.into(), ..ReplyMessage::default() };
+    let create_error = |kind, error_text| ReplyMessage { error_text, ..create_message(kind) };
+    let message = match response {
+        Ok(Response::Control(response)) => {
+            ReplyMessage { control: Some(response), ..create_message(ReplyKind::Control) }
+        }
+        Ok(Response::Done) => create_message(ReplyKind::Done),
+        Ok(Response::Status(ReplicaStatus { process_id, tip, reached_tip })) => ReplyMessage {
+            process_id,
+            tip: tip.map(Into::into),
+            reached_tip: reached_tip.map(Into::into),
+            ..create_message(ReplyKind::Status)
+        },
+        Ok(Response::Tip(tip)) => ReplyMessage { tip: Some(tip.into()), ..create_message(ReplyKind::Tip) },
+        Ok(Response::Snapshot { snapshot, lease }) => ReplyMessage {
+            snapshot: encode_snapshot(*snapshot),
+            lease,
+            ..create_message(ReplyKind::Snapshot)
+        },
+        Ok(Response::MissingFiles(files)) => {
+            ReplyMessage { files: convert_files(files), ..create_message(ReplyKind::MissingFiles) }
+        }
+        Ok(Response::Space(report)) => {
+            ReplyMessage { space: Some(report.into()), ..create_message(ReplyKind::Space) }
+        }
+        Ok(Response::Cut { snapshot, hold_duration }) => ReplyMessage {
+            snapshot: encode_snapshot(*snapshot),
+            hold_duration_ns: convert_to_nanoseconds(hold_duration),
+            ..create_message(ReplyKind::Cut)
+        },
+        Err(ReplicationError::Unreachable(text)) => create_error(ReplyKind::Unreachable, text),
+        Err(ReplicationError::Superseded(text)) => create_error(ReplyKind::Superseded, text),
+        Err(ReplicationError::Refused(text)) => create_error(ReplyKind::Refused, text),
+        Err(ReplicationError::Store(error)) => create_error(ReplyKind::Refused, error.to_string()),
+        Err(ReplicationError::Incomplete(text)) => create_error(ReplyKind::Incomplete, text),
+        Err(ReplicationError::DamagedFile(name)) => create_error(ReplyKind::DamagedFile, name),
+        Err(ReplicationError::SnapshotNeeded(text)) => create_error(ReplyKind::SnapshotNeeded, text),
+        Err(ReplicationError::DiscardNeeded { message, token }) => {
+            ReplyMessage { token, ..create_error(ReplyKind::DiscardNeeded, message) }
+        }
+        Err(ReplicationError::HandshakeNeeded) => create_message(ReplyKind::HandshakeNeeded),
+    };
+    message.encode_to_vec().into()
+}
+
+pub(super) fn decode_response(bytes: &[u8]) -> Result<Result<Response>, DecodeError> {
+    let message = ReplyMessage::decode(bytes)?;
+    let ReplyMessage { tip, reached_tip, process_id, snapshot, lease, error_text, token, .. } = message;
+    Ok(match decode_kind(message.kind)? {
+        ReplyKind::Control => Ok(Response::Control(require_field(message.control, "control")?)),
+        ReplyKind::Done => Ok(Response::Done),
+        ReplyKind::Status => Ok(Response::Status(ReplicaStatus {
+            process_id,
+            tip: tip.map(Into::into),
+            reached_tip: reached_tip.map(Into::into),
+        })),
+        ReplyKind::Tip => Ok(Response::Tip(require_field(tip, "tip")?)),
+        ReplyKind::Snapshot => Ok(Response::Snapshot { snapshot: decode_snapshot(snapshot)?, lease }),
+        ReplyKind::MissingFiles => Ok(Response::MissingFiles(convert_files(message.files))),
+        ReplyKind::Space => Ok(Response::Space(require_field(message.space, "space")?)),
+        ReplyKind::Cut => Ok(Response::Cut {
+            snapshot: decode_snapshot(snapshot)?,
+            hold_duration: Duration::from_nanos(message.hold_duration_ns),
+        }),
+        ReplyKind::Unreachable => Err(ReplicationError::Unreachable(error_text)),
+        ReplyKind::Superseded => Err(ReplicationError::Superseded(error_text)),
+        ReplyKind::Refused => Err(ReplicationError::Refused(error_text)),
+        ReplyKind::Incomplete => Err(ReplicationError::Incomplete(error_text)),
+        ReplyKind::DamagedFile => Err(ReplicationError::DamagedFile(error_text)),
+        ReplyKind::SnapshotNeeded => Err(ReplicationError::SnapshotNeeded(error_text)),
+        ReplyKind::DiscardNeeded => Err(ReplicationError::DiscardNeeded { message: error_text, token }),
+        ReplyKind::HandshakeNeeded => Err(ReplicationError::HandshakeNeeded),
+    })
+}

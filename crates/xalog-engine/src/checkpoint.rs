@@ -365,6 +365,7 @@ impl Checkpointer {
         metadata_file::replace_with_value(
             file_system,
             &self.index_directory.join(CHECKPOINT_FILE_NAME),
+            store.log.get_active_format(),
             &checkpoint,
         )?;
         *self.published.lock() = Arc::new(PublishedCheckpoint {
@@ -389,8 +390,13 @@ impl Checkpointer {
         state.segments.lock().retired.retain(|segment| !retired.contains(segment));
         // The copy is optional, so it takes nothing from the reserve.
         if !store.space.is_space_urgent() && store.space.get_free_bytes_for_values() > file_length as u64 {
-            metadata_file::replace_with_value(file_system, &copy_path, &checkpoint)
-                .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })?;
+            metadata_file::replace_with_value(
+                file_system,
+                &copy_path,
+                store.log.get_active_format(),
+                &checkpoint,
+            )
+            .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })?;
         }
         Ok(())
     }

@@ -157,6 +157,8 @@ pub struct LocalNode {
     pub executable: PathBuf,
     pub data_directory: PathBuf,
     pub serve_arguments: Vec<String>,
+    /// Added to the environment of each command.
+    pub variables: Vec<(&'static str, &'static str)>,
     pub log_path: PathBuf,
     /// Starts the node through `setpriv`, so that this process need not fork, which stalls a load
     /// generator in it for about 20 ms. Off by default because it needs util-linux; a CPU list or a
@@ -202,6 +204,7 @@ impl LocalNode {
             thread_count: (node_count > 1)
                 .then(|| (core_count / (options.cores_per_thread * node_count)).max(1)),
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
+            variables: Vec::new(),
             should_avoid_fork: false,
             child: None,
             _port_reservation: socket,
@@ -344,7 +347,7 @@ impl LocalNode {
             command.args(["--pdeathsig", "KILL", "--"]).arg(&self.executable);
         }
         // These stores are disposable, and the temporary directory may be a tmpfs.
-        command.env("XALOG_ALLOW_UNSAFE_FILE_SYSTEM", "true");
+        command.env("XALOG_ALLOW_UNSAFE_FILE_SYSTEM", "true").envs(self.variables.iter().copied());
         command.args([subcommand, "--data-directory"]).arg(&self.data_directory);
         command
     }

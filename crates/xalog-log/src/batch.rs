@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use crate::{
     checksum_seed::ChecksumSeed,
+    format::{TEST_FORMAT_VERSION, get_supported_formats},
     large_payload::{LargePayload, StagedFile},
     record::{Record, RecordBuffer, read_u32, read_u64},
     segment::{Location, SegmentId},
@@ -65,6 +66,11 @@ impl SegmentTag {
     }
 }
 
+/// What a batch of `format` XORs into its header checksum.
+fn get_checksum_mask(format: u32) -> u32 {
+    if format == TEST_FORMAT_VERSION { 0x5555_5555 } else { 0 }
+}
+
 fn read_seed(header: &[u8]) -> ChecksumSeed {
     ChecksumSeed(read_u32(header, 20) >> SEED_SHIFT)
 }
@@ -81,15 +87,20 @@ pub struct BatchHeader {
     pub ends_segment: bool,
     pub body_length: u32,
     pub body_checksum: u32,
+    /// The earliest active format that permits this batch.
+    pub format: u32,
     pub seed: ChecksumSeed,
 }
 
 impl BatchHeader {
     /// `block` is the block at `offset` of the segment.
     pub fn parse(block: &[u8], tag: SegmentTag, offset: u32) -> Option<Self> {
-        let is_valid =
-            read_u64(block, 0) == tag.0 && read_u32(block, 8) == tag.compute_header_checksum(block, offset);
-        is_valid.then(|| Self {
+        if read_u64(block, 0) != tag.0 {
+            return None;
+        }
+        let mask = read_u32(block, 8) ^ tag.compute_header_checksum(block, offset);
+        get_supported_formats().find(|format| get_checksum_mask(*format) == mask).map(|format| Self {
+            format,
             body_checksum: read_u32(block, 12),
             body_length: read_u32(block, 16),
             ends_segment: read_u32(block, 20) & FLAG_ENDS_SEGMENT != 0,
@@ -213,7 +224,7 @@ impl BatchBuilder {
         location
     }
 
-    pub fn finish(self, incarnation: u64) -> Vec<u8> {
+    pub fn finish(self, incarnation: u64, format: u32) -> Vec<u8> {
         let tag = self.tag;
         let body_length = self.get_body_length();
         let mut bytes = self.bytes;
@@ -234,7 +245,8 @@ impl BatchBuilder {
         bytes[20..24].copy_from_slice(&flags.to_le_bytes());
         bytes[24..32].copy_from_slice(&self.first_sequence.to_le_bytes());
         bytes[32..40].copy_from_slice(&incarnation.to_le_bytes());
-        let header_checksum = tag.compute_header_checksum(&bytes, self.start.offset);
+        let header_checksum =
+            tag.compute_header_checksum(&bytes, self.start.offset) ^ get_checksum_mask(format);
         bytes[8..12].copy_from_slice(&header_checksum.to_le_bytes());
         bytes.resize(get_padded_length(body_length) - TAG_SIZE, 0);
         bytes.extend_from_slice(&tag.0.to_le_bytes());

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
     },
 };
 
@@ -26,6 +26,7 @@ use crate::{
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     exchanged_file::replace_by_exchange,
+    format::MIN_ACTIVE_FORMAT,
     hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
@@ -66,12 +67,12 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     let store_id =
         StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
     let manifest = Manifest::new(store_id);
-    metadata_file::replace(file_system, &manifest_path, &metadata_file::encode(&manifest))?;
+    metadata_file::replace(file_system, &manifest_path, &manifest.encode_file())?;
     let identity = Identity { store_id, salt: generate_random() };
     metadata_file::replace(
         file_system,
         &directory.join(IDENTITY_FILE_NAME),
-        &metadata_file::encode(&identity),
+        &metadata_file::encode(manifest.get_active_format(), &identity),
     )?;
     Ok(store_id)
 }
@@ -92,8 +93,8 @@ pub struct LogDirectory {
     pub(crate) free_space_floor: AtomicU64,
     pub(crate) is_busy: AtomicBool,
     path: PathBuf,
-    /// The manifest's file has an earlier format version.
-    has_older_format: AtomicBool,
+    /// The format version of the manifest's file.
+    stored_format: AtomicU32,
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
     /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
@@ -156,8 +157,7 @@ impl LogDirectory {
         let unlisted_files =
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
         let mut directory = Self::new(environment, path, identity, manifest);
-        *directory.has_older_format.get_mut() =
-            metadata_file::peek_version(&manifest_bytes) < Some(metadata_file::FORMAT_VERSION);
+        *directory.stored_format.get_mut() = metadata_file::peek_version(&manifest_bytes).unwrap_or(0);
         (*directory.lock.write(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
         Ok(directory)
     }
@@ -166,7 +166,7 @@ impl LogDirectory {
     pub(crate) fn transfer_ownership(&self, environment: &Environment) -> Self {
         let mut successor =
             Self::new(environment, &self.path, self.identity, Manifest::clone(&self.get_manifest()));
-        *successor.has_older_format.get_mut() = self.has_older_format.load(Ordering::Relaxed);
+        *successor.stored_format.get_mut() = self.stored_format.load(Ordering::Relaxed);
         *successor.lock.write() = self.lock.write().take();
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
@@ -182,7 +182,7 @@ impl LogDirectory {
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),
-            has_older_format: AtomicBool::new(false),
+            stored_format: AtomicU32::new(manifest.get_active_format()),
             lock: RwLock::default(),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
@@ -229,10 +229,18 @@ impl LogDirectory {
         self.manifest.read().clone()
     }
 
-    /// An earlier release would take this one's batches for a torn tail, and only the manifest keeps it from
+    /// The format in which every batch and file of the store is written.
+    pub fn get_active_format(&self) -> u32 {
+        self.stored_format.load(Ordering::Relaxed).max(MIN_ACTIVE_FORMAT)
+    }
+
+    /// A release without `format` would take its batches for a torn tail, and only the manifest keeps it from
     /// opening the log. That must therefore be rewritten before the first of them.
-    pub(crate) fn upgrade_format_version(&self) -> Result<(), LogError> {
-        if self.has_older_format.load(Ordering::Relaxed) { self.update_manifest(|_| {}) } else { Ok(()) }
+    pub fn raise_active_format(&self, format: u32) -> Result<(), LogError> {
+        if self.stored_format.load(Ordering::Relaxed) >= format {
+            return Ok(());
+        }
+        self.update_manifest(|manifest| manifest.raise_active_format(format))
     }
 
     /// Readers see the change only once it is durable.
@@ -250,11 +258,14 @@ impl LogDirectory {
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
         change(&mut manifest);
         manifest.remove_unused_seeds();
+        // A snapshot may be older than the batches that follow it here.
+        manifest.raise_active_format(self.get_active_format());
+        let format = manifest.get_active_format();
         let path = self.path.join(MANIFEST_FILE_NAME);
-        replace_file(&*self.environment.file_system, &path, &metadata_file::encode(&manifest))?;
+        replace_file(&*self.environment.file_system, &path, &manifest.encode_file())?;
         *self.manifest.write() = Arc::new(manifest);
         *is_dirty = false;
-        self.has_older_format.store(false, Ordering::Relaxed);
+        self.stored_format.store(format, Ordering::Relaxed);
         Ok(())
     }
 

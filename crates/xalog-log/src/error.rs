@@ -62,7 +62,7 @@ pub enum LogError {
     UnrelatedFile(PathBuf),
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
-    #[error("{} has format version {found}, which is newer than the supported version {supported}", .path.display())]
+    #[error("{} has format version {found}, which is newer than the supported version {supported}; use a later release", .path.display())]
     NewerFormat { path: PathBuf, found: u32, supported: u32 },
     #[error("corruption in {} at offset {offset}: {reason}", .path.display())]
     Corrupted { path: PathBuf, offset: u64, reason: String },

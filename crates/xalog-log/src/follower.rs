@@ -148,14 +148,15 @@ impl FollowerLog {
     /// Verifies, writes and syncs batches of one segment that follow `self.get_tip()`. New segments
     /// get `segment_size` bytes. Returns `None`, without any effect, if `bytes` are not such batches.
     pub fn append_batches(&mut self, bytes: &[u8], segment_size: u64) -> Result<Option<LogTip>, LogError> {
-        let Some((previous, tips)) = self.tip.and_then(|tip| Some((tip, self.parse_batches(tip, bytes)?)))
+        let Some((previous, (tips, format))) =
+            self.tip.and_then(|tip| Some((tip, self.parse_batches(tip, bytes)?)))
         else {
             return Ok(None);
         };
         let directory = self.get_directory().clone();
         self.allocator.check_failure()?;
         self.clean_up()?;
-        directory.upgrade_format_version()?;
+        directory.raise_active_format(format)?;
         directory.remove_later_incarnations(previous.incarnation)?;
         let start = previous.next_batch;
         let end_offset = start.offset + bytes.len() as u32;
@@ -204,10 +205,11 @@ impl FollowerLog {
         Ok(())
     }
 
-    fn parse_batches(&self, mut tip: LogTip, mut bytes: &[u8]) -> Option<Vec<LogTip>> {
+    /// Returns the tip after each batch, and their latest format.
+    fn parse_batches(&self, mut tip: LogTip, mut bytes: &[u8]) -> Option<(Vec<LogTip>, u32)> {
         let segment = tip.next_batch.segment;
         let tag = SegmentTag::new(self.get_directory().identity.salt, segment);
-        let mut tips = Vec::new();
+        let (mut tips, mut format) = (Vec::new(), 0);
         while !bytes.is_empty() || tips.is_empty() {
             let batch = Batch::parse(bytes, tag, tip.next_batch).filter(|batch| {
                 batch.location.segment == segment
@@ -218,9 +220,10 @@ impl FollowerLog {
             self.get_directory().record_seed(segment, batch.header.seed);
             tip = batch.compute_tip();
             tips.push(tip);
+            format = format.max(batch.header.format);
             bytes = &bytes[batch.bytes.len()..];
         }
-        Some(tips)
+        Some((tips, format))
     }
 
     /// Returns the segment's file, with space reserved for `length` bytes.
@@ -268,7 +271,7 @@ impl FollowerLog {
             (&*directory.environment.file_system, directory.get_path().join(GROUP_FILE_NAME));
         let group: Group =
             (start.segment.0.to_le_bytes(), start.offset.to_le_bytes(), end_offset.to_le_bytes());
-        let bytes = metadata_file::encode(&group);
+        let bytes = metadata_file::encode(directory.get_active_format(), &group);
         if let Some(file) = &self.group_file
             && !file_system.is_hard_linked(&path)
         {

@@ -7,6 +7,7 @@ mod epoch_rounds;
 mod error;
 mod exchanged_file;
 mod follower;
+pub mod format;
 mod free_space;
 mod hard_links;
 mod head_allocation;

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    directory::LogDirectory, error::LogError, metadata_file, segment::SegmentId, timeline::Timelines,
+    directory::LogDirectory, error::LogError, format::get_max_format, metadata_file, segment::SegmentId,
+    timeline::Timelines,
 };
 
 /// The format version with which the log was created. Versions 1 and 2 did not record it; see
@@ -96,21 +97,20 @@ impl Incarnation {
 }
 
 impl Manifest {
+    /// A new store has the newest format.
     pub fn new(store_id: StoreId) -> Self {
-        Self {
+        let mut manifest = Self {
             store_id,
             segments: Default::default(),
             next_head_number: 0,
             next_sealed_number: 0,
             synced_sequence: 0,
             incarnations: Vec::new(),
-            properties: [(
-                CREATION_VERSION_PROPERTY.into(),
-                crate::metadata_file::FORMAT_VERSION.to_string(),
-            )]
-            .into(),
+            properties: [(CREATION_VERSION_PROPERTY.into(), get_max_format().to_string())].into(),
             timelines: Timelines::default(),
-        }
+        };
+        manifest.raise_active_format(get_max_format());
+        manifest
     }
 
     /// False for the manifest that an interrupted creation leaves.

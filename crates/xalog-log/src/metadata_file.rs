@@ -13,16 +13,16 @@ use xalog_platform::file_system::{File, FileSystem, ReadMode};
 
 use crate::{
     error::{IoAction, IoContext, LogError},
+    format::get_max_format,
     tuning::BACKGROUND_WRITE_SIZE,
 };
 
-/// The version of everything in a data directory.
-pub const FORMAT_VERSION: u32 = 4;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
+/// For a file of a store, `format` is at most its active format.
+pub fn encode(format: u32, value: &impl Serialize) -> Vec<u8> {
     let mut header = Vec::with_capacity(measure_length(value));
-    header.extend(MAGIC.iter().copied().chain(FORMAT_VERSION.to_le_bytes()));
+    header.extend(MAGIC.iter().copied().chain(format.to_le_bytes()));
     let mut bytes = postcard::to_extend(value, header).expect("encoding into memory cannot fail");
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
@@ -66,10 +66,10 @@ impl Write for ChecksummedWriter<'_> {
 }
 
 /// Writes the result of [`encode`] through a small buffer.
-fn write_value(file: &dyn File, value: &impl Serialize) -> io::Result<()> {
+fn write_value(file: &dyn File, format: u32, value: &impl Serialize) -> io::Result<()> {
     let mut writer = ChecksummedWriter { file, length: 0, checksum: 0, result: Ok(()) };
     let mut buffer = BufWriter::with_capacity(BACKGROUND_WRITE_SIZE, &mut writer);
-    buffer.write_all(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
+    buffer.write_all(&[&MAGIC[..], &format.to_le_bytes()].concat())?;
     postcard::to_io(value, buffer).expect("the writer keeps its errors").flush()?;
     writer.write_all(&writer.checksum.to_le_bytes())?;
     writer.result
@@ -97,8 +97,8 @@ pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<(
         .and_then(<[u8]>::split_first_chunk::<4>)
         .ok_or_else(|| corrupted("not a xalog file"))?;
     let found = u32::from_le_bytes(*version);
-    if found > FORMAT_VERSION {
-        return Err(LogError::NewerFormat { path: path.into(), found, supported: FORMAT_VERSION });
+    if found > get_max_format() {
+        return Err(LogError::NewerFormat { path: path.into(), found, supported: get_max_format() });
     }
     let (value, rest) = decode_fields(body, path)?;
     Ok((value, content.len() - rest.len()..content.len()))
@@ -145,9 +145,10 @@ pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Resul
 pub fn replace_with_value(
     file_system: &dyn FileSystem,
     path: &Path,
+    format: u32,
     value: &impl Serialize,
 ) -> Result<(), LogError> {
-    write_and_rename(file_system, path, |file| write_value(file, value))?;
+    write_and_rename(file_system, path, |file| write_value(file, format, value))?;
     sync_parent(file_system, path)
 }
 

@@ -16,6 +16,7 @@ use crate::{
     batch::BatchHeader,
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
+    format::MIN_ACTIVE_FORMAT,
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
@@ -303,7 +304,7 @@ impl RecoveringLog {
         if let Some(torn_tail) = end.torn_tail {
             self.directory.cut_torn_tail(torn_tail)?;
         }
-        self.directory.upgrade_format_version()?;
+        self.directory.raise_active_format(MIN_ACTIVE_FORMAT)?;
         Log::start(self.directory, self.options, end, incarnation)
     }
 }

@@ -93,7 +93,7 @@ impl SealedWriter {
         let batch = mem::replace(&mut self.batch, BatchBuilder::new(salt, end, 0, Vec::new()));
         // A number can be reused after a restart, so copies are compared by incarnation as well.
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
-        let bytes = batch.finish(incarnation);
+        let bytes = batch.finish(incarnation, self.directory.get_active_format());
         self.file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &self.path)?;
         if bytes.capacity() <= MAX_REUSED_SEALED_BUFFER_SIZE {
             self.batch = BatchBuilder::new(salt, end, 0, bytes);

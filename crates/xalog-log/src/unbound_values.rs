@@ -175,7 +175,7 @@ mod tests {
         let mut record = RecordBuffer::from_metadata(Vec::new());
         record.extend_payload(&vec![7; BLOCK_COUNT * BLOCK_SIZE]);
         batch.push_record(&record, 1);
-        let bytes = batch.finish(1);
+        let bytes = batch.finish(1, directory.get_active_format());
         disk.write_file(directory.get_segment_path(start.segment), &bytes);
         directory.add_sealed_segment(start.segment, bytes.len() as u32).unwrap();
 

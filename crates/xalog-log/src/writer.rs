@@ -91,7 +91,7 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     state.tip = Some(compute_tip(shared, &batch, sequence));
     let start = batch.start;
     let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
-    let bytes = batch.finish(shared.incarnation);
+    let bytes = batch.finish(shared.incarnation, shared.directory.get_active_format());
     file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
     file.sync().with_path(IoAction::Sync, &path)
 }
@@ -274,7 +274,7 @@ pub(crate) async fn write_batch(
         extend_head(shared, head, end_offset).await?;
     }
     let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
-    let bytes = Arc::new(batch.finish(shared.incarnation));
+    let bytes = Arc::new(batch.finish(shared.incarnation, shared.directory.get_active_format()));
     shared.state.lock().unsynced_batch = Some((tip.last_batch, bytes.clone()));
     if let Some(replication) = replication {
         replication.send_batch(tip, &bytes);

@@ -27,6 +27,9 @@ pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<()
     match request {
         // One command polls the list, or reads thousands of chunks.
         Request::Control(ControlRequest::ListMembers(())) => caller.log_repeated_operator_call("ListMembers"),
+        Request::Control(ControlRequest::FinalizeUpgrade(())) => {
+            caller.log_repeated_operator_call("FinalizeUpgrade")
+        }
         Request::ReadFile { .. } => caller.log_repeated_operator_call("ReadFile"),
         Request::Control(request) if roles.contains(&Role::Operator) => {
             caller.log_operator_call(&format!("{request:?}"))

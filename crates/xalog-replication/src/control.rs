@@ -17,6 +17,9 @@ mod peers;
 mod report;
 #[cfg(test)]
 mod tests;
+mod upgrade;
+
+use xalog_log::format::MIN_ACTIVE_FORMAT;
 
 pub use self::{
     commands::{Command, CommandError},
@@ -44,6 +47,8 @@ pub struct Config {
     /// Those of `--peer`, until this process is admitted among several voters.
     pub peer_addresses: Vec<String>,
     pub leader_priority: u32,
+    /// The newest format that the binary supports.
+    pub max_format: u32,
 }
 
 impl Config {
@@ -78,6 +83,8 @@ pub struct LogReport {
     pub epoch_floor: u64,
     /// `None` without a manifest.
     pub timeline_id: Option<u64>,
+    /// 0 without a manifest.
+    pub active_format: u32,
 }
 
 /// The open engine of a leader.
@@ -88,6 +95,7 @@ pub struct EngineReport {
     /// Of the [`ReplicationPlan`] that was in force before `sent_tip` was read.
     pub plan_version: Version,
     pub log_phase: LogPhase,
+    pub active_format: u32,
     pub is_checkpoint_overdue: bool,
     /// Its volume is full, and a successor would admit the values that it refuses.
     pub lacks_space: bool,
@@ -262,6 +270,9 @@ impl Machine {
                 }
             }
             Event::HeartbeatAnswered { address, serial_number, reply } => {
+                // A binary that lacks the store's format counts as silent, and so is demoted.
+                let format = self.get_required_format();
+                let reply = reply.and_then(|peer| peer.find_format_objection(format).map_or(Ok(peer), Err));
                 if let Some(latest) = self.peers.record_reply(&address, serial_number, reply) {
                     self.obey_heartbeat(&latest);
                 }
@@ -383,8 +394,9 @@ impl Machine {
             successor_id: self.timers.successor_id,
             leader_priority: self.config.leader_priority,
             slow_recovery_tick_count: self.leader_timeouts.slow_recovery_tick_count,
-            min_format: *messages::SUPPORTED_FORMATS.start(),
-            max_format: *messages::SUPPORTED_FORMATS.end(),
+            min_format: MIN_ACTIVE_FORMAT,
+            max_format: self.config.max_format,
+            active_format: self.log.active_format,
         }
     }
 

@@ -34,6 +34,7 @@ impl LogReport {
                 .max(tip.map_or(0, |tip| tip.incarnation)),
             lost_record: None,
             damage: DamageReport::default(),
+            active_format: manifest.map_or(0, Manifest::get_active_format),
             timeline_id: manifest.map(|manifest| manifest.timelines.get_current_id()),
         }
     }

@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
-use xalog_log::{LogError, SegmentId, StoreId};
+use xalog_log::{LogError, SegmentId, StoreId, format::get_max_format};
 use xalog_platform::Environment;
 
 use crate::{
@@ -90,6 +90,7 @@ impl GroupMember {
             own_address: options.own_address.clone().unwrap_or_default(),
             peer_addresses: options.peer_addresses.clone(),
             leader_priority: options.leader_priority,
+            max_format: get_max_format(),
         };
         let member = Arc::new(Self {
             environment,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
-use xalog_log::{LogError, LogTip, PinHolder};
+use xalog_log::{LogError, LogTip, Manifest, PinHolder};
 
 use crate::{
     control::StoredState,
@@ -34,6 +34,18 @@ pub struct OpenStore {
     is_closed: Mutex<bool>,
 }
 
+/// `manifest` is that of the pin. The batches up to `tip` are later, so they may have a later format.
+fn describe_pinned_store(
+    engine: &Engine,
+    files: &StoreFiles,
+    mut manifest: Manifest,
+    tip: LogTip,
+    checkpoint: Option<Bytes>,
+) -> Result<Snapshot> {
+    manifest.raise_active_format(engine.get_log().get_active_format());
+    files.describe_store(engine.get_log().get_identity(), manifest, tip, checkpoint)
+}
+
 impl OpenStore {
     pub fn new(engine: Engine, files: StoreFiles) -> Arc<Self> {
         Arc::new(Self {
@@ -53,12 +65,35 @@ impl OpenStore {
     }
 
     /// A write that is late must not replace a promise that this process has made since, as a follower.
-    /// Any error except a full volume stops the engine.
     pub async fn write_state(self: &Arc<Self>, stored: StoredState) -> Result<()> {
-        let (store, state) = (self.clone(), ReplicaState { role: Role::Member, stored });
+        let state = ReplicaState { role: Role::Member, stored };
+        self.replace_file(move |store| {
+            state.write(store.engine.get_environment(), &store.files.data_directory)
+        })
+        .await
+    }
+
+    /// Each follower raises its own format when it receives the next batch.
+    pub async fn raise_active_format(self: &Arc<Self>, format: u32) -> Result<()> {
+        self.replace_file(move |store| {
+            let log = store.engine.get_log();
+            let _guard = log.hold_ownership()?;
+            log.raise_active_format(format)
+        })
+        .await?;
+        self.engine.request_batch();
+        Ok(())
+    }
+
+    /// Any error except a full volume stops the engine.
+    async fn replace_file(
+        self: &Arc<Self>,
+        write_file: impl FnOnce(&Self) -> Result<(), LogError> + Send + 'static,
+    ) -> Result<()> {
+        let store = self.clone();
         let job = move || match *store.is_closed.lock() {
             true => Err(LogError::Closed.into()),
-            false => Ok(state.write(store.engine.get_environment(), &store.files.data_directory)?),
+            false => Ok(write_file(&store)?),
         };
         let result = run_blocking(&self.files.environment, job).await;
         // The file may have either state, and the next start or election must use the effective one.
@@ -96,13 +131,8 @@ impl OpenStore {
             let (engine, files) = (self.engine.clone(), self.files.clone());
             let job = move || {
                 let Some(pin) = engine.pin_store(holder)? else { return Ok(None) };
-                let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
-                let snapshot = files.describe_store(
-                    log.get_identity(),
-                    manifest,
-                    log.get_tip(),
-                    pin.checkpoint.clone(),
-                )?;
+                let (manifest, tip) = (pin.segments.get_manifest().clone(), engine.get_log().get_tip());
+                let snapshot = describe_pinned_store(&engine, &files, manifest, tip, pin.checkpoint.clone())?;
                 Ok(Some((pin, snapshot)))
             };
             match run_blocking(&self.files.environment, job).await? {
@@ -174,14 +204,14 @@ impl OpenStore {
     /// The pin keeps every later head segment, so only the tip is read under the hold, without any I/O.
     async fn take_cut(&self, lease: u64) -> Result<Response> {
         let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
-        let (identity, tip) = (self.engine.get_log().get_identity(), self.engine.get_log().get_tip());
+        let tip = self.engine.get_log().get_tip();
         let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
             fail!(Unreachable, "the node resumed commits before the cut; try again, or raise --hold-timeout")
         };
         let (manifest, checkpoint) =
             self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
-        let files = self.files.clone();
-        let job = move || files.describe_store(identity, manifest, tip, checkpoint);
+        let (engine, files) = (self.engine.clone(), self.files.clone());
+        let job = move || describe_pinned_store(&engine, &files, manifest, tip, checkpoint);
         let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
         self.confirm_tip(tip).await?;
         Ok(Response::Cut { snapshot, hold_duration })

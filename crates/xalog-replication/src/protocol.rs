@@ -51,6 +51,8 @@ pub enum ControlRequest {
     ForceRemoval(String),
     #[prost(message, tag = 10)]
     ForceAdmission(()),
+    #[prost(message, tag = 15)]
+    FinalizeUpgrade(()),
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

@@ -229,6 +229,7 @@ pub fn describe_engine(store: &OpenStore) -> EngineReport {
         sent_tip: sent_tip.into(),
         plan_version,
         log_phase,
+        active_format: log.get_active_format(),
         is_checkpoint_overdue: store.engine.is_checkpoint_overdue(),
         lacks_space: replicator.is_some_and(|replicator| replicator.can_successor_store_values()),
     }

@@ -268,7 +268,7 @@ impl Staging {
         metadata_file::replace(
             self.get_file_system(),
             &self.get_install_path(),
-            &metadata_file::encode(installation),
+            &metadata_file::encode(installation.snapshot.manifest.get_active_format(), installation),
         )
     }
 
@@ -344,8 +344,11 @@ impl Staging {
         let replace = |name, bytes: Vec<u8>| {
             metadata_file::replace(self.get_file_system(), &self.files.log_directory.join(name), &bytes)
         };
-        replace(MANIFEST_FILE_NAME, metadata_file::encode(&manifest))?;
-        replace(IDENTITY_FILE_NAME, metadata_file::encode(&installation.snapshot.identity))?;
+        replace(MANIFEST_FILE_NAME, manifest.encode_file())?;
+        replace(
+            IDENTITY_FILE_NAME,
+            metadata_file::encode(manifest.get_active_format(), &installation.snapshot.identity),
+        )?;
         // Batches of a discarded history must not survive in a file that is recycled.
         self.delete_files(|_, name| {
             name == GROUP_FILE_NAME

@@ -42,6 +42,8 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
     let count_followers = |phase| followers.iter().filter(|follower| follower.phase() == phase).count();
     let max_lag = followers.iter().map(|follower| follower.lag_record_count).max().unwrap_or(0);
     let mut metrics = list_metrics! {
+        active_format = report.active_format, "Format in which this copy of the store is written";
+        max_format = report.max_format, "Newest format that this binary supports";
         mirrors = followers.len(), "Followers that this leader has";
         counting_mirrors = count_followers(MemberPhase::Counting), "Other voters that keep up and can confirm records";
         following_learners = count_followers(MemberPhase::Following), "Learners that keep up";

@@ -117,7 +117,7 @@ pub fn replace_lost_manifest(
     }
     // Nothing shows which files are missing, so no replay may count as complete.
     manifest.synced_sequence = u64::MAX;
-    metadata_file::replace(file_system, &path, &metadata_file::encode(&manifest))?;
+    metadata_file::replace(file_system, &path, &manifest.encode_file())?;
     Ok(Some(fault))
 }
 

@@ -9,7 +9,7 @@ use xalog_engine::{
     offline::OfflineStore,
     records::{LogRecord, VALUE_CHECKSUM_SIZE, compute_value_checksum, get_payload_location},
 };
-use xalog_log::{MIN_SEGMENT_SIZE, SegmentId, metadata_file::FORMAT_VERSION};
+use xalog_log::{MIN_SEGMENT_SIZE, SegmentId, format::FORMAT_VERSION};
 use xalog_platform::{
     scheduler::Scheduler, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler,
 };

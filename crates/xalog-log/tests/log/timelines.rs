@@ -8,10 +8,7 @@ use xalog_log::{Manifest, PointOrigin, metadata_file};
 fn read_manifest(name: &str) -> Manifest {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-3-manifests").join(name);
     let manifest: Manifest = metadata_file::decode(&std::fs::read(&path).unwrap(), &path).unwrap();
-    assert_eq!(
-        metadata_file::decode::<Manifest>(&metadata_file::encode(&manifest), &path).unwrap(),
-        manifest
-    );
+    assert_eq!(metadata_file::decode::<Manifest>(&manifest.encode_file(), &path).unwrap(), manifest);
     manifest
 }
 

@@ -16,9 +16,7 @@ impl Machine {
             return;
         }
         let planned = match current.old_voters {
-            Some(_) if self.is_joint_membership_complete() => {
-                Membership { old_voters: None, ..current.clone() }
-            }
+            Some(_) if self.is_membership_final() => Membership { old_voters: None, ..current.clone() },
             Some(_) => return,
             None => self.plan_membership(),
         };
@@ -34,6 +32,7 @@ impl Machine {
         let (epoch, version) = self.stored.get_view();
         let change_count = if version.epoch == epoch { version.change_count + 1 } else { 0 };
         membership.version = Version { epoch, change_count };
+        membership.required_format = membership.required_format.max(self.get_required_format());
         if membership.is_sole_voter(self.stored.id) && !self.stored.is_sole_voter() {
             membership.shrink_version = membership.version;
         }
@@ -42,7 +41,8 @@ impl Machine {
     }
 
     /// `RETAINED_LOG`: the old voters can elect nobody without the new ones, which have every acknowledged record.
-    fn is_joint_membership_complete(&self) -> bool {
+    /// Every later leader then has this membership, or one that follows from it.
+    pub(super) fn is_membership_final(&self) -> bool {
         let (Phase::Leader(leadership), membership) = (&self.phase, &self.stored.membership) else {
             return false;
         };
@@ -96,7 +96,9 @@ impl Machine {
             || !self.can_be_followed_by(peer)
             || peer.tip.is_some_and(|tip| tip.epoch > self.stored.promised_epoch);
         let reason = "it leads this store, or has a later epoch than the leader; start it with --peer on an empty directory";
-        self.find_foreign_history(peer).or_else(|| is_led_by_other.then(|| reason.into()))
+        peer.find_format_objection(self.get_required_format())
+            .or_else(|| self.find_foreign_history(peer))
+            .or_else(|| is_led_by_other.then(|| reason.into()))
     }
 
     /// Epochs and tips order only the copies of one history. A member ID in common shows an unbroken chain of elections.

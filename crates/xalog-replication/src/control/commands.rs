@@ -31,6 +31,7 @@ pub enum Command {
     },
     /// The operator states that a follower's disk has lost nothing.
     ForceAdmission,
+    FinalizeUpgrade,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +65,7 @@ impl Machine {
             Command::ReplaceMember { old_address, new_address, directory } => {
                 self.plan_replacement(old_address, &new_address, &directory)?
             }
+            Command::FinalizeUpgrade => self.plan_upgrade()?,
             Command::RemoveMember { address } => {
                 let planned = self.plan_removal(&address)?;
                 self.config.peer_addresses.retain(|peer_address| *peer_address != address);

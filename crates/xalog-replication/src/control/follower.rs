@@ -105,6 +105,10 @@ impl Machine {
         {
             return None;
         }
+        // `FORMAT_FENCE`
+        if membership.required_format > self.config.max_format {
+            return None;
+        }
         // `SINGLE_VOTE`
         let grants_vote = peer.requests_votes
             && membership.is_voter(own.id)

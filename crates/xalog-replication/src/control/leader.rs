@@ -71,6 +71,8 @@ pub(super) struct Leadership {
     readmissions: BTreeMap<u64, Readmission>,
     /// `RETAINED_LOG`: whatever the old voters alone have confirmed is within this tip.
     pub retained_tip: Option<Tip>,
+    /// See [`Machine::get_agreed_format`].
+    pub agreed_format: u32,
 }
 
 impl Machine {
@@ -90,6 +92,7 @@ impl Machine {
         }
         let readmissions = std::mem::take(&mut leadership.readmissions);
         self.advance_readmissions(readmissions, serial_number, engine.sent_tip);
+        self.advance_upgrade();
         self.change_membership();
     }
 
@@ -99,7 +102,9 @@ impl Machine {
             let follows = |peer: &&Heartbeat| {
                 [peer.stored.promised_epoch, peer.stored.membership.version.epoch] == [epoch; 2]
             };
-            let peer = self.peers.find_latest(member).filter(follows);
+            // `FORMAT_FENCE`
+            let supports_format = |peer: &&Heartbeat| peer.max_format >= self.get_required_format();
+            let peer = self.peers.find_latest(member).filter(follows).filter(supports_format);
             // A sole voter's old image must find a later version on whoever has confirmed a record.
             let is_counting = membership.is_voter(member.id)
                 && peer.is_some_and(|peer| peer.is_admitted && peer.stored.membership.is_voter(member.id));
@@ -190,6 +195,7 @@ impl Machine {
         let previous = leadership.engine.replace((serial_number, engine));
         self.leader_timeouts.observe_engine(previous.map(|(_, previous)| previous), engine);
         (self.log.tip, self.is_admitted, self.lag.is_current) = (Some(engine.synced_tip), true, true);
+        self.log.active_format = engine.active_format;
         self.reset_failure_counts();
     }
 

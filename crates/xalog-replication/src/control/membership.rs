@@ -3,6 +3,7 @@
 use std::fmt;
 
 use prost::{Enumeration, Message};
+use xalog_log::format::MIN_ACTIVE_FORMAT;
 
 /// The models cover no more.
 pub const MAX_VOTER_COUNT: usize = 5;
@@ -98,12 +99,19 @@ pub struct Membership {
     /// The version with which several voters last became one.
     #[prost(message, required, tag = 5)]
     pub shrink_version: Version,
+    /// Every member's binary must support it. The state file has this format version.
+    #[prost(uint32, tag = 10)]
+    pub required_format: u32,
 }
 
 impl Membership {
     pub fn from_sole_voter(id: u64) -> Self {
         let members = vec![Member::new("", id, MemberKind::Voter)];
         Self { members, voters: VoterSet::new(vec![id], 1), ..Self::default() }
+    }
+
+    pub fn get_required_format(&self) -> u32 {
+        self.required_format.max(MIN_ACTIVE_FORMAT)
     }
 
     fn holds_on_each_side(&self, condition: impl Fn(&VoterSet) -> bool) -> bool {

@@ -1,14 +1,9 @@
 //! What a member stores, and the one message that it sends. Both are protobuf, so a later release can add fields.
 
-use std::ops::RangeInclusive;
-
 use prost::{Enumeration, Message};
-use xalog_log::{LogTip, StoreId, metadata_file::FORMAT_VERSION};
+use xalog_log::{LogTip, StoreId};
 
 use super::membership::{Membership, Version, Vote};
-
-/// The formats in which this binary can replicate a store.
-pub const SUPPORTED_FORMATS: RangeInclusive<u32> = FORMAT_VERSION..=FORMAT_VERSION;
 
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct StoredState {
@@ -150,11 +145,14 @@ pub struct Heartbeat {
     /// The duration of the sender's recovery that has timed out. 0 once a leader has recovered.
     #[prost(uint32, tag = 16)]
     pub slow_recovery_tick_count: u32,
-    /// The sender's [`SUPPORTED_FORMATS`].
+    /// The active formats that the sender's binary supports.
     #[prost(uint32, tag = 17)]
     pub min_format: u32,
     #[prost(uint32, tag = 18)]
     pub max_format: u32,
+    /// See [`super::LogReport::active_format`].
+    #[prost(uint32, tag = 25)]
+    pub active_format: u32,
     /// See [`super::LogReport::lost_record`].
     #[prost(message, optional, tag = 19)]
     pub lost_record: Option<RecordId>,

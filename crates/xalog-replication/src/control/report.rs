@@ -29,6 +29,9 @@ pub struct MemberReport {
     pub voter_count: usize,
     /// Those that await a repair, while it follows.
     pub damaged_segment_count: u32,
+    /// 0 while its directory is empty or not open yet.
+    pub active_format: u32,
+    pub max_format: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
@@ -63,6 +66,12 @@ pub struct MemberSummary {
     pub lag_record_count: u64,
     #[prost(string, optional, tag = 5)]
     pub last_error: Option<String>,
+    /// Of its log. `None` if it does not answer, or is empty.
+    #[prost(uint32, optional, tag = 10)]
+    pub active_format: Option<u32>,
+    /// Of its binary. `None` if it does not answer.
+    #[prost(uint32, optional, tag = 11)]
+    pub max_format: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -124,6 +133,8 @@ impl Machine {
             election_count: self.timers.election_count,
             voter_count: membership.voters.ids.len(),
             damaged_segment_count: self.get_own_damage().segment_count,
+            active_format: self.log.active_format,
+            max_format: self.config.max_format,
         }
     }
 
@@ -196,9 +207,15 @@ impl Machine {
         let heartbeats = self.list_responsive_peers().chain([&own_heartbeat]);
         let get_sequence = |heartbeat: &Heartbeat| heartbeat.tip.map_or(0, |tip| tip.sequence);
         let last_sequence = heartbeats.clone().map(get_sequence).max().unwrap_or(0);
+        let format = heartbeats
+            .clone()
+            .map(|heartbeat| heartbeat.active_format)
+            .fold(self.get_required_format(), u32::max);
         let describe_member = |member: &Member| {
             let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.stored.id == member.id);
-            let last_error = self.find_obstacle(member, heartbeat);
+            let last_error = heartbeat
+                .and_then(|heartbeat| heartbeat.find_format_objection(format))
+                .or_else(|| self.find_obstacle(member, heartbeat));
             let phase = match heartbeat {
                 None if last_error.is_none() && self.peers.find_responsive_at(&member.address).is_some() => {
                     MemberPhase::CatchingUp
@@ -215,6 +232,10 @@ impl Machine {
                 phase: phase.into(),
                 lag_record_count: last_sequence.saturating_sub(sequence),
                 last_error,
+                active_format: heartbeat
+                    .map(|heartbeat| heartbeat.active_format)
+                    .filter(|format| *format > 0),
+                max_format: heartbeat.map(|heartbeat| heartbeat.max_format),
             }
         };
         let unlisted_peers = self

@@ -1,5 +1,6 @@
 mod cluster;
 mod random_faults;
+mod upgrade;
 
 use self::cluster::{Cluster, Disk};
 use super::*;

@@ -58,6 +58,7 @@ impl GroupMember {
                 new_id: self.environment.scheduler.generate_random(),
             }),
             ControlRequest::ForceAdmission(()) => Event::Command(Command::ForceAdmission),
+            ControlRequest::FinalizeUpgrade(()) => Event::Command(Command::FinalizeUpgrade),
         };
         self.machine.modify(|machine| self.run_step(machine, event))?;
         Ok(self.list_members())

@@ -17,7 +17,7 @@ use crate::{
     replicator::{LeaderReplicator, describe_engine},
     snapshot::StoreFiles,
     state::ReplicaState,
-    tuning::TICK_INTERVAL,
+    tuning::{STORE_RETRY_TICKS, TICK_INTERVAL},
 };
 
 impl GroupMember {
@@ -250,7 +250,7 @@ impl GroupMember {
                 _ = log.wait_for_failure() => {}
                 _ = store.engine.wait_for_failure() => {}
                 error = member.wait_for_step_down(epoch) => log.fail_with(error),
-                _ = async { tokio::join!(member.apply_plans(&store), member.run_leader_actions(&store), member.observe_engine(&store)) } => {}
+                _ = async { tokio::join!(member.apply_plans(&store), member.run_leader_actions(&store), member.observe_engine(&store), member.raise_formats(&store)) } => {}
             }
             member.step_down(epoch, "its engine has stopped", None);
         }));
@@ -289,6 +289,21 @@ impl GroupMember {
         while let Action::StoreState(stored) = self.directory_action.take_value_if(is_own).await {
             let result = store.write_state(stored.clone()).await;
             self.report_state_write(stored, result.map(|()| None));
+        }
+    }
+
+    async fn raise_formats(&self, store: &Arc<OpenStore>) {
+        loop {
+            let active_format = store.engine.get_log().get_active_format();
+            self.machine.wait_until(move |machine| machine.get_agreed_format() > active_format).await;
+            let format = self.machine.lock().get_agreed_format();
+            match store.raise_active_format(format).await {
+                Ok(()) => tracing::info!(format, "raised the active format"),
+                Err(error) => {
+                    tracing::warn!(format, %error, "cannot raise the active format");
+                    sleep(TICK_INTERVAL * STORE_RETRY_TICKS).await;
+                }
+            }
         }
     }
 

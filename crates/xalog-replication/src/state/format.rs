@@ -69,7 +69,8 @@ impl Format3State {
 
 impl ReplicaState {
     pub(super) fn encode(&self) -> Vec<u8> {
-        metadata_file::encode(&StateFile::Protobuf(self.role, self.stored.encode_to_vec()))
+        let format = self.stored.membership.get_required_format();
+        metadata_file::encode(format, &StateFile::Protobuf(self.role, self.stored.encode_to_vec()))
     }
 
     /// `path` only labels errors.

@@ -1,4 +1,4 @@
-//! Changing the leader and the members of a group.
+//! Changing the leader, the members and the format of a group.
 
 use std::time::Duration;
 
@@ -264,4 +264,37 @@ pub async fn run_admit(AdmitArguments { connection, .. }: AdmitArguments) -> Res
     let address = require_one_address(&connection, "admit-member")?;
     NodeLink::connect_to(&connection, address)?.call(ControlRequest::ForceAdmission(())).await?;
     Ok(print_line(format_args!("admitted {}", connection.endpoint))?)
+}
+
+/// Raise a store's format to the newest one of its members' binaries, which ends the way back
+///
+/// --endpoint is any member, or a single node. Every member must run the new release. The store keeps serving.
+/// Afterwards the previous release refuses its directories and new backups. The command may be repeated.
+#[derive(Args)]
+pub struct FinalizeArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_finalize(FinalizeArguments { connection }: FinalizeArguments) -> Result<()> {
+    let deadline = Instant::now() + connection.timeout;
+    loop {
+        // A leader may fail before another member has learned of the request, so each poll repeats it.
+        let (_, list) = call_leader(&connection, ControlRequest::FinalizeUpgrade(())).await?;
+        let format = list.members.iter().filter_map(|member| member.max_format).fold(0, u32::max);
+        match list.members.iter().find(|member| member.active_format != Some(format)) {
+            None => {
+                return Ok(print_line(format_args!(
+                    "every member has format {format}, the newest that its binary supports"
+                ))?);
+            }
+            Some(MemberSummary { address, .. }) if Instant::now() >= deadline => {
+                let message = format!(
+                    "{address} does not have format {format} yet; see `xalog members`, and repeat this command"
+                );
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+            Some(_) => sleep(POLL_INTERVAL).await,
+        }
+    }
 }

@@ -148,15 +148,31 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
         let (role, state) = (format!("{:?}", member.role()).to_lowercase(), format_phase(member.phase()));
         let (address, lag_record_count, error) = (member.address, member.lag_record_count, member.last_error);
         if json {
-            print_line(
-                json!({ "address": address, "role": role, "state": state, "lag_records": lag_record_count, "error": error }),
-            )?;
+            print_line(json!({
+                "address": address,
+                "role": role,
+                "state": state,
+                "lag_records": lag_record_count,
+                "active_format": member.active_format,
+                "max_format": member.max_format,
+                "error": error,
+            }))?;
         }
         let [address, error] = [address, error.unwrap_or_default()].map(|text| escape_bytes(text.as_bytes()));
-        rows.push([address, state.into(), lag_record_count.to_string(), role, error]);
+        let [active_format, max_format] = [member.active_format, member.max_format]
+            .map(|format| format.map_or("-".into(), |format| format.to_string()));
+        rows.push([
+            address,
+            state.into(),
+            lag_record_count.to_string(),
+            role,
+            active_format,
+            max_format,
+            error,
+        ]);
     }
     if !json && !rows.is_empty() {
-        print_table(["MEMBER", "STATE", "LAG", "ROLE", "ERROR"], &rows)?;
+        print_table(["MEMBER", "STATE", "LAG", "ROLE", "FORMAT", "MAX_FORMAT", "ERROR"], &rows)?;
     }
     match (is_from_leader, rows.is_empty()) {
         (true, _) => Ok(()),

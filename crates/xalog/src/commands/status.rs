@@ -92,6 +92,10 @@ fn list_notes(status: &NodeStatus) -> String {
     if status.state() == NodeState::Blocked {
         notes.insert(0, "requests wait for the disk or an admitted follower".into());
     }
+    let [active_format, max_format] = ["active_format", "max_format"].map(get_value);
+    if active_format > 0.0 && active_format < max_format {
+        notes.push(format!("format {active_format}, which `xalog finalize-upgrade` raises to {max_format}"));
+    }
     notes.join("; ")
 }
 

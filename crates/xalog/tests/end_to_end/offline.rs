@@ -11,7 +11,7 @@ use std::{
 use serde_json::{Value, json};
 use xalog_client::operation;
 use xalog_engine::{Environment, mirroring::CheckpointHeader};
-use xalog_log::metadata_file;
+use xalog_log::{format::FORMAT_VERSION, metadata_file};
 
 use crate::support::*;
 
@@ -140,7 +140,10 @@ async fn index_with_valid_checksums_and_wrong_entries_is_found() {
     let bytes = fs::read(&checkpoint_path).unwrap();
     let header: CheckpointHeader = metadata_file::decode(&bytes, &checkpoint_path).unwrap();
     let encode_header = |index| {
-        let bytes = metadata_file::encode(&(header.store_id, header.incarnation, header.position, index));
+        let bytes = metadata_file::encode(
+            FORMAT_VERSION,
+            &(header.store_id, header.incarnation, header.position, index),
+        );
         bytes[..bytes.len() - 4].to_vec()
     };
     let rest = &bytes[encode_header(header.index.clone()).len()..bytes.len() - 4];

@@ -47,7 +47,7 @@ fn serve_refuses_a_newer_format() {
     node.process.kill().unwrap();
     let path = node.process.data_directory.join("log").join(xalog_log::IDENTITY_FILE_NAME);
     let mut identity = fs::read(&path).unwrap();
-    identity[8..12].copy_from_slice(&(xalog_log::metadata_file::FORMAT_VERSION + 1).to_le_bytes());
+    identity[8..12].copy_from_slice(&(xalog_log::format::FORMAT_VERSION + 1).to_le_bytes());
     let (content, checksum) = identity.split_last_chunk_mut::<4>().unwrap();
     *checksum = crc32c::crc32c(content).to_le_bytes();
     fs::write(&path, identity).unwrap();
@@ -107,7 +107,7 @@ async fn a_starting_member_waits_for_a_peer_whose_replies_are_undecodable() {
     let listener = tokio::net::TcpListener::bind(group.members[1].get_endpoint()).await.unwrap();
     let faulty_peer = tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
-            // The preface, and an empty frame, which lacks the checksum of a reply.
+            // The preface, and an empty frame, which is no valid reply.
             let _ = tokio::io::AsyncWriteExt::write_all(&mut socket, b"elect xalog 1  \n\0\0\0\0").await;
             let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
         }

@@ -10,6 +10,7 @@ mod repair;
 #[path = "../support/mod.rs"]
 mod support;
 mod two_histories;
+mod upgrade;
 
 use support::*;
 use xalog_client::{Client, operation};

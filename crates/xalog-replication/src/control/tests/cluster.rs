@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use xalog_log::format::FORMAT_VERSION;
 
 use crate::control::*;
 
@@ -14,6 +15,8 @@ pub struct Disk {
     pub stored: StoredState,
     /// The epoch of each batch.
     log: Vec<u64>,
+    /// 0 stands for the initial one.
+    pub log_format: u32,
 }
 
 fn get_tip(log: &[u64]) -> Option<Tip> {
@@ -21,10 +24,16 @@ fn get_tip(log: &[u64]) -> Option<Tip> {
 }
 
 impl Disk {
+    /// A binary without this format refuses to start.
+    pub fn get_format(&self) -> u32 {
+        self.stored.membership.get_required_format().max(self.log_format)
+    }
+
     fn describe_log(&self) -> LogReport {
         LogReport {
             tip: get_tip(&self.log),
             epoch_floor: self.log.last().copied().unwrap_or(0),
+            active_format: self.log_format,
             ..LogReport::default()
         }
     }
@@ -65,7 +74,7 @@ enum Task {
     Write(StoredState),
     Adopt { epoch: u64, tip: Tip, source_index: usize },
     OpenEngine,
-    Append { leader: (usize, u64), log: Vec<u64> },
+    Append { leader: (usize, u64), log: Vec<u64>, format: u32 },
     Confirmation { process_id: u64, tip: Tip },
 }
 
@@ -78,6 +87,8 @@ pub struct Cluster {
     /// Of a lost message, a long delay and a failed write.
     pub fault_probability: f64,
     pub recovery_tick_count: u32,
+    /// Of the first leader that has raised the format of its log.
+    upgrade_epoch: Option<u64>,
     time_ms: u64,
     task_count: u64,
     /// By time. A task with a process ID is dropped if that process has ended.
@@ -94,6 +105,7 @@ impl Cluster {
             cut_links: Vec::new(),
             fault_probability: 0.0,
             recovery_tick_count: 0,
+            upgrade_epoch: None,
             time_ms: 0,
             task_count: 0,
             tasks: BTreeMap::new(),
@@ -113,6 +125,8 @@ impl Cluster {
     pub fn restart_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         (node.config.process_id, node.config.own_address) = (self.random.random(), index.to_string());
+        // The operator replaces a binary that refuses the disk.
+        node.config.max_format = node.config.max_format.max(node.disk.get_format());
         let machine = Machine::new(node.config.clone());
         node.process = Some(Process {
             machine,
@@ -122,6 +136,11 @@ impl Cluster {
         });
         self.schedule_locally(index, Task::Tick);
         self.schedule_locally(index, Task::OpenFollower);
+    }
+
+    pub fn replace_binary(&mut self, index: usize, max_format: u32) {
+        self.nodes[index].config.max_format = max_format;
+        self.restart_node(index);
     }
 
     pub fn get_machine(&self, index: usize) -> &Machine {
@@ -196,6 +215,11 @@ impl Cluster {
                 && process_id.is_none_or(|id| id == self.nodes[index].config.process_id)
             {
                 self.run_task(index, task);
+                let Node { disk, config, .. } = &self.nodes[index];
+                assert!(
+                    disk.get_format() <= config.max_format,
+                    "node {index} has stored a format that its binary lacks"
+                );
             }
         }
         self.time_ms = end_ms;
@@ -317,7 +341,7 @@ impl Cluster {
                     && source.stored.promised_epoch == epoch
                     && get_tip(&source.log) == Some(tip);
                 if is_copied {
-                    disk.log = source.log;
+                    (disk.log, disk.log_format) = (source.log, source.log_format);
                 }
                 Event::AdoptionEnded { epoch, log: is_copied.then(|| disk.describe_log()) }
             }
@@ -325,18 +349,23 @@ impl Cluster {
                 return self.run_task(index, Task::OpenFollower);
             }
             Task::OpenEngine => {
+                let is_upgraded = self.upgrade_epoch.is_some_and(|epoch| epoch < disk.stored.promised_epoch);
+                assert!(
+                    !is_upgraded || disk.get_format() > FORMAT_VERSION,
+                    "node {index} leads in the previous format"
+                );
                 disk.log.push(disk.stored.promised_epoch);
                 process.engine = Some(Engine { sent_log: disk.log.clone(), ..Engine::default() });
                 return;
             }
             Task::Append { .. } if log_phase.is_some() => return,
-            Task::Append { leader, log } => {
+            Task::Append { leader, log, format } => {
                 let tip = get_tip(&log).unwrap();
                 if process.is_follower_open
                     && disk.stored.promised_epoch == tip.epoch
                     && Some(tip) >= get_tip(&disk.log)
                 {
-                    disk.log = log;
+                    (disk.log, disk.log_format) = (log, disk.log_format.max(format));
                     self.send_message(
                         index,
                         leader.0,
@@ -376,6 +405,7 @@ impl Cluster {
                     log_phase: log_phase.unwrap_or(LogPhase::Waiting),
                     is_checkpoint_overdue: *is_checkpoint_overdue,
                     lacks_space: *lacks_space,
+                    active_format: disk.log_format,
                 };
                 Event::EngineObserved { serial_number, engine }
             }
@@ -387,7 +417,7 @@ impl Cluster {
     fn replicate_log(&mut self, index: usize) {
         let Node {
             disk,
-            process: Some(Process { engine: Some(engine), plan, .. }),
+            process: Some(Process { engine: Some(engine), plan, machine, .. }),
             config,
             log_phase: None,
             ..
@@ -396,6 +426,11 @@ impl Cluster {
             return;
         };
         disk.log.clone_from(&engine.sent_log);
+        disk.log_format = disk.log_format.max(machine.get_agreed_format());
+        let format = disk.log_format;
+        if format > FORMAT_VERSION {
+            self.upgrade_epoch.get_or_insert(disk.stored.promised_epoch);
+        }
         let get_length = |id| {
             let follower =
                 plan.followers.values().find(|follower| follower.id == id && follower.is_counting)?;
@@ -424,7 +459,7 @@ impl Cluster {
                 index,
                 address.parse().unwrap(),
                 follower.process_id,
-                Task::Append { leader, log: log.clone() },
+                Task::Append { leader, log: log.clone(), format },
             );
         }
     }

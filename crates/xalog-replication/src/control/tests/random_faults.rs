@@ -1,6 +1,7 @@
 //! Random schedules. [`Cluster`] asserts that the acknowledged logs are one history.
 
 use rand::{Rng, seq::IndexedRandom};
+use xalog_log::format::{FORMAT_VERSION, TEST_FORMAT_VERSION};
 
 use super::cluster::{Cluster, Disk};
 use crate::control::{Command, VotingRole};
@@ -75,6 +76,37 @@ impl Schedule {
         }
     }
 
+    fn upgrade_binaries(&mut self) {
+        for index in 0..NODE_COUNT {
+            if self.cluster.nodes[index].config.max_format != TEST_FORMAT_VERSION {
+                self.cluster.replace_binary(index, TEST_FORMAT_VERSION);
+            }
+        }
+    }
+
+    /// The next fault follows the command within two ticks. Members then go back to the previous binary if they can.
+    fn interrupt_upgrade(&mut self) {
+        let cluster = &mut self.cluster;
+        if cluster.random.random_bool(0.3) && cluster.run_command(Command::FinalizeUpgrade).is_ok() {
+            let tick_count = cluster.random.random_range(0..3);
+            cluster.run_ticks(tick_count);
+        }
+        let index = cluster.random.random_range(0..NODE_COUNT);
+        match cluster.random.random_range(0..4) {
+            0 => cluster.replace_binary(index, FORMAT_VERSION),
+            1 => self.upgrade_binaries(),
+            _ => {}
+        }
+    }
+
+    fn finish_upgrade(&mut self) {
+        self.cluster.run_command(Command::FinalizeUpgrade).unwrap();
+        self.cluster.wait_until(20, |cluster| {
+            cluster.list_members().iter().map(|member| member.active_format).min()
+                == Some(Some(TEST_FORMAT_VERSION))
+        });
+    }
+
     fn repair_faults(&mut self) {
         self.cluster.cut_links.clear();
         for index in 0..NODE_COUNT {
@@ -85,31 +117,56 @@ impl Schedule {
     }
 }
 
-fn run_schedule(seed: u64) {
+fn run_schedule(seed: u64, has_upgrade: bool) {
     let mut cluster = Cluster::new(seed, 2 + seed as usize % 4, NODE_COUNT);
     cluster.fault_probability = *[0.0, 0.02, 0.2].choose(&mut cluster.random).unwrap();
     let empties_disks = cluster.random.random_bool(0.3);
     let mut schedule =
         Schedule { cluster, images: vec![Vec::new(); NODE_COUNT], lost_index: None, empties_disks };
+    if has_upgrade {
+        schedule.upgrade_binaries();
+        schedule.cluster.run_ticks(40);
+    }
     for _ in 0..FAULT_COUNT {
+        if has_upgrade {
+            schedule.interrupt_upgrade();
+        }
         schedule.inject_fault();
         let tick_count = *[0, 1, 1, 2, 3, 5, 9, 12, 20, 70].choose(&mut schedule.cluster.random).unwrap();
         schedule.cluster.run_ticks(tick_count);
     }
     schedule.repair_faults();
+    if has_upgrade {
+        schedule.upgrade_binaries();
+    }
     schedule.cluster.fault_probability = 0.0;
     schedule.cluster.run_ticks(100);
     if !empties_disks {
         schedule.cluster.wait_until_healthy();
+        if has_upgrade {
+            schedule.finish_upgrade();
+        }
     }
 }
 
 /// `XALOG_CONTROL_SEEDS=FIRST..END` selects other schedules.
-#[test]
-fn random_faults_leave_one_history_and_the_group_recovers() {
+fn run_schedules(has_upgrade: bool) {
     let seeds = std::env::var("XALOG_CONTROL_SEEDS").unwrap_or("0..100".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("XALOG_CONTROL_SEEDS is FIRST..END");
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run_schedule(seed)).is_ok(), "seed {seed} has failed");
+        assert!(
+            std::panic::catch_unwind(|| run_schedule(seed, has_upgrade)).is_ok(),
+            "seed {seed} has failed"
+        );
     }
+}
+
+#[test]
+fn random_faults_leave_one_history_and_the_group_recovers() {
+    run_schedules(false);
+}
+
+#[test]
+fn random_faults_during_an_upgrade_give_no_binary_a_format_that_it_lacks() {
+    run_schedules(true);
 }

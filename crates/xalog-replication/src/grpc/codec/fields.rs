@@ -160,7 +160,7 @@ pub fn encode_snapshot(snapshot: Snapshot) -> Option<Box<SnapshotMessage>> {
         store_id: store_id.0.into(),
         salt,
         tip: Some(tip.into()),
-        manifest: metadata_file::encode(&manifest),
+        manifest: manifest.encode_file(),
         checkpoint,
         files: convert_files(files),
     }))

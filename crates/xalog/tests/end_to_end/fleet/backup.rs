@@ -203,7 +203,7 @@ async fn restore_asks_the_operator_about_a_vote_from_before_an_upgrade_with_a_sl
     let upgrade_time = UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(86_400);
     manifest.properties.remove(CREATION_VERSION_PROPERTY).unwrap();
     manifest.properties.insert("retention-clock".into(), format!("0 {} 0 0", upgrade_time.as_millis()));
-    fs::write(&path, metadata_file::encode(&manifest)).unwrap();
+    fs::write(&path, manifest.encode_file()).unwrap();
     node.start().unwrap();
     fleet.wait_until_ready().await;
 

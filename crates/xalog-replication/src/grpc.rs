@@ -205,10 +205,10 @@ impl Peer for GrpcPeer {
         let is_command = get_permitted_roles(&call.request).contains(&Role::Operator);
         let convert_status = move |status: Status| match status.code() {
             Code::PermissionDenied if is_command => ReplicationError::Refused(describe_status(&status)),
-            // The peer cannot decode the call.
-            Code::InvalidArgument => {
-                ReplicationError::Unreachable(format!("{}; {VERSION_ADVICE}", status.message()))
-            }
+            Code::InvalidArgument => ReplicationError::Unreachable(format!(
+                "it cannot decode the call ({}); {VERSION_ADVICE}",
+                status.message()
+            )),
             _ => ReplicationError::Unreachable(describe_status(&status)),
         };
         let response = self.clone().exchange_frames(split_message(call, encode_call));

@@ -1,11 +1,13 @@
 //! A follower's allocation of spare segments, on the simulated disk.
 
-use std::{fs, path::Path, time::Duration};
+use std::{env, fs, path::Path, process::Command, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::{
-    FollowerLog, IoAction, LargePayload, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog,
-    create_log,
+    FollowerLog, IoAction, LargePayload, Log, LogError, LogOptions, LogTip, Manifest, RecordBuffer,
+    RecoveringLog, create_log,
+    format::{FORMAT_VERSION, TEST_FORMAT_VARIABLE, TEST_FORMAT_VERSION},
+    metadata_file,
 };
 use xalog_platform::{
     Environment,
@@ -27,7 +29,17 @@ fn open_follower(disk: &SimulatedDisk) -> Result<FollowerLog, LogError> {
 async fn create_source_and_old_copy() -> (Log, SimulatedDisk) {
     let (disk, directory) = (SimulatedDisk::new(1), Path::new(DIRECTORY));
     let environment = SimulatedScheduler::new(1).create_environment(&disk);
-    create_log(&environment, directory).unwrap();
+    let store_id = create_log(&environment, directory).unwrap();
+    // With the test format, a new log would start in that.
+    let mut manifest = Manifest::new(store_id);
+    if manifest.properties.remove("active-format").is_some() {
+        metadata_file::replace(
+            &*environment.file_system,
+            &directory.join("manifest"),
+            &manifest.encode_file(),
+        )
+        .unwrap();
+    }
     let options = LogOptions { segment_size: SEGMENT_SIZE, ..Default::default() };
     let mut log = RecoveringLog::open(&environment, directory, options).unwrap();
     log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
@@ -270,4 +282,38 @@ async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapsh
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the append");
     directory.adopt_manifest(&snapshot_manifest, &snapshot_manifest.segments).unwrap();
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the snapshot");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
+    // The variable applies to the whole process, so the test runs in a child.
+    if env::var_os(TEST_FORMAT_VARIABLE).is_none() {
+        let mut command = Command::new(env::current_exe().unwrap());
+        let output =
+            command.arg("a_follower_raises_its_manifest").env(TEST_FORMAT_VARIABLE, "1").output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+    let (source, disk) = create_source_and_old_copy().await;
+    let read_format = || {
+        let bytes = metadata_file::read_bytes(&*disk.get_file_system(), Path::new("/log/manifest"));
+        metadata_file::peek_version(&bytes.unwrap().unwrap()).unwrap()
+    };
+    let mut follower = open_follower(&disk).unwrap();
+    while follower.get_tip() < Some(source.get_tip()) {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+    assert_eq!(read_format(), FORMAT_VERSION);
+    let (snapshot_manifest, tip) = (follower.get_directory().get_manifest(), follower.get_tip());
+    source.raise_active_format(TEST_FORMAT_VERSION).unwrap();
+    source.wait_until_durable(source.append(&RecordBuffer::from_metadata(vec![7])).sequence).await.unwrap();
+
+    disk.schedule_fault(Fault::fail_next(IoKind::Sync, "manifest"));
+    append_next_batch(&source, &mut follower).await.unwrap_err();
+    drop(follower);
+    let mut follower = open_follower(&disk).unwrap();
+    assert_eq!((read_format(), follower.get_tip()), (FORMAT_VERSION, tip));
+    append_next_batch(&source, &mut follower).await.unwrap();
+    assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the append");
+    follower.get_directory().adopt_manifest(&snapshot_manifest, &snapshot_manifest.segments).unwrap();
+    assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the earlier snapshot");
 }

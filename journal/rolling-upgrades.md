@@ -1,0 +1,72 @@
+# Rolling upgrades
+
+## The problem
+
+Every upgrade stopped all members of a group, and had no way back. There were two causes. The data plane's calls were encoded like metadata files, so the wire had the disk's version and allowed no new field. And a new binary rewrote the manifest before its first batch, which excluded the previous one at once.
+
+The step from format 3 to 4 still does both, because the released binary speaks only the old wire format. This change is for the next step.
+
+## The wire
+
+Every call and reply is a protobuf message, in `grpc/codec.rs`. Batches, files, the checkpoint and the manifest are opaque bytes in the active format. A test fixes the bytes of an append.
+
+Encoding and decoding an append and its reply took 629, 658 and 855 ns, against 421, 548 and 541 ns for the same fields as metadata files. These alternating runs had optimization level 1, on a shared 32-core machine, so they only rank. That cost is for each batch, which also waits for a sync, and the batch's bytes take the same path as before. Throughput was not measured.
+
+## The active format
+
+The manifest's version is the active format. `metadata_file::encode` and `BatchBuilder::finish` take a format as an argument, so no writer gets the binary's own by default. Head batches, cleaner output, checkpoints, manifests, identities, `log/group` and `log/install` use the log's. `log/replica` uses the membership's. A backup is a physical copy, and so has its store's. A new store has the newest format of the binary that creates it.
+
+`control/upgrade.rs` raises it in two steps:
+
+1. The leader refuses unless every member, learners included, answers with the same newest format. It stores a membership whose `required_format` is that. Each member writes `log/replica` with that version, so the previous binary no longer starts there.
+2. `FORMAT_QUORUM`. An admitted write quorum shows that membership, which is the condition that ends a joint membership. `VERSION_CHECK` then gives it to every later leader. Only now does the leader rewrite its manifest, and write a batch. A follower rewrites its own before the first batch or snapshot of the new format.
+
+`FORMAT_FENCE`: a binary stores no membership whose format it lacks, so it does not vote for its candidates either. A leader sends it no batch or file, does not let it join, and counts it as silent, which demotes it.
+
+A single node skips step 1, because it has no state file.
+
+| Fault | Result |
+|---|---|
+| The leader fails, and only it has stored step 1 | Its successor's membership has the old format, and replaces that one. No log has changed. The command repeats its request |
+| It fails after a follower has stored step 1 | A successor with that membership takes step 2 by itself |
+| A member goes back to the previous binary just after its last heartbeat | It is demoted, and `members` says why. The others finish |
+| A machine returns with an old disk and the previous binary | The same. It is not admitted, so it elects nobody together with a member that missed step 1 |
+| An old disk returns with the new binary | It catches up as usual |
+| A snapshot is pinned before step 2, and its tip is read afterwards | Its manifest gets the format that the log has after the tip. No test forces this order |
+
+## Options
+
+These were decided by argument; the alternatives were not built.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| The membership carries the decision | A log record, as first planned | Votes compare memberships, but the winner adopts its log afterwards. The previous binary could win, and then have to adopt batches that it cannot read |
+| A write quorum ends step 1 | Every member | A member that dies during the step would block it, and an old disk needs the fence anyway |
+| A binary without the format keeps running | It exits on such a heartbeat | Step 1 can still be undone, and the process still sends clients to the leader |
+| One flat message for calls and one for replies | A message for each of 17 requests | The Rust enums stay, so no caller changed |
+| The next release is this binary with a variable | A second build | That would nearly double CI's build time. The variable needs both a feature that only dev-dependencies enable, and debug assertions |
+
+## Adding format 5
+
+- Raise `FORMAT_VERSION`, and leave `MIN_ACTIVE_FORMAT` at 4. Keep each old encoder, and choose by `get_active_format`.
+- Records, live lists and index tables have one encoding, so they take no format yet. Add the argument with the second encoding. A batch gets its format when it is written, which is no earlier than its records.
+- Give the format its own value in `get_checksum_mask`, even if batches are otherwise unchanged. Followers learn of step 2 from that.
+- The previous binary drops unknown protobuf fields when it stores or passes on a membership. Rely on a new field or kind only under the new format.
+- Test with the real previous binary too. The test format shares all code with this one, so it cannot show an encoding that changed without a new format.
+
+## Tests
+
+The test format has other batch header checksums and file versions. A binary without it takes such a batch for a torn tail, which is the real hazard.
+
+`tests/replication/upgrade.rs` replaces each of three members three times, under bookings and with 5,000 branches in doubt. Each member leads, cleans and writes a checkpoint after its restart. It then finalizes, and returns one machine to its old disk and binary. That takes about 15 s.
+
+The control plane's seeded test has five fixed schedules and 100 random ones with an upgrade; 3,000 further ones passed. Neither the Spin model nor the storage simulation has an upgrade.
+
+| Mutation | Caught by |
+|---|---|
+| Step 2 does not wait for a quorum | One fixed schedule, and none of 100 random ones |
+| A binary stores a format that it lacks | Two fixed schedules, and seed 4 |
+| The leader sends batches to it | Two fixed schedules, and seed 30 |
+| It counts as responsive | One fixed schedule |
+| Head batches, cleaner output or checkpoints get the binary's format | The process test, each |
+| A follower does not raise its manifest for a batch | Not by the process test, where a file transfer also brings the manifest. I had assumed that it would be. `tests/log/follower.rs` now has a test |

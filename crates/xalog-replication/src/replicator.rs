@@ -98,6 +98,8 @@ impl LeaderReplicator {
         let (member, store) = (member.clone(), store.clone());
         let replicator =
             Arc::new(Self { member, store, engine, state, installation_lock: Default::default() });
+        // A repair may be due already, and would otherwise find no follower to ask.
+        replicator.apply_plan(plan.clone());
         replicator.spawn_task(replicator.engine.mark_replicated());
         replicator.spawn_task(replicator.clone().report_confirmations());
         replicator.spawn_task(replicator.clone().report_epoch_rounds());

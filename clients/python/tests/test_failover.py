@@ -107,6 +107,25 @@ def test_idle_client_learns_the_replacements_of_both_followers(members, connect,
     wait_until(lambda: client.get_store_id() == store_id)
 
 
+@pytest.mark.parametrize("failure_signal", [signal.SIGKILL, signal.SIGSTOP])
+def test_idle_client_of_a_single_node_fails_over_to_added_voters(
+    start_node, connect, cleanup, failure_signal
+):
+    first_address = reserve_address(cleanup)
+    first_node = start_node("--leader-priority=1", endpoint=first_address, creates_store=True)
+    members = {first_address: first_node}
+    client = connect(first_address, request_timeout=LONG_TIMEOUT)
+    store_id = client.get_store_id()
+    for _ in range(2):
+        address = reserve_address(cleanup)
+        members[address] = start_member(start_node, address, members)
+        run_xalog("add-member", address, "--endpoint", first_address)
+    assert wait_for_leader(members) is first_node
+    first_node.process.send_signal(failure_signal)
+    wait_until(lambda: client._channel._connection.get_open_stream() is None)
+    wait_until(lambda: client.get_store_id() == store_id)
+
+
 @pytest.fixture
 def foreign_follower(start_node, cleanup):
     """The address of a follower of another group, whose epoch is higher than that of members."""

@@ -278,6 +278,7 @@ impl Connection {
             known_point,
             session: None,
             skip_stale_mark: self.options.skip_stale_mark,
+            watch_members: true,
         };
         if let Some(hook) = &self.options.handshake_hook {
             hook.adjust_request(&mut request);
@@ -360,6 +361,11 @@ impl Connection {
                 Poll::Ready(None)
             })
             .await;
+            for update in messages.extract_if(.., |message| message.request_id == HANDSHAKE_REQUEST_ID) {
+                if let Ok(Response::GetStoreInfo(info)) = update.reply.into_result() {
+                    self.members.record_members(info.member_addresses);
+                }
+            }
             let mut state = self.state.lock();
             for message in &messages {
                 // The point advances before the caller sees the response that it covers.

@@ -101,8 +101,10 @@ impl Connection {
         loop {
             self.members.wait_until_group().await;
             sleep(MEMBER_REFRESH_INTERVAL).await;
+            // An empty list would end the refreshes, and may be older than an update of `watch_members`.
             if let Some((_, Ok(Response::GetStoreInfo(response)))) =
                 self.send_probe().receive_response().await
+                && !response.member_addresses.is_empty()
             {
                 self.members.record_members(response.member_addresses);
             }

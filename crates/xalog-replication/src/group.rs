@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::{
-    sync::SetOnce,
+    sync::{SetOnce, watch},
     time::{sleep, timeout},
 };
 pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
@@ -64,6 +64,8 @@ pub struct GroupMember {
     options: MemberOptions,
     process_id: u64,
     machine: Watched<Machine>,
+    /// Separate from `machine`, so that the cost of an event does not grow with the number of watching clients.
+    voter_addresses: watch::Sender<Vec<String>>,
     directory: Watched<Directory>,
     /// The actions that no task has taken yet.
     directory_action: Watched<Option<Action>>,
@@ -99,6 +101,7 @@ impl GroupMember {
             options,
             process_id: config.process_id,
             machine: Watched::new(Machine::new(config)),
+            voter_addresses: watch::Sender::default(),
             directory: Watched::new(Directory::Closed),
             directory_action: Watched::new(None),
             next_plan: Watched::new(None),
@@ -153,6 +156,10 @@ impl GroupMember {
                     result = Err(ReplicationError::Unreachable(reason))
                 }
             }
+        }
+        let addresses = machine.list_voter_addresses();
+        if *self.voter_addresses.borrow() != addresses {
+            self.voter_addresses.send_replace(addresses);
         }
         result
     }
@@ -210,6 +217,11 @@ impl GroupMember {
     /// See [`Machine::list_voter_addresses`].
     pub fn list_voter_addresses(&self) -> Vec<String> {
         self.machine.lock().list_voter_addresses()
+    }
+
+    /// Reports each later change of [`Self::list_voter_addresses`].
+    pub fn watch_voter_addresses(&self) -> watch::Receiver<Vec<String>> {
+        self.voter_addresses.subscribe()
     }
 
     /// See [`Machine::find_stop_objection`].

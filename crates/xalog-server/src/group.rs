@@ -1,7 +1,11 @@
 //! What clients and operators see of a group's member.
 
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use xalog_log::get_epoch_counter;
-use xalog_proto::{Error, ErrorCode, NodeState, Response};
+use xalog_proto::{Error, ErrorCode, MultiplexResponse, NodeState, Response};
 use xalog_replication::{
     control::{LeaderHint, MemberPhase, MemberReport, MemberRole},
     group::GroupMember,
@@ -35,6 +39,20 @@ pub(crate) fn add_member_addresses(member: &GroupMember, response: &mut Response
     if let Response::GetStoreInfo(info) = response {
         info.member_addresses = member.list_voter_addresses();
     }
+}
+
+/// Repeats `response` after each later change of its `member_addresses`. Never repeats an error.
+pub(crate) fn watch_members(
+    member: &GroupMember,
+    response: MultiplexResponse,
+) -> BoxStream<'static, MultiplexResponse> {
+    stream::unfold((member.watch_voter_addresses(), response), async |(mut addresses, mut response)| {
+        addresses.changed().await.ok()?;
+        let Some(Response::GetStoreInfo(info)) = &mut response.response else { return None };
+        info.member_addresses = addresses.borrow_and_update().clone();
+        Some((response.clone(), (addresses, response)))
+    })
+    .boxed()
 }
 
 pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {

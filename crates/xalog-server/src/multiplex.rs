@@ -17,7 +17,11 @@ use std::{
 };
 
 use axum::extract::State;
-use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::BoxFuture,
+    stream::{BoxStream, SelectAll, select_all},
+};
 use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
@@ -31,7 +35,7 @@ use crate::{
     budget::Reservation,
     connection::ConnectionInfo,
     framing::encode_stream,
-    group::add_member_addresses,
+    group::{add_member_addresses, watch_members},
     node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
@@ -61,6 +65,7 @@ struct RequestHeader {
     request_id: u64,
     call: Option<Call>,
     arrival_time: Instant,
+    watches_members: bool,
 }
 
 struct HeldReply {
@@ -144,6 +149,8 @@ struct MultiplexStream {
     recorder: RequestRecorder,
     presence_monitor: PresenceMonitor,
     member: Arc<GroupMember>,
+    /// At most one stream. The set polls it only after a change, because a poll takes a lock that all threads share.
+    member_updates: SelectAll<BoxStream<'static, MultiplexResponse>>,
 }
 
 impl MultiplexStream {
@@ -158,6 +165,7 @@ impl MultiplexStream {
             presence_monitor: PresenceMonitor::new(presence.clone(), connection.socket_read_count),
             requests: Some(requests),
             member: node.member.clone(),
+            member_updates: SelectAll::new(),
             final_status: None,
             stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
             pending_budgets: PendingBudgets::new(&node.pools),
@@ -181,7 +189,8 @@ impl MultiplexStream {
     }
 
     fn refuse_request(&mut self, Refusal { request_id, error }: Refusal) {
-        let header = RequestHeader { request_id, call: None, arrival_time: Instant::now() };
+        let header =
+            RequestHeader { request_id, call: None, arrival_time: Instant::now(), watches_members: false };
         self.hold_reply(self.session.reserve_reply(header, Reply::new(Response::Error(*error), 0)));
     }
 
@@ -191,8 +200,12 @@ impl MultiplexStream {
             let error = create_error(ErrorCode::InvalidArgument, message).into();
             return self.refuse_request(Refusal { request_id, error });
         };
-        let header =
-            RequestHeader { request_id, call: Some(Call::from(&request)), arrival_time: Instant::now() };
+        let header = RequestHeader {
+            request_id,
+            call: Some(Call::from(&request)),
+            arrival_time: Instant::now(),
+            watches_members: matches!(&request, Request::GetStoreInfo(request) if request.watch_members),
+        };
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
             self.presence_monitor.start_checks();
         }
@@ -257,13 +270,19 @@ impl MultiplexStream {
         }
         let HeldReply { header, mut reply, .. } =
             self.held_replies.pop_front_if(|_| durable_at <= self.durable_sequence)?;
+        let create_response = |response| MultiplexResponse {
+            request_id: header.request_id,
+            response: Some(response),
+            synced_position: self.durable_sequence,
+        };
+        // The watch starts before the addresses are read, so it misses no change.
+        if header.watches_members {
+            self.member_updates =
+                select_all([watch_members(&self.member, create_response(reply.response.clone()))]);
+        }
         add_member_addresses(&self.member, &mut reply.response);
         self.recorder.record_response(header.call, header.arrival_time, &reply.response);
-        Some(MultiplexResponse {
-            request_id: header.request_id,
-            response: Some(reply.response),
-            synced_position: self.durable_sequence,
-        })
+        Some(create_response(reply.response))
     }
 
     fn stop_requests(&mut self) {
@@ -363,6 +382,9 @@ impl Stream for MultiplexStream {
             }
             if this.requests.is_none() && this.tasks.is_empty() && this.count_held_replies() == 0 {
                 return Poll::Ready(this.final_status.take().map(Err));
+            }
+            if let Poll::Ready(Some(response)) = this.member_updates.poll_next_unpin(context) {
+                return Poll::Ready(Some(Ok(response)));
             }
             let has_changed = this.poll_tasks(context)
                 || this.poll_epoch_confirmation(context)

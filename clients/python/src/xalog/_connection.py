@@ -158,6 +158,7 @@ class _Worker:
         connection, members, timeout = self.connection, self.connection.members, self._timeout
         deadline = time.monotonic() + timeout
         handshake, min_incarnation = self._build_probe(), 0
+        handshake.get_store_info.watch_members = True
         if previous := connection.accepted:
             point = handshake.get_store_info.known_point
             point.CopyFrom(previous.point)
@@ -205,9 +206,13 @@ class _Worker:
     def _monitor_stream(self, accepted: _AcceptedStream) -> None:
         """A machine that loses power closes no connection. A wrong suspicion costs only a search."""
         stream = accepted.stream
-        check_interval = _CHECK_INTERVAL if self.connection.members.is_group() else None
+        if not self.connection.members.is_group():
+            # A single node has no successor, so no timer runs until it reports another voter.
+            stream.wait_until_closed(None)
+            if stream.member_update is not None:
+                self._record_members(stream.member_update)
         check_count = unanswered_check_count = response_count = 0
-        while not stream.wait_until_closed(check_interval):
+        while not stream.wait_until_closed(_CHECK_INTERVAL):
             check_count += 1
             if stream.response_count != response_count:
                 unanswered_check_count, response_count = 0, stream.response_count

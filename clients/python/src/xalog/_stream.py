@@ -32,12 +32,15 @@ class Stream:
         self.synced_position = 0
         """Covers every response that a caller has received."""
         self.close_error: proto.Error | None = None
+        self.member_update: proto.MultiplexResponse | None = None
+        """The latest response that the node has repeated because of watch_members."""
         self._channel = channel
         self._is_deposed = False
         self._request_ids = itertools.count()
         self._pending_requests: dict[int, ResponseCallback] = {}
         self._send_queue: SimpleQueue[bytes] = SimpleQueue()
-        self._close_requests: SimpleQueue[proto.Error] = SimpleQueue()
+        # An error is a request to close, and None signals the first member_update.
+        self._events: SimpleQueue[proto.Error | None] = SimpleQueue()
         open_call: grpc.StreamStreamMultiCallable[bytes, proto.MultiplexResponse] = channel.stream_stream(
             "/xalog.v1.ResourceManager/Multiplex", response_deserializer=proto.MultiplexResponse.FromString
         )
@@ -82,14 +85,15 @@ class Stream:
 
     def close(self, error: proto.Error) -> None:
         """If this call is interrupted, `wait_until_closed` completes it."""
-        self._close_requests.put(error)
+        self._events.put(error)
         self._fail_requests(error)
 
     def wait_until_closed(self, timeout: float | None) -> bool:
-        """For the thread that created the stream. Returns False after timeout."""
+        """For the thread that created the stream. Returns False after timeout or the first member_update."""
         if self.close_error is None:
             with suppress(Empty):
-                self._fail_requests(self._close_requests.get(timeout=timeout))
+                if (error := self._events.get(timeout=timeout)) is not None:
+                    self._fail_requests(error)
         return self.close_error is not None
 
     def release_channel(self) -> None:
@@ -114,6 +118,10 @@ class Stream:
                 self._is_deposed |= response.error.code == proto.ERROR_CODE_NOT_LEADER
                 if callback := self._pending_requests.pop(response.request_id, None):
                     callback(response)
+                elif response.HasField("get_store_info"):
+                    previous_update, self.member_update = self.member_update, response
+                    if previous_update is None:
+                        self._events.put(None)
         except grpc.RpcError as failure:
             # Whatever the status says, a pending request may have taken effect.
             error = extract_error(failure)

@@ -210,7 +210,11 @@ impl Link {
         Ok(tonic::Response::new(UnboundedReceiverStream::new(incoming)))
     }
 
-    fn forward_request(&self, request_id: u64, request: Request, sender: &UnboundedSender<Outgoing>) {
+    fn forward_request(&self, request_id: u64, mut request: Request, sender: &UnboundedSender<Outgoing>) {
+        // The proxy hides the members, and a history has at most one response for each request.
+        if let Request::GetStoreInfo(request) = &mut request {
+            request.watch_members = false;
+        }
         let state = &mut *self.state.lock();
         let mut delay = Duration::ZERO;
         // Valid only as the first request of its stream.

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use xalog_proto::NodeState;
+use xalog_proto::{
+    GetStoreInfoRequest, MultiplexRequest, NodeState, Request, Response,
+    resource_manager_client::ResourceManagerClient,
+};
 
 use crate::{
     check_store, fill_store,
@@ -34,22 +37,52 @@ async fn a_single_node_grows_to_three_voters() {
     check_store(&group.connect_to_leader().await).await;
 }
 
-/// An open bug: see `journal/bugs/client-of-single-node-misses-its-growth.md`.
 #[tokio::test]
-#[should_panic(expected = "the client knows only the first node")]
 async fn a_client_from_before_the_growth_of_a_single_node_finds_its_successor() {
     let mut group = TestGroup::create(3);
     group.members[0].serve_arguments = vec!["--leader-priority=1".into()];
     group.restart_members();
     let client = group.connect_to_leader().await.with_request_timeout(Duration::from_secs(3));
+    try_put(&client, "row", "initial").await.unwrap();
     for index in [1, 2] {
         group.change_members(0, &["add-member"], &[index]).assert_success();
     }
-    // A client of a group asks for the members every second.
-    tokio::time::sleep(Duration::from_secs(2)).await;
     group.members[0].kill().unwrap();
     group.wait_for_leader().await;
-    try_put(&client, "row", "value").await.expect("the client knows only the first node");
+    try_put(&client, "row", "value").await.unwrap();
+}
+
+/// A client that does not set `watch_members` may rely on one response for each request.
+#[tokio::test]
+async fn only_a_stream_with_watch_members_gets_the_added_voter() {
+    let mut group = TestGroup::create(3);
+    group.members[0].serve_arguments = vec!["--leader-priority=1".into()];
+    group.restart_members();
+    group.wait_for_leader().await;
+    let mut client =
+        ResourceManagerClient::connect(format!("http://{}", group.members[0].get_endpoint())).await.unwrap();
+    let create_request = |request_id, watch_members| MultiplexRequest {
+        request_id,
+        request: Some(Request::GetStoreInfo(GetStoreInfoRequest { watch_members, ..Default::default() })),
+    };
+    let mut streams = Vec::new();
+    for (watch_members, expected_request_id) in [(true, 1), (false, 2)] {
+        let (sender, requests) = futures::channel::mpsc::unbounded();
+        sender.unbounded_send(create_request(1, watch_members)).unwrap();
+        let mut responses = client.multiplex(requests).await.unwrap().into_inner();
+        assert_eq!(responses.message().await.unwrap().unwrap().request_id, 1);
+        streams.push((sender, responses, expected_request_id));
+    }
+    group.change_members(0, &["add-member"], &[1]).assert_success();
+    for (sender, mut responses, expected_request_id) in streams {
+        sender.unbounded_send(create_request(2, false)).unwrap();
+        let message = responses.message().await.unwrap().unwrap();
+        assert_eq!(message.request_id, expected_request_id);
+        let Some(Response::GetStoreInfo(info)) = message.response else {
+            panic!("unexpected response {message:?}")
+        };
+        assert!(info.member_addresses.contains(&group.members[1].get_endpoint()));
+    }
 }
 
 /// None of the addresses that the clients were given remains.

@@ -408,16 +408,18 @@ class HistoryPoint(_message.Message):
     def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ..., timeline_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GetStoreInfoRequest(_message.Message):
-    __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark")
+    __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark", "watch_members")
     EXPECTED_STORE_ID_FIELD_NUMBER: _ClassVar[int]
     KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     SKIP_STALE_MARK_FIELD_NUMBER: _ClassVar[int]
+    WATCH_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     expected_store_id: bytes
     known_point: HistoryPoint
     session: Session
     skip_stale_mark: bool
-    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ..., skip_stale_mark: _Optional[bool] = ...) -> None: ...
+    watch_members: bool
+    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ..., skip_stale_mark: _Optional[bool] = ..., watch_members: _Optional[bool] = ...) -> None: ...
 
 class Session(_message.Message):
     __slots__ = ("owner_id", "epoch")

@@ -67,13 +67,18 @@ final class Connection {
         }
         if (attempt.isDone() && findOpenStream() == null) {
             CompletableFuture<MultiplexStream> result = new CompletableFuture<>();
-            Thread thread = new Thread(() -> runStream(timeout, result), "xalog-connection");
-            thread.setDaemon(true);
+            Thread thread = createThread(() -> runStream(timeout, result));
             thread.setUncaughtExceptionHandler((failedThread, failure) -> result.completeExceptionally(failure));
             thread.start();
             attempt = result;
         }
         return attempt;
+    }
+
+    private static Thread createThread(Runnable task) {
+        Thread thread = new Thread(task, "xalog-connection");
+        thread.setDaemon(true);
+        return thread;
     }
 
     /** Has its own thread, so that one caller's timeout or interruption fails no other. */
@@ -92,9 +97,23 @@ final class Connection {
             result.complete(stream);
             if (members.isGroup()) {
                 detector.monitorStream();
+            } else {
+                // A single node has no successor, so no thread monitors it until it reports another voter.
+                stream.getFirstMemberUpdate().thenAccept(update -> {
+                    members.recordMembers(update.getGetStoreInfo().getMemberAddressesList());
+                    createThread(() -> runDetector(detector)).start();
+                });
             }
         } catch (XalogException | InterruptedException exception) {
             result.completeExceptionally(exception);
+        }
+    }
+
+    private static void runDetector(FailureDetector detector) {
+        try {
+            detector.monitorStream();
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
         }
     }
 

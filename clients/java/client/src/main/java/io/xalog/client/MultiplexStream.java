@@ -29,6 +29,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
+    private final CompletableFuture<MultiplexResponse> firstMemberUpdate = new CompletableFuture<>();
     private volatile Status closeStatus;
     // Written only by the listener methods, which gRPC never calls concurrently.
     private volatile long syncedPosition;
@@ -83,6 +84,11 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         return responseCount;
     }
 
+    /** Completes when the node first repeats the handshake's response because of watch_members. */
+    CompletableFuture<MultiplexResponse> getFirstMemberUpdate() {
+        return firstMemberUpdate;
+    }
+
     void close(Status status) {
         synchronized (this) {
             if (isClosed()) {
@@ -114,6 +120,8 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         CompletableFuture<MultiplexResponse> response = pendingRequests.remove(message.getRequestId());
         if (response != null) {
             response.complete(message);
+        } else if (message.hasGetStoreInfo()) {
+            firstMemberUpdate.complete(message);
         }
         // gRPC delivers only as many messages as were requested.
         if (responseCount % Integer.MAX_VALUE == 0) {

@@ -179,7 +179,8 @@ final class StreamOpener {
     }
 
     private void runHandshake(MultiplexStream stream, Duration timeout) throws InterruptedException {
-        GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
+        GetStoreInfoRequest.Builder request =
+                GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId).setWatchMembers(true);
         if (acceptedStream != null) {
             request.setKnownPoint(getLatestPoint());
         }

@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +56,18 @@ class FailoverTest extends NodeFixture {
         String newAddress = group.replaceFollower();
         waitUntil("the client knows the new member",
                 () -> members.listAddresses(ByteString.EMPTY).contains(newAddress));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "STOP"})
+    void idleClientOfASingleNodeFailsOverToAddedVoters(String signal) throws Exception {
+        XalogNode firstNode = startNode("single", "--leader-priority=1");
+        useClient(configureClient(firstNode.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        commitPut(KEY, VALUE);
+        assertEquals(firstNode, closeAfterTest(new XalogGroup(directory, firstNode)).waitForLeader());
+        firstNode.getProcess().sendSignal(signal);
+        Future<byte[]> value = runInBackground(() -> Retries.callTransaction(LONG_TIMEOUT, () -> client.get(KEY)));
+        assertArrayEquals(VALUE, value.get(1, TimeUnit.MINUTES));
     }
 
     @Test

@@ -38,6 +38,21 @@ public final class XalogGroup implements AutoCloseable {
         waitForLeaderIndex();
     }
 
+    /** Grows firstNode, which must be a running single node, with add-member. */
+    public XalogGroup(Path directory, XalogNode firstNode) throws Exception {
+        this.directory = directory;
+        serveOptions = List.of();
+        addresses.add(firstNode.getEndpoint());
+        members.add(firstNode);
+        while (members.size() < MEMBER_COUNT) {
+            String address = XalogNode.allocateEndpoint();
+            members.add(startMember(address));
+            runCommand("add-member", address);
+            addresses.add(address);
+        }
+        waitForLeaderIndex();
+    }
+
     private XalogNode startMember(String address) throws IOException {
         List<String> options = new ArrayList<>(serveOptions);
         addresses.stream().filter(peer -> !peer.equals(address)).forEach(peer -> options.add("--peer=" + peer));

@@ -8,9 +8,14 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tokio::{task::JoinHandle, time::sleep};
 use xalog_client::Client;
 use xalog_proto::NodeState;
+use xalog_replication::{
+    grpc::GrpcTransport,
+    protocol::{ControlRequest, Link, Transport},
+};
 
 use crate::{
     check_store, fill_store,
@@ -242,4 +247,29 @@ async fn members_prints_the_view_of_a_cut_off_member_only_with_a_failure() {
             "{listing}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_node_without_a_free_file_descriptor_survives_its_first_add_member() {
+    let mut group = TestGroup::create_with_spares(2, 0);
+    group.members[0].serve_arguments.clear();
+    group.members.iter_mut().for_each(|member| member.start().unwrap());
+    let client = group.connect_to_leader().await;
+    fill_store(&client).await;
+    let peer = GrpcTransport(build_client_options()).connect(&group.members[0].get_endpoint()).unwrap();
+    let link = Link::new(peer, 0);
+    // Opens the connection while the node can accept it.
+    link.run_command(ControlRequest::ListMembers(())).await.unwrap();
+
+    let process_id = Pid::from_raw(group.members[0].get_process_id().unwrap() as i32);
+    let zero_limit = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let old_limit = prlimit(process_id, Resource::Nofile, zero_limit).unwrap();
+    let result = link.run_command(ControlRequest::AddVoter(group.members[1].get_endpoint())).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("Too many open files"), "{error}: {}", group.members[0].read_log_tail());
+    prlimit(process_id, Resource::Nofile, old_limit).unwrap();
+    group.change_members(0, &["add-member"], &[1]).assert_success();
+    group.wait_for_role(1, "voter").await;
+    group.members[0].check_process().unwrap();
+    check_store(&client).await;
 }

@@ -1,5 +1,7 @@
 //! Membership changes, and failures during them.
 
+use xalog_replication::{ReplicationError, protocol::Link};
+
 use super::*;
 
 fn create_replacement() -> ControlRequest {
@@ -91,4 +93,33 @@ fn growth_of_a_single_node_resumes_after_any_crash() {
 #[test]
 fn removal_of_the_leader_of_two_voters_resumes_after_any_crash() {
     check_crashes_during_change(2, ControlRequest::RemoveMember(format_address(0)), &[1]);
+}
+
+#[test]
+fn survivor_with_a_full_volume_forces_the_removal_of_the_other_voter() {
+    for restarts_survivor in [false, true] {
+        run_schedule_with(2, async |mut fixture| {
+            commit_value(&fixture.leader_engine, "row", 1).await;
+            sleep(Duration::from_secs(5)).await;
+            fixture.kill_process(1);
+            fixture.processes[LEADER_INDEX].host.disk.take_free_space();
+            if restarts_survivor {
+                fixture.restart_process(LEADER_INDEX);
+            }
+            sleep(Duration::from_secs(10)).await;
+            let survivor = &fixture.processes[LEADER_INDEX];
+            // The end of its leadership may have freed space.
+            survivor.host.disk.take_free_space();
+            let command = ControlRequest::ForceRemoval(format_address(1));
+            let link = Link::new(survivor.create_peer(), 0);
+            // The command line repeats it after this error too.
+            while let Err(error) = link.run_command(command.clone()).await {
+                assert!(matches!(error, ReplicationError::Unreachable(_)), "seed {}: {error}", fixture.seed);
+                sleep(POLL_INTERVAL).await;
+            }
+            let engine = fixture.later_leaderships.select_next_some().await.engine;
+            fixture.wait_for_members(&[LEADER_INDEX]).await;
+            assert_row_exists(&engine, "row").await;
+        });
+    }
 }

@@ -20,6 +20,8 @@ pub struct NetworkState {
     pub file_delay: Duration,
     /// The follower to which `file_delay` does not apply.
     pub undelayed_index: Option<usize>,
+    /// Of `GetStatus`, which begins a session.
+    pub handshake_delay: Duration,
     pub discard_calls: Vec<Call>,
     /// How many file transfers have begun.
     pub transfer_count: usize,
@@ -88,11 +90,14 @@ impl Peer for Connection {
         if is_recipient(stalled_index) {
             return Box::pin(std::future::pending());
         }
-        let is_delayed =
-            self.is_for_files && !is_recipient(state.undelayed_index) && !state.file_delay.is_zero();
-        let (connection, delay) = (self.clone(), state.file_delay);
+        let delay = match call.request {
+            _ if self.is_for_files && !is_recipient(state.undelayed_index) => state.file_delay,
+            Request::GetStatus => state.handshake_delay,
+            _ => Duration::ZERO,
+        };
+        let connection = self.clone();
         Box::pin(async move {
-            if is_delayed {
+            if !delay.is_zero() {
                 sleep(delay).await;
             }
             let listener = connection.find_listener();

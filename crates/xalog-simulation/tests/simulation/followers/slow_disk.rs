@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xalog_platform::simulated_scheduler::build_runtime;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
 use xalog_replication::control::MemberPhase;
 use xalog_simulation::requests::{build_execute, build_put};
@@ -113,5 +113,22 @@ fn a_follower_has_an_error_while_the_first_space_report_of_its_session_stalls() 
         setup.start_leader().await;
         sleep(Duration::from_secs(10)).await;
         assert_follower_is_unreachable(&setup, 0, "space report");
+    });
+}
+
+#[test]
+fn a_new_follower_has_an_error_during_a_slow_handshake_and_then_joins() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.start_spare(SimulatedDisk::new(1)).await;
+        setup.network.lock().handshake_delay = Duration::from_secs(60);
+        setup.add_follower(1).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_follower_is_unreachable(&setup, 1, "handshake");
+        let is_counting = || {
+            let follower = setup.list_followers().remove(1);
+            (follower.phase(), follower.last_error) == (MemberPhase::Counting, None)
+        };
+        setup.wait_until("the admission", is_counting).await;
     });
 }

@@ -7,6 +7,7 @@ mod cluster;
 mod directed_tests;
 mod disk_faults;
 mod faults;
+mod justification;
 pub mod machine;
 pub mod network;
 
@@ -24,7 +25,10 @@ use xalog_log::get_epoch_counter;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{ErrorCode, Response};
 
-use self::{backups::back_up_leader, cluster::Group, faults::Fault, machine::Leadership};
+use self::{
+    backups::back_up_leader, cluster::Group, faults::Fault, justification::update_tolerated_codes,
+    machine::Leadership,
+};
 use crate::{
     DATA_DIRECTORY, Process, World, catch_task_panics,
     clients::run_clients,
@@ -38,7 +42,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// These three are counted from the end of the faults.
 const FORCED_ADMISSION_DELAY: Duration = Duration::from_secs(10);
 const FORCED_REMOVAL_DELAY: Duration = Duration::from_secs(14);
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(40);
 /// Long enough for the other members to learn of a forced removal.
 const INTERVENTION_INTERVAL: Duration = Duration::from_secs(2);
 /// From a start to the end of its first scrub.
@@ -99,6 +103,7 @@ async fn run_rounds(group: &RefCell<Group>) -> Result<()> {
 async fn supervise_machines(group: &RefCell<Group>) -> Result<()> {
     loop {
         group.borrow_mut().restart_members()?;
+        group.borrow_mut().propagate_table_damage();
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -187,6 +192,7 @@ impl World {
         let result: Result<()> = tokio::select! {
             biased;
             () = leadership.wait_for_end() => Ok(()),
+            never = update_tolerated_codes(group, &process, &host.name) => match never {},
             result = work => result,
         };
         match result {
@@ -234,13 +240,9 @@ impl World {
     pub fn run_group_schedules(&mut self) -> Result<()> {
         self.coverage.add_count("total", "seeds", 1);
         self.create_store()?;
-        // A leader without followers stalls, and then steps down.
-        self.model.tolerated_codes = vec![ErrorCode::Unavailable, ErrorCode::Overloaded];
+        // A leader without followers steps down.
+        self.model.tolerated_codes = vec![ErrorCode::Unavailable];
         self.model.may_have_damaged_tables = self.random.random_bool(0.25);
-        // Only those seeds fill volumes.
-        self.model
-            .tolerated_codes
-            .extend(self.model.may_have_damaged_tables.then_some(ErrorCode::StorageFull));
         let run_group = async {
             let (sender, leaderships) = mpsc::unbounded();
             let group = RefCell::new(Group::new(self, sender));

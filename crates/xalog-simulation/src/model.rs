@@ -108,6 +108,8 @@ pub struct Model {
     history_point: Option<HistoryPoint>,
     /// Errors that the injected faults and the configured limits justify.
     pub tolerated_codes: Vec<ErrorCode>,
+    /// Accepts the `OVERLOADED` of a request that needs a damaged table, and no other.
+    pub tolerates_table_repair: bool,
     /// Otherwise a damaged table is a violation: its repair would hide a missing sync or an early deletion.
     pub may_have_damaged_tables: bool,
 }
@@ -126,6 +128,7 @@ impl Model {
             unacknowledged_facts: Vec::new(),
             history_point: None,
             tolerated_codes: Vec::new(),
+            tolerates_table_repair: false,
             may_have_damaged_tables: false,
         }
     }
@@ -299,15 +302,19 @@ impl Model {
     }
 
     fn check_refusal(&mut self, call: &Call, error: &xalog_proto::Error) -> Result<()> {
+        let is_table_repair = error.code() == ErrorCode::Overloaded
+            && error.message.starts_with("an index table is being repaired");
+        let is_tolerated =
+            self.tolerated_codes.contains(&error.code()) || (is_table_repair && self.tolerates_table_repair);
         if let Request::Execute(request) = &call.request
             && request.branch_token.is_empty()
             && request.remaining_time_ms.is_some_and(|time_ms| time_ms < MAX_ADMISSION_WAIT_MS)
             && (error.code(), error.state()) == (ErrorCode::Overloaded, BranchState::Unspecified)
-            && !self.tolerated_codes.contains(&error.code())
+            && !is_tolerated
         {
             return Ok(());
         }
-        ensure!(self.tolerated_codes.contains(&error.code()), "no fault or limit justifies the error");
+        ensure!(is_tolerated, "no fault or limit justifies the error");
         self.record_indefinite_outcome(call);
         let Some(index) = call.branch_index else { return Ok(()) };
         if matches!(call.request, Request::Commit(_) | Request::Rollback(_))

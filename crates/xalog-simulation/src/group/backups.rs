@@ -2,8 +2,9 @@
 
 use std::{cell::RefCell, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use tokio::time::Instant;
 use xalog_backup::{back_up_store, restore_store};
 use xalog_platform::{
     simulated_disk::SimulatedDisk,
@@ -24,6 +25,7 @@ pub async fn back_up_leader(group: &RefCell<Group>, process: &Process<'_>, addre
     // The end of a leadership may have cancelled the last run.
     disk.lose_power();
     disk.cancel_faults();
+    disk.take_injected_faults();
     let host = group.borrow_mut().start_host("backup", &disk);
     if group.borrow_mut().random.random_bool(0.3) {
         disk.schedule_fault(choose_disk_fault(&mut group.borrow_mut().random));
@@ -31,8 +33,16 @@ pub async fn back_up_leader(group: &RefCell<Group>, process: &Process<'_>, addre
     process.model.borrow_mut().acknowledge_replies(process.engine.get_durable_sequence());
     let (transport, directory) =
         (group.borrow().network.create_transport(&host), Path::new(BACKUP_DIRECTORY));
+    let start_time = Instant::now();
     let result =
         back_up_store(&host.environment, &*transport, address, CALL_TIMEOUT, directory, &progress).await;
+    if let Err(error) = &result {
+        ensure!(
+            !disk.take_injected_faults().is_empty()
+                || group.borrow().may_interrupt_backup(address, start_time.elapsed()),
+            "no fault justifies the failure of a backup: {error}"
+        );
+    }
     let event = if result.is_ok() { "a backup is verified" } else { "a backup is interrupted" };
     group.borrow_mut().coverage.add_count("group", event, 1);
     if result.is_err() && group.borrow().restored_backups.is_empty() {

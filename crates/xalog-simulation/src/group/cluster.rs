@@ -19,6 +19,7 @@ use xalog_replication::{
 };
 
 use super::{
+    justification::FaultHistory,
     machine::{Leadership, MemberProcess},
     network::{Host, Network},
 };
@@ -78,6 +79,9 @@ pub struct Group {
     pub voter_count: usize,
     pub loss: Option<Loss>,
     pub recent_faults: RecentFaults,
+    pub fault_history: FaultHistory,
+    /// When faults last kept a record of the leader unconfirmed for long enough to justify a refusal.
+    pub last_stall_time: Option<Instant>,
     pub may_lose_tables: bool,
     max_leader_priority: u32,
     options: EngineOptions,
@@ -107,6 +111,8 @@ impl Group {
             voter_count: 0,
             loss: None,
             recent_faults: RecentFaults::default(),
+            fault_history: FaultHistory::default(),
+            last_stall_time: None,
             acknowledged_sequence: 0,
             may_lose_tables: world.model.may_have_damaged_tables,
             max_leader_priority: choose_one(&mut random, &[0, 0, 0, 2]),
@@ -275,6 +281,7 @@ impl Group {
         }
         self.cut_links.clear();
         self.stalls.clear();
+        self.fault_history.end_faults();
         let network = &mut *self.network.0.lock();
         network.loss_probability = 0.0;
         network.max_delays_ms.clear();

@@ -237,6 +237,7 @@ impl Group {
             }
         }
         self.update_links();
+        self.fault_history.record_fault(fault, index);
         self.record_event(&format!("{fault:?}"), index);
         Some(())
     }

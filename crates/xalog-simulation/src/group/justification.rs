@@ -1,0 +1,165 @@
+//! Which refusals and failures the injected faults justify. Any other is a violation.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    future::poll_fn,
+    task::Poll,
+    time::Duration,
+};
+
+use tokio::time::{Instant, interval};
+use xalog_engine::Engine;
+use xalog_proto::ErrorCode;
+use xalog_replication::control::{MemberPhase, VotingRole};
+
+use super::{
+    POLL_INTERVAL,
+    cluster::{Group, format_address},
+    faults::Fault,
+};
+use crate::Process;
+
+/// A throttled request is refused after 2 s. The throttle may begin a little before the log stalls.
+const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
+/// After such a stall, requests are refused at once until the checkpoint that waited for it is published.
+const MAX_OVERLOAD_AFTER_STALL: Duration = Duration::from_millis(250);
+/// From the end of the faults until the followers confirm records again.
+const MAX_RECONNECTION_DELAY: Duration = Duration::from_secs(1);
+/// From the enlargement of a follower's volume until the leader has its report.
+const MAX_SPACE_REPORT_DELAY: Duration = Duration::from_secs(5);
+/// One interval each of the leader's monitor and of its allocator, and the time in which a refusal is checked.
+const MAX_SPACE_UPDATE_DELAY: Duration = Duration::from_millis(300);
+
+struct FaultRecord {
+    fault: Fault,
+    address: String,
+    end_time: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct FaultHistory {
+    records: Vec<FaultRecord>,
+    /// The members that may have a damaged table. It outlasts the end of the faults, until a read finds it.
+    table_damage_addresses: BTreeSet<String>,
+}
+
+impl FaultHistory {
+    pub fn record_fault(&mut self, fault: Fault, index: usize) {
+        self.table_damage_addresses.extend((fault == Fault::DamageTables).then(|| format_address(index)));
+        self.records.push(FaultRecord { fault, address: format_address(index), end_time: None });
+    }
+
+    pub fn end_faults(&mut self) {
+        for record in &mut self.records {
+            record.end_time.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// The faults that are active, or that ended at most `max_age` ago.
+    fn list_recent_faults(&self, max_age: Duration) -> impl Iterator<Item = &FaultRecord> {
+        let now = Instant::now();
+        self.records
+            .iter()
+            .rev()
+            .take_while(move |record| record.end_time.is_none_or(|time| now - time <= max_age))
+    }
+
+    fn has_table_damage(&self, address: &str) -> bool {
+        self.table_damage_addresses.contains(address)
+    }
+}
+
+/// Samples of the log's end that are not durable yet, each with its time.
+#[derive(Default)]
+struct PendingRecords(VecDeque<(u64, Instant)>);
+
+impl PendingRecords {
+    fn measure_oldest_age(&mut self, engine: &Engine, now: Instant) -> Duration {
+        let durable_sequence = engine.get_durable_sequence();
+        self.0.push_back((engine.get_log().get_end_position().sequence, now));
+        self.0.drain(..self.0.partition_point(|&(sequence, _)| sequence <= durable_sequence));
+        self.0.front().map_or(Duration::ZERO, |&(_, sample_time)| now - sample_time)
+    }
+}
+
+impl Group {
+    /// A file transfer does not verify the blocks of a table, so the members of a leader may inherit its damage.
+    pub fn propagate_table_damage(&mut self) {
+        let leader =
+            self.find_leader().filter(|(_, leader)| self.fault_history.has_table_damage(&leader.host.name));
+        let members = leader.map(|(_, leader)| leader.member.list_members().members).unwrap_or_default();
+        self.fault_history.table_damage_addresses.extend(members.into_iter().map(|member| member.address));
+    }
+
+    /// Whether a volume was filled, and no write quorum of the leader and counting followers has space.
+    fn may_lack_space(&self, leader_address: &str) -> bool {
+        let faults = self.fault_history.list_recent_faults(MAX_SPACE_REPORT_DELAY);
+        let filled_addresses = Vec::from_iter(
+            faults.filter(|record| record.fault == Fault::FillVolume).map(|record| record.address.as_str()),
+        );
+        if filled_addresses.is_empty() {
+            return false;
+        }
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let Some(leader) = processes.find(|process| process.host.name == leader_address) else {
+            return false;
+        };
+        let mut voters = leader.member.list_members().members;
+        voters.retain(|member| member.role() != VotingRole::Learner);
+        let required_follower_count = voters.len() / 2;
+        voters.retain(|member| {
+            member.phase() == MemberPhase::Counting && !filled_addresses.contains(&member.address.as_str())
+        });
+        filled_addresses.contains(&leader_address) || voters.len() < required_follower_count
+    }
+
+    /// Whether a stalled log, a fault of the leader or message loss has overlapped a backup that took `duration`.
+    pub fn may_interrupt_backup(&self, leader_address: &str, duration: Duration) -> bool {
+        use Fault::{DamageBatch, FailDiskOperation, FillVolume, LoseMessages, Pause, StallSync};
+        self.last_stall_time.is_some_and(|time| time.elapsed() <= duration)
+            || self.fault_history.has_table_damage(leader_address)
+            || self.fault_history.list_recent_faults(duration).any(|record| match record.fault {
+                LoseMessages => true,
+                DamageBatch | FailDiskOperation | FillVolume | Pause | StallSync => {
+                    record.address == leader_address
+                }
+                _ => false,
+            })
+    }
+}
+
+/// Runs at each poll of its task, so it must be polled before the clients that check replies.
+pub async fn update_tolerated_codes(
+    group: &RefCell<Group>,
+    process: &Process<'_>,
+    address: &str,
+) -> Infallible {
+    let (mut pending_records, mut timer) = (PendingRecords::default(), interval(POLL_INTERVAL));
+    let (mut overload_end_time, mut storage_full_end_time) = (Instant::now(), Instant::now());
+    poll_fn(|context| {
+        while timer.poll_tick(context).is_ready() {}
+        let (mut group, now) = (group.borrow_mut(), Instant::now());
+        if pending_records.measure_oldest_age(&process.engine, now) >= MIN_OVERLOADING_STALL {
+            overload_end_time = now + MAX_OVERLOAD_AFTER_STALL;
+        }
+        if group.may_lack_space(address) {
+            storage_full_end_time = now + MAX_SPACE_UPDATE_DELAY;
+        }
+        let has_faults = |max_age| group.fault_history.list_recent_faults(max_age).next().is_some();
+        let is_stalled = now < overload_end_time && has_faults(MAX_RECONNECTION_DELAY);
+        let is_full = now < storage_full_end_time && has_faults(MAX_SPACE_REPORT_DELAY);
+        if is_stalled {
+            group.last_stall_time = Some(now);
+        }
+        let model = &mut *process.model.borrow_mut();
+        model.tolerates_table_repair = group.fault_history.has_table_damage(address);
+        let codes = &mut model.tolerated_codes;
+        codes.retain(|code| !matches!(code, ErrorCode::Overloaded | ErrorCode::StorageFull));
+        codes.extend(is_stalled.then_some(ErrorCode::Overloaded));
+        codes.extend(is_full.then_some(ErrorCode::StorageFull));
+        Poll::Pending
+    })
+    .await
+}

@@ -116,13 +116,41 @@ A model that wrote none of them read the changed tests and simulations of `0d4ad
 | `a_restored_store_does_not_catch_up_…` accepted an answer of "absent", and the test of hard links let the leader repair the follower | Weaker, and restored |
 | The sweep of bad sectors kept two exceptions whose tests now pass | They are removed |
 | 21 planted bugs of mirrors and groups no longer applied | Their author has since ported or removed them. Every patch applies; none was run for this review |
-| A forced removal on a full volume, and `add-member` without file descriptors | Deleted without successors. Both worked in one run on real processes |
+| A forced removal on a full volume, and `add-member` without file descriptors | Deleted without successors, and [since ported](#the-group-simulation) |
 | The refusal of a batch that is damaged on both copies became an expected failure | Weaker: the start must still fail, but its message is not checked |
 | `start_fragmented_store` paces its writes, volumes have 512 KiB more, and one test skips the first 60 ms of a follower's reports | Accepted: the first two only build the same state, and a report is a tick old |
 | `a_transaction_lookup_waits_for_the_mark` observes for 300 ms | Accepted: a lookup that does not wait returns at once |
-| The group simulation allows 60 s instead of 40 s to recover, and `STORAGE_FULL` in seeds that fill volumes | Weaker in those two, and stricter in that no seed may end unrecovered |
+| The group simulation allows 60 s instead of 40 s to recover, and `STORAGE_FULL` in seeds that fill volumes | Weaker in those two, which are [restored](#the-group-simulation), and stricter in that no seed may end unrecovered |
 | Expected failures outside the fault model | Each now asserts the documented result |
 | Tests of witnesses, drops, promotions and restore times | Their code is gone |
 | Java's tests of DBCP, H2, Derby, `TransactionalDriver` and opaque wrappers | Each has a test of its refusal instead. The tests of imports now require a branch in doubt |
 | Java's timeout tests wait for the rollback, after 5 s instead of 10 s, and `RollbackRace` replaces the scripted races | As strict: the next statement must fail, and neither half may commit. The race requires 1,000 of each outcome, but has no xalog branch |
 | recordcheck no longer restores an image whose members have all been replaced, and takes one without a stored ID for an empty disk | Each is one rolled-back disk, so **within the fault model**, and the checker covers less. Both runs had failed only for progress, because the group refuses that directory until an operator acts. Requiring that refusal would be as strict |
+
+## The group simulation
+
+It replaced the mirrored and group simulations of 0d4ad8fc, and accepted more than they did. A model that wrote none of them restored the conditions with the old time limits. They are in `group/justification.rs`, and use the record of the injected faults.
+
+| Result | Accepted only |
+|---|---|
+| Recovery | Within 40 s instead of 60 s |
+| `OVERLOADED` | Once a record is unconfirmed for 1 s, until 250 ms later, and at most 1 s after the faults end |
+| `OVERLOADED` for an index repair | On a member whose tables were damaged, or that has had such a leader. There is no time limit, because only a read finds the damage |
+| `STORAGE_FULL` | If the leader's volume was filled, or another was and the leader and its counting followers with space are no majority. Until 300 ms later, and at most 5 s after the faults end |
+| A failed backup | With a fault of the backup's disk, message loss, a stalled log, or a pause or disk fault of the leader during the backup, or if the leader may have damaged tables. The mirrored simulation accepted any fault in the round |
+
+Seeds 0 to 3,106 ran, and all but one pass. None needs more than 40 s to recover.
+
+| Failure | Cause |
+|---|---|
+| `STORAGE_FULL` in seed 1724 | [Open](bugs/storage-full-after-election-with-one-full-follower.md). The seed still fails |
+| An index repair on a member without a fault, in 27 of about 1,400 seeds | [A file transfer copies a damaged table](bugs/file-transfer-copies-damaged-table.md), which is open. The first condition lacked "or that has had such a leader", which should go with the fix |
+| Other refusals for an index repair | The first check sampled the engine's count of damaged tables before the request had found the damage. It now reads the refusal's message |
+| A backup in seed 11 | The first check lacked the stalled log: a backup waits for a follower's confirmation |
+
+| Deleted test | Successor |
+|---|---|
+| `a_new_mirror_has_an_error_during_a_slow_promise_and_then_joins` | `a_new_follower_has_an_error_during_a_slow_handshake_and_then_joins`, with the same delay and assertions |
+| `a_node_without_a_free_file_descriptor_survives_its_first_add_mirror` | `…_first_add_member`, with the same assertions |
+| `the_only_mirror_can_be_dropped_while_the_volume_of_the_node_is_full` | `survivor_with_a_full_volume_forces_the_removal_of_the_other_voter`, running and restarted. It repeats the command after a retryable error, as the command line does. The offline case is not ported |
+| `a_start_outlasts_a_mirror_that_is_slow_to_promise` | Not ported |

@@ -14,7 +14,8 @@ Each seed starts one to five voters with the real engine, log and replication on
 | No epoch counter has two leaders, a successor has every acknowledged record, and a deposed leader answers nothing | At each election |
 | A member that lost data is admitted only with what was acknowledged before the loss | At each poll |
 | A crash has left no damage, which the leader would otherwise repair unnoticed | At each restart |
-| The store commits, and every member keeps up in its intended role | Within 60 s of the end of the faults |
+| The store commits, and every member keeps up in its intended role | Within 40 s of the end of the faults |
+| An injected fault [justifies](changed-tests.md#the-group-simulation) each `OVERLOADED`, `STORAGE_FULL` and failed backup | Always |
 | Each backup and the last leader's disk match the model, also after a rebuild | At the end |
 
 The simulated operator acts only while a directory has lost its ID: it admits the intact members after 10 s, and forces a removal after 14 s. An old disk, a damaged one or an interrupted change gets no help.

@@ -139,11 +139,11 @@ It replaced the mirrored and group simulations of 0d4ad8fc, and accepted more th
 | `STORAGE_FULL` | If the leader's volume was filled, or another was and the leader and its counting followers with space are no majority. Until 300 ms later, and at most 5 s after the faults end |
 | A failed backup | With a fault of the backup's disk, message loss, a stalled log, or a pause or disk fault of the leader during the backup, or if the leader may have damaged tables. The mirrored simulation accepted any fault in the round |
 
-Seeds 0 to 3,106 ran, and all but one pass. None needs more than 40 s to recover.
+Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pass. None needs more than 40 s to recover.
 
 | Failure | Cause |
 |---|---|
-| `STORAGE_FULL` in seed 1724 | [Open](bugs/storage-full-after-election-with-one-full-follower.md). The seed still fails |
+| `STORAGE_FULL` in seed 1724 | [Open](bugs/storage-full-after-election-with-one-full-follower.md). Later commits change the schedule, so the seed passes without a known fix |
 | An index repair on a member without a fault, in 27 of about 1,400 seeds | [A file transfer copies a damaged table](bugs/file-transfer-copies-damaged-table.md), which is open. The first condition lacked "or that has had such a leader", which should go with the fix |
 | Other refusals for an index repair | The first check sampled the engine's count of damaged tables before the request had found the damage. It now reads the refusal's message |
 | A backup in seed 11 | The first check lacked the stalled log: a backup waits for a follower's confirmation |

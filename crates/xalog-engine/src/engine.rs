@@ -175,6 +175,11 @@ impl Engine {
         self.get_node().space.is_space_urgent()
     }
 
+    /// The free space of this volume at the monitor's latest run, without the reserve.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.get_node().space.get_available_bytes()
+    }
+
     /// What another copy needs to admit values, if this volume is full. Uses no disk.
     pub fn get_successor_demand(&self) -> Option<SpaceDemand> {
         let node = self.get_node();

@@ -199,6 +199,17 @@ impl SegmentPin {
         self.state.expiry.get().map_or(Ok(()), |expiry| Err(*expiry))
     }
 
+    /// Expires the pin if the removed segments that it keeps take more than `budget_bytes`.
+    pub fn enforce_budget(&self, budget_bytes: u64) {
+        let pins = self.directory.pins.lock();
+        let byte_count = pins.sum_lengths(|segment| self.state.keeps_segment(segment));
+        if byte_count > budget_bytes {
+            self.state.set_expiry(byte_count, ExpiryCause::Budget(budget_bytes));
+            drop(pins);
+            self.directory.release_files_later(Vec::new());
+        }
+    }
+
     /// Charges the pin for other files that its holder keeps, and must release once the pin has expired.
     pub fn set_external_bytes(&self, byte_count: u64) {
         if self.state.external_bytes.swap(byte_count, Ordering::Relaxed) < byte_count {

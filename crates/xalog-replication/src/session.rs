@@ -231,6 +231,9 @@ impl Session<'_> {
         });
         loop {
             let is_near = self.record_confirmation(confirmed_tip, &stream);
+            if let Some(pin) = &pin {
+                self.limit_pin(pin);
+            }
             // The follower may be past the files of an expired pin, and then continues under a new one.
             pin.take_if(|pin| is_near || pin.check_expiry().is_err());
             sender.lock().segment_size = log.get_target_segment_size();

@@ -1,5 +1,9 @@
 //! The leader's rules for its followers' space: how far the cleaner may be ahead of them, and which of them
 //! may discard its copy. `journal/mirror-space.md` has the reasons.
+//!
+//! A minority does not slow the majority: the cleaner and the limits of writes follow the best write quorum. The store
+//! waits for another follower only to prevent the discard of its copy, and only until it is lagging. See
+//! `journal/slow-follower.md`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -44,8 +48,7 @@ impl CleaningBudget {
 pub struct FollowerSpace {
     report: Arc<SpaceReport>,
     has_snapshot_failed: bool,
-    /// It keeps up with the batches.
-    is_current: bool,
+    is_lagging: bool,
 }
 
 impl FollowerSpace {
@@ -66,8 +69,8 @@ pub struct VoterSpaces {
 }
 
 impl VoterSpaces {
-    /// The space of the fullest follower in the write quorum with the most. The store also waits for each current
-    /// follower that lacks only a file transfer, which would otherwise fill up and have to discard its copy.
+    /// The space of the fullest follower in the write quorum with the most. The store also waits for each follower
+    /// that is not lagging and lacks only a file transfer, which would otherwise fill up and have to discard its copy.
     pub fn estimate_least_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
         let Self { followers, required_count } = self;
         let spaces = Vec::from_iter(followers.iter().map(|follower| {
@@ -86,7 +89,7 @@ impl VoterSpaces {
             let reserve_length = follower.report.reserve_length;
             let has_equal_space =
                 space.eventual_bytes >= largest_bytes.saturating_sub(reserve_length).max(reserve_length);
-            if follower.is_current && !space.has_snapshot_failed && has_equal_space {
+            if !follower.is_lagging && has_equal_space {
                 limit.usable_bytes = limit.usable_bytes.min(space.usable_bytes);
                 limit.eventual_bytes = limit.eventual_bytes.max(space.eventual_bytes);
             }
@@ -100,12 +103,11 @@ impl FollowerState {
         self.cleaning_budget.is_some_and(|budget| !budget.is_exceeded(manifest))
     }
 
-    /// Whether a snapshot is going to renew its budget soon. A first copy of the store takes too long.
-    fn is_following_cleaner(&self) -> bool {
-        (self.confirmed_tip.is_some() || self.cleaning_budget.is_some())
-            && self.process_id.is_some()
-            && self.session_error.is_none()
-            && self.checkpoint_error.is_none()
+    /// Whether every segment of `manifest` fits beside its copy.
+    fn has_space_for_catch_up(&self, manifest: &Manifest) -> bool {
+        self.space_report
+            .as_ref()
+            .is_some_and(|report| report.available_bytes >= manifest.sum_segment_lengths())
     }
 }
 
@@ -118,7 +120,7 @@ impl ReplicatorState {
             Some(FollowerSpace {
                 report: follower.space_report.clone()?,
                 has_snapshot_failed: follower.checkpoint_error.is_some(),
-                is_current: self.is_current(follower),
+                is_lagging: self.is_lagging(follower),
             })
         };
         let followers = self.list_voters().filter(|follower| follower.can_confirm() || !has_quorum);
@@ -128,26 +130,34 @@ impl ReplicatorState {
         }
     }
 
-    fn is_current(&self, follower: &FollowerState) -> bool {
-        follower.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
+    /// Whether `follower` lacks batches that have left the queue, or its file transfer has failed or is overdue.
+    fn is_lagging(&self, follower: &FollowerState) -> bool {
+        follower.checkpoint_error.is_some()
+            || !follower.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
     }
 
     /// The reports of the other voters. `None` unless they are a write quorum, and each keeps up with batches and files.
     pub fn list_current_reports(&self) -> Option<Vec<Arc<SpaceReport>>> {
-        let keeps_up = |follower: &FollowerState| {
-            follower.is_counting && follower.is_following_cleaner() && self.is_current(follower)
-        };
+        let keeps_up = |follower: &FollowerState| follower.is_counting && !self.is_lagging(follower);
         let reports =
             self.list_voters().map(|follower| follower.space_report.clone().filter(|_| keeps_up(follower)));
         reports.collect::<Option<_>>().filter(|_| self.plan.can_spare_leader())
     }
 
-    /// The cleaner waits for every follower that follows it. It leaves a failed one behind only while a write quorum
-    /// keeps up, so that quorum's copies can always be updated without being discarded.
+    /// The cleaner waits for a write quorum, so that quorum's copies can always be updated without being discarded.
+    /// It waits for another follower only if that would have to discard its copy, and is not lagging.
     pub fn permits_cleaning(&self, manifest: &Manifest) -> bool {
         let has_budget = |follower: &FollowerState| follower.has_cleaning_budget(manifest);
-        self.is_write_quorum(has_budget)
-            && self.followers.values().filter(|follower| follower.is_following_cleaner()).all(has_budget)
+        let needs_wait = |follower: &&FollowerState| {
+            !self.is_lagging(follower) && !follower.has_space_for_catch_up(manifest)
+        };
+        self.is_write_quorum(has_budget) && self.followers.values().filter(needs_wait).all(has_budget)
+    }
+
+    /// Whether the follower at `address` is lagging while a write quorum keeps up without it.
+    pub fn is_in_lagging_minority(&self, address: &str, manifest: &Manifest) -> bool {
+        self.followers.get(address).is_some_and(|follower| self.is_lagging(follower))
+            && self.does_other_keep_up(address, manifest)
     }
 
     /// Whether the cleaner could go on without the follower at `address`.

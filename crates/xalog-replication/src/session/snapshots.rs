@@ -68,8 +68,8 @@ impl Session<'_> {
             let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
             tokio::select! {
                 biased;
-                never = self.watch_cleaning_budget(&transfer) => match never {},
                 result = self.overwrite_copy(&transfer, &snapshot) => result?,
+                never = self.watch_pin(&pin.segments) => match never {},
             }
             self.renew_cleaning_budget(link, &snapshot.manifest).await?;
             // The store must not come to depend on a new follower whose next snapshot may not fit.
@@ -154,7 +154,24 @@ impl Session<'_> {
         }
     }
 
-    /// Runs beside a snapshot. One slow disk may delay the cleaner, but must not keep it from freeing a full volume.
+    /// A lagging minority may retain half of the space that would be free without `pin`. With less free space the
+    /// cleaner copies more for each byte that it frees, and throttles writes long before a full volume expires any pin.
+    pub(super) fn limit_pin(&self, pin: &SegmentPin) {
+        let engine = &self.replicator.engine;
+        let manifest = engine.get_log().get_manifest();
+        if self.replicator.state.lock().is_in_lagging_minority(self.address, &manifest) {
+            pin.enforce_budget(engine.get_available_bytes());
+        }
+    }
+
+    async fn watch_pin(&self, pin: &SegmentPin) -> Infallible {
+        loop {
+            sleep(SESSION_RETRY_DELAY).await;
+            self.limit_pin(pin);
+        }
+    }
+
+    /// Runs beside a background transfer. Speeds it up once the follower has exceeded its budget, and reports it if overdue.
     async fn watch_cleaning_budget(&self, transfer: &Transfer) -> Infallible {
         let start_time = Instant::now();
         loop {
@@ -164,7 +181,7 @@ impl Session<'_> {
             });
             transfer.set_urgent(is_exceeded);
             if is_exceeded && start_time.elapsed() >= SLOW_SNAPSHOT_TIMEOUT {
-                self.stop_waiting_if_urgent();
+                self.report_overdue_transfer();
             }
             sleep(SESSION_RETRY_DELAY).await;
         }
@@ -179,17 +196,15 @@ impl Session<'_> {
             if progress.get_completed_bytes() != completed_bytes {
                 (completed_bytes, progress_time) = (progress.get_completed_bytes(), Instant::now());
             } else if progress_time.elapsed() >= HEARTBEAT_TIMEOUT {
-                self.stop_waiting_if_urgent();
+                self.report_overdue_transfer();
             }
         }
     }
 
-    /// Neither the cleaner nor a write waits for a follower with an error.
-    fn stop_waiting_if_urgent(&self) {
+    /// The error makes the follower count as lagging, so the store no longer waits for its space.
+    fn report_overdue_transfer(&self) {
         let manifest = self.replicator.engine.get_log().get_manifest();
-        if self.replicator.engine.is_space_urgent()
-            && self.replicator.state.lock().does_other_keep_up(self.address, &manifest)
-        {
+        if self.replicator.state.lock().does_other_keep_up(self.address, &manifest) {
             let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
             self.report_checkpoint_error(&ReplicationError::Refused(reason.into()));
         }
@@ -207,8 +222,15 @@ impl Session<'_> {
             self.replicator.engine.write_checkpoint().await?;
             fail!(Refused, "the leader's checkpoint was damaged or missing, and it has written another");
         }
-        self.wait_for_confirmation(snapshot.tip).await;
-        transfer.copy_files(&snapshot, progress).await?;
+        let copy_files = async {
+            self.wait_for_confirmation(snapshot.tip).await;
+            transfer.copy_files(&snapshot, progress).await
+        };
+        tokio::select! {
+            biased;
+            result = copy_files => result?,
+            never = self.watch_pin(&pin.segments) => match never {},
+        }
         let _guard = self.replicator.installation_lock.read().await;
         transfer.install_snapshot(snapshot).await?;
         self.renew_cleaning_budget(link, pin.segments.get_manifest()).await

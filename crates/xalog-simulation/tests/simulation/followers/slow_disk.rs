@@ -6,7 +6,10 @@ use tokio::time::sleep;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
 use xalog_replication::control::MemberPhase;
-use xalog_simulation::requests::{build_execute, build_put};
+use xalog_simulation::{
+    DATA_DIRECTORY,
+    requests::{build_execute, build_put},
+};
 
 use super::fixture::{CAPACITY, Setup, count_rows, start_idle_store};
 use super::space::commit_when_admitted;
@@ -94,6 +97,61 @@ fn values_are_accepted_while_a_follower_stalls_within_its_cleaning_budget() {
         let setup = start_on_equal_volumes().await;
         setup.network.lock().stalled_write_index = Some(0);
         overwrite_beyond_capacity(&setup).await;
+    });
+}
+
+#[test]
+fn the_cleaner_does_not_wait_for_a_slow_follower_on_volumes_with_free_space() {
+    build_runtime().block_on(async {
+        let (mut setup, row_count) = (Setup::start(2, 4 * CAPACITY).await, count_rows(120));
+        setup.write_rows(0..row_count, Some(1)).await;
+        setup.write_rows((0..row_count).step_by(4), None).await;
+        sleep(Duration::from_secs(5)).await;
+        // Each chunk arrives before the timeout for a stalled disk. The cleaner's output exceeds the budget.
+        setup.network.lock().file_delay = Duration::from_secs(2);
+        setup.network.lock().undelayed_index = Some(1);
+        let log = setup.get_engine().get_log();
+        let old_segments = log.list_segments();
+        setup.clean_log().await;
+        let error = setup.list_followers().remove(0).last_error;
+        assert_eq!(error, None, "the cleaner has waited until the transfer was overdue");
+        let (segments, paths) = (log.list_segments(), setup.follower_disks[0].list_files(DATA_DIRECTORY));
+        let victims = Vec::from_iter(old_segments.iter().filter(|segment| !segments.contains(segment)));
+        assert!(victims.len() > old_segments.len() / 2, "only {} segments were cleaned", victims.len());
+        assert!(
+            victims.iter().all(|victim| paths.contains(&log.get_segment_path(**victim))),
+            "the cleaner has waited until the slow follower removed a victim"
+        );
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+        assert_eq!(setup.count_discards(), 0);
+    });
+}
+
+#[test]
+fn the_pin_of_a_lagging_follower_expires_before_the_leader_throttles_writes() {
+    build_runtime().block_on(async {
+        let (mut setup, row_count) = (Setup::start(2, 8 * CAPACITY).await, count_rows(200));
+        setup.leader_disk.set_capacity(8 * CAPACITY);
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.network.lock().file_delay = Duration::from_secs(2);
+        setup.network.lock().undelayed_index = Some(1);
+        let throttle_count = setup.get_engine().get_status().throttle_count;
+        let mut max_retained_bytes = 0;
+        for number in 0..8 * row_count {
+            setup.write_rows([number % row_count], Some(2)).await;
+            max_retained_bytes = max_retained_bytes.max(setup.get_engine().get_log().get_retained_bytes());
+            sleep(Duration::from_millis(30)).await;
+        }
+        assert!(
+            (CAPACITY..4 * CAPACITY).contains(&max_retained_bytes),
+            "pins kept {max_retained_bytes} bytes"
+        );
+        assert_eq!(setup.get_engine().get_status().throttle_count, throttle_count);
+        setup.network.lock().file_delay = Duration::ZERO;
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
     });
 }
 

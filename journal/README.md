@@ -35,6 +35,8 @@ An option marked † was rejected by argument, and not built.
 | [Withdrawing mirrors](mirror-withdrawal.md) | Every replicated store is a group | Mirror mode, which has no quorum |
 | [The control plane](control-plane.md) | One state machine without I/O, for one to five voters | Rules in eight files of async tasks |
 | [Demotion](demotion.md) | A restart is safe from 3.25 s after another member's death | Failover while a paused member is demoted |
+| [Rolling upgrades](rolling-upgrades.md) | An active format, which only `finalize-upgrade` raises | One version for the disk and the wire |
+| [Damage by batch](damage-by-batch.md) | A follower keeps its vote, and requests the repair | Disqualifying the whole copy |
 | [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
 | [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
 
@@ -112,6 +114,7 @@ An option marked † was rejected by argument, and not built.
 | [Benchmark processes](benchmark-processes.md) | Child processes join a group; goodput and refusals beside latency | Pipes to the parent†; one latency for commits and refusals† |
 | [The group model](group-model.md) | One Spin model with 30 mutations; it and a review found five faults | Three models of fixed sizes |
 | [The group simulation](group-simulation.md) | One to five voters, and recovery once faults stop | The mirrored simulation |
+| [Check of JTA](jta-record-check.md) | No violation among 179,212 bookings under 904 faults | |
 | [Check of the known losses](known-losses-check.md) | Two wrong answers, both fixed | |
 
 ## Records
@@ -126,7 +129,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
-- [A client that connected to a single node does not learn of the members that are added](bugs/client-of-single-node-misses-its-growth.md)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
@@ -206,6 +208,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One failed read of an intact checkpoint deleted it](bugs/checkpoint-read-error-deletes-index.md)
 - [One failed read of the cleaner's output stopped the node](bugs/cleaner-read-error-stops-node.md)
 - [The cleaner recycles a segment with a bad sector, and the node then cannot restart](bugs/cleaner-recycles-bad-sector.md)
+- [A client that connected to a single node does not learn of the members that are added](bugs/client-of-single-node-misses-its-growth.md)
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)

@@ -87,19 +87,6 @@ final class FleetProcess {
         }
     }
 
-    private static final class VetoResource extends HookResource {
-        private static final long serialVersionUID = 1L;
-
-        VetoResource() {
-            super(null, null);
-        }
-
-        @Override
-        public int prepare(Xid xid) throws XAException {
-            throw new XAException(XAException.XA_RBROLLBACK);
-        }
-    }
-
     /** Fails its commit with errorCode, or with an unchecked exception if that is null. */
     private static final class FailingResource extends HookResource {
         private static final long serialVersionUID = 1L;

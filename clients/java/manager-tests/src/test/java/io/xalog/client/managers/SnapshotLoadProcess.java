@@ -6,7 +6,6 @@ import io.xalog.client.FleetSession;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogSession;
-import io.xalog.testing.HookResource;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
@@ -14,8 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-import javax.transaction.xa.XAException;
-import javax.transaction.xa.Xid;
 
 /**
  * Books on two stores under Narayana until it is killed, and prints "booking OUTCOME KEY NUMBER" for each booking.
@@ -30,19 +27,6 @@ final class SnapshotLoadProcess {
     private static final int VETO_INTERVAL = 7;
 
     private SnapshotLoadProcess() {
-    }
-
-    private static final class VetoResource extends HookResource {
-        private static final long serialVersionUID = 1L;
-
-        VetoResource() {
-            super(null, null);
-        }
-
-        @Override
-        public int prepare(Xid xid) throws XAException {
-            throw new XAException(XAException.XA_RBROLLBACK);
-        }
     }
 
     public static void main(String[] endpoints) throws Exception {

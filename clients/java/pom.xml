@@ -34,6 +34,8 @@
     <agroal.version>3.2</agroal.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Unlike maven.test.skip, it leaves the tests to run. -->
+    <xalog.skipTestCompile>false</xalog.skipTestCompile>
   </properties>
 
   <dependencyManagement>
@@ -154,6 +156,7 @@
           <version>3.16.0</version>
           <configuration>
             <proc>none</proc>
+            <skip>${xalog.skipTestCompile}</skip>
             <compilerArgs>
               <!-- path and classfile report on the dependencies' jars, not on this code. -->
               <arg>-Xlint:all,-path,-classfile</arg>

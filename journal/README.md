@@ -132,6 +132,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
+- [A file transfer copies a damaged index table to the followers](bugs/file-transfer-copies-damaged-table.md)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
@@ -147,6 +148,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
 - [A snapshot's scan delays bookings](bugs/snapshot-scan-delays-bookings.md)
+- [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)

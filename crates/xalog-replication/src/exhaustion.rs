@@ -71,7 +71,9 @@ mod tests {
             let start_time = Instant::now();
             let result = retry_while_exhausted(|| async { replica.check_segment(segment) }).await;
             disk.cancel_faults();
-            (result.is_ok(), start_time.elapsed(), replica.get_damage().is_some())
+            let is_damaged =
+                replica.get_damage().is_some() || replica.repair_requests.lock().get_segment_count() > 0;
+            (result.is_ok(), start_time.elapsed(), is_damaged)
         };
 
         assert_eq!(

@@ -56,7 +56,7 @@ impl DiskSpace {
 
 pub fn refuse_for_mirrors() -> RequestError {
     let message =
-        "the volume of every mirror is nearly full; free some space or inodes there, or delete rows";
+        "the volumes of too many followers are nearly full; free some space or inodes there, or delete rows";
     RequestError::new(ErrorCode::StorageFull, message)
 }
 

@@ -545,7 +545,7 @@ fn a_refusal_for_the_space_of_the_followers_names_them() {
         let mut refusal_count = 0;
         for response in setup.wait_for("the commits", futures::future::join_all(commits)).await {
             if let Ok(Response::Error(error)) = response {
-                assert!(error.message.contains("the volume of every mirror"), "{error:?}");
+                assert!(error.message.contains("the volumes of too many followers"), "{error:?}");
                 refusal_count += 1;
             }
         }

@@ -44,3 +44,17 @@ The scrub also tells the cleaner of each segment whose first batch has unbound c
 `crates/xalog-simulation/tests/simulation/followers/repair_requests.rs` has the fixed schedules, and the `followers` tests catch three planted bugs in rules 1, 2 and 4. The group simulation requires each follower's repair before its next faults, but damages only one copy at a time.
 
 On three real processes in a debug build, one live value was damaged on every copy, and another on two. All 658 puts of the next 75 s succeeded, the slowest in 48 ms, through three transfers of the leadership. The second value was repaired everywhere. After an overwrite and `clean --segment`, `verify` passed on each copy.
+
+## Independent check
+
+A model that wrote none of this changed one byte of a value in the segments of running members, with [the load and the final comparison of the upgrade check](rolling-upgrades.md#independent-check). In 14 runs nothing was lost, no answer was wrong, and `verify` passed on every copy at the end.
+
+| Damaged copies | Faults | Result |
+|---|---|---|
+| One or two of three, or one of two | The leader was killed, and the next one paused | Every copy was repaired. While the only intact one of three was down, the read got `DATA_CORRUPTED` with the segment and the key |
+| The same, in values of branches in doubt: 62 copies in 50 rounds | In each round the leader was killed or paused, or all members were killed. `finalize-upgrade` ran halfway | All 275 reads after the commits were right, and no damage remained after the next scrub |
+| All three | The leader was killed, and the next one paused. In two runs a client first read the key in a loop for 40 s | Other keys kept committing. Reads of that key got `DATA_CORRUPTED`, or `UNAVAILABLE` during a transfer of the leadership. After the runbook's steps, a backup and its restore succeeded |
+
+Without faults, a value that was damaged on all three caused three transfers in the first 61 s, and none in the next 74 s. Because a change of role resets a member's list of damaged segments, `xalog members` showed no error for 9 s between them.
+
+Damaged headers and records, full volumes, learners and the rewrite of old segments were not tested.

@@ -70,3 +70,20 @@ The control plane's seeded test has five fixed schedules and 100 random ones wit
 | It counts as responsive | One fixed schedule |
 | Head batches, cleaner output or checkpoints get the binary's format | The process test, each |
 | A follower does not raise its manifest for a batch | Not by the process test, where a file transfer also brings the manifest. I had assumed that it would be. `tests/log/follower.rs` now has a test |
+
+## Independent check
+
+A model that wrote none of this followed the manual on real processes of a debug build, with throwaway scripts. Two Python clients recorded about 30 two-phase branches a second, left a tenth in doubt, and read earlier commits. Each of 16 runs ended by comparing the rows, a counter and the branches in doubt with that record, and with `verify` on each copy. Nothing was lost, and no answer was wrong.
+
+| Promise | What ran |
+|---|---|
+| The previous binary runs until `finalize-upgrade` | One, two and three members were upgraded, downgraded and upgraded again, with checkpoints and cleaning. The previous binary restored the new one's backup, joined a group, and led it |
+| The command needs every member on the new binary | It refused, and named the member, for a voter or learner on the previous binary, and for a paused follower |
+| An interrupted command can be repeated | In groups of two and three, once the leader's `log/replica` changed: the leader was killed or paused, all were killed, or one got its old disk. Killed members first tried the previous binary. A single node was killed once its manifest changed |
+| Afterwards, the previous binary is refused | `serve`, `backup`, `restore` and `add-member` named both formats. The data directory's checksums were unchanged, and the earlier backup was still restorable |
+| An old disk does not count | With either binary, it elected nobody together with a follower that had been paused |
+| Format 3 opens whole | A group and a backup of the released binary, with branches in doubt and the released Python client |
+
+Two results were correct, but missing from the manual. `finalize-upgrade` exits with 0 if no member runs the new binary yet. And an old disk with the previous binary stops a group that needs its vote, until it is upgraded: one of two, or one of three whose leader restarted at the same time.
+
+Power loss, TLS, five voters, fleet backups and heavy load were not tested.

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use xalog_client::operation;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions};
 use xalog_harness::process::spawn_dependent_child;
@@ -62,6 +62,12 @@ impl CoordinatorProcess {
 
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Returns once every thread has stopped.
+    pub fn pause_process(&self) {
+        self.send_signal(Signal::STOP);
+        waitpid(Some(Pid::from_child(&self.child)), WaitOptions::UNTRACED).unwrap();
     }
 
     /// Lets the booking run until `step`, and returns that step's details.

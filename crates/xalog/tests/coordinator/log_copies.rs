@@ -1,5 +1,6 @@
 //! A copy of the decision log from within its run, which lacks an unmarked commit, is used beside the original.
 
+use rustix::process::Signal;
 use xalog_proto::{RollbackCondition, RollbackRequest};
 
 use super::*;
@@ -9,7 +10,10 @@ impl Setup {
     fn log_commit_after_copy(&self, key: &str) -> (CoordinatorProcess, String, PathBuf) {
         let (mut owner, copy) = (self.start_coordinator(Some(key)), self.directory.path().join("copy"));
         owner.advance_to(Step::Prepared);
+        // A running log renames its manifest during the copy.
+        owner.pause_process();
         copy_directory(&self.coordinator_directory, &copy);
+        owner.send_signal(Signal::CONT);
         let xid = owner.advance_to(Step::Logged);
         (owner, xid, copy)
     }

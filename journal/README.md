@@ -37,6 +37,7 @@ An option marked † was rejected by argument, and not built.
 | [Demotion](demotion.md) | A restart is safe from 3.25 s after another member's death | Failover while a paused member is demoted |
 | [Rolling upgrades](rolling-upgrades.md) | An active format, which only `finalize-upgrade` raises | One version for the disk and the wire |
 | [Damage by batch](damage-by-batch.md) | A follower keeps its vote, and requests the repair | Disqualifying the whole copy |
+| [A slow follower](slow-follower.md) | Nothing waits for a lagging minority | Waiting only for a write quorum, which discarded a healthy copy |
 | [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
 | [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
 

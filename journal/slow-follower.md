@@ -27,7 +27,7 @@ Optimized builds without LTO, on a shared machine with 32 cores, one virtual dis
 |---|---|---|
 | Before, one run | 10 | 0% |
 | The cleaner waits only for a write quorum, with the limit on pins, one run | 3 | 0% |
-| The decision above, three runs | 0, 0 and 9 | 80%, 93% and 0% |
+| The decision above, four runs | 0, 0, 9 and 0 | 80%, 93%, 0% and 94% |
 
 The target is no such second, and the third run missed it. Seven of its nine were in the last 17 s. Other work shared the disk, and there was no control run, so the cause is unknown. Repeat it on an idle machine, and record `xalog_throttles_total`.
 

@@ -49,7 +49,7 @@ These runs were short, on a 32-core VM with a load average of 65 to 140 from oth
 | One for each store | 1,059, 1,007, 942 | 1,471, 1,596, 1,763 | 1,094, 1,101, 1,079 | 10.2 |
 | One for the fleet | 3,458, 3,798, 2,929 | 503, 461, 476 | 414, 405, 457 | 2.0 to 2.3 |
 
-That is about 900 µs in all processes, against a target of 500. Nothing has been profiled yet. Candidates are gRPC's transport, the streams in `TransactionAttempt`, and the copied lists in `BranchTable`.
+That is about 900 µs in all processes, against a target of 500. [The profile](java-client-cpu.md) followed.
 
 32 virtual threads on 4 carriers added to one of 20 keys on each of three stores, without retries, in one run of 10 s:
 

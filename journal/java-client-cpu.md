@@ -1,0 +1,66 @@
+# CPU time and wake-ups of the Java client
+
+## Problem
+
+A booking through [the single resource](java-single-resource.md) took about 900 µs of CPU time in all processes. The targets were 500 µs, and 30,000 bookings/s on four nodes at a p99 of 10 ms. **Both are missed.**
+
+Narayana alone takes 18 µs. Waking a thread on another core takes 25 µs, and a booking must wake its caller once, or twice in an open loop. Every other wake-up can in principle be shared between bookings. So a JVM's roofline is about 70 µs, plus its share of the socket calls for six requests and six responses.
+
+## Profile
+
+async-profiler took 4,257 samples of one JVM on a VM with a load average above 120. 15% of its attempts failed. Allocations were not profiled; garbage collection took 3 of 513 µs.
+
+| Work | Share of the JVM's CPU time |
+|---|---|
+| gRPC and TCP: serializing, writing and reading | 4.7%, 11.5%, 6.6% |
+| JIT compilation, still after 22 s | 15.5% |
+| Parking and waking callers | 10.5% |
+| Waiting and waking of event loops | 9.9% |
+| Narayana's warning for each failed commit, and other stack traces | 9.7%, 2.3% |
+| `java.util.stream` | 6.5% |
+| The rest | 22.8% |
+
+gRPC's default gives each connection its own event loop, so the votes woke three threads, and the commits woke them again.
+
+## Options
+
+`146b450a` has each option as a system property, and `22354205` removes the rejected ones. They ran in three alternating rounds on an otherwise idle 32-core AMD EPYC VM, with syncs of 0.27 to 0.48 ms and four nodes built without LTO. A run measured 5 s after 7 s of warm-up, so it includes compilation and only ranks options. Every audit passed. [Runs of 60 s](jta-measurements.md) followed.
+
+Four JVMs started 20,000 bookings/s at Zipf 0.7. A run with * fell behind that rate. Switches are those of the whole machine, with the preload and the audit.
+
+| Variant | All CPU per booking, µs | JVMs' | Context switches | p99, ms | Kept |
+|---|---|---|---|---|---|
+| Before | 1,474*, 1,060, 1,016 | 1,008*, 594, 582 | 12.4*, 14.5, 14.6 | 1,303*, 47, 20 | |
+| A: loops instead of streams | 987, 979, 966* | 548, 538, 570* | 14.3, 15.1, 11.5* | 16, 17, 967* | Yes |
+| B: A with one epoll event loop | 855, 798, 824 | 428, 375, 404 | 10.7, 10.9, 10.8 | 29, 13, 17 | |
+| A with one NIO event loop | 880, 812, 819 | 467, 397, 399 | 10.5, 10.9, 10.9 | 69, 16, 19 | Yes |
+| B, and the loop sends the commits at the last vote | 806, 801, 814 | 395, 390, 400 | 10.9, 10.8, 11.0 | 15, 17, 26 | No |
+| C: B, and the loop serializes the requests | 811, 786, 758 | 390, 370, 341 | 10.9, 11.0, 11.1 | 16, 16, 39 | No |
+| C, and a commit waits up to 300 µs for another request | 851, 753, 763 | 440, 338, 343 | 10.4, 10.9, 11.0 | 66, 13, 13 | No |
+
+A saves about 40 µs, and one loop about 150. NIO is within epoll's noise and needs no platform detection. C beat B in every round, but their ranges overlap; try it first in longer runs.
+
+| Load | Variant | Bookings/s | All CPU, µs | JVMs' |
+|---|---|---|---|---|
+| 30,000/s offered; every p99 exceeded 240 ms | Before | 24,546, 29,498, 25,981 | 879, 753, 816 | 514, 430, 470 |
+| | One NIO loop | 19,922, 29,966, 27,872 | 845, 656, 665 | 465, 336, 338 |
+| | Commits from the loop; one run exceeded the round's timeout | 26,917, 27,835 | 667, 646 | 339, 325 |
+| One JVM of 256 threads, uniform rows, saturated | Before | 20,577, 28,846, 26,957 | 422, 357, 392 | 206, 184, 201 |
+| | One NIO loop | 23,476, 25,470, 24,967 | 341, 306, 320 | 150, 132, 137 |
+| | Two | 25,007, 26,530, 24,729 | 352, 342, 353 | 162, 156, 158 |
+
+No rate changed beyond the noise. The single JVM's median fell by 7%, and one thread is a limit that did not exist before, so `xalog.networkThreads` can raise it. No run has shown a gain from that; one JVM with TLS or large scans is unmeasured.
+
+## What remains
+
+- The nodes take 410 to 420 µs at 20,000/s, which is half of the total, and 320 to 380 µs at saturation. No change of the client alone reaches 500 µs. On the busy VM, their request threads had about three quarters of it.
+- The same code takes 320 µs with one busy JVM and uniform rows. That suggests small batches as the main cost, although that load also has no retries.
+- With skew, saturation leaves over a third of the cores idle. The probable limit is the lock of each store's hottest row, which is held for a sync.
+
+## Wrong guesses
+
+- I expected commits from the event loop to save a wake-up. The count did not change, probably because the loop is rarely asleep by then.
+- I expected CPU time per booking to be comparable on a shared VM. At a load average of 160, three concurrent runs committed about 100 bookings/s each, at 5,400 to 12,700 µs.
+- `BranchTable`'s copied lists were a suspect, and `addBranch` had 0.4% of the samples.
+
+A hand-written HTTP/2 transport was not tried again. Its prototype had saved 150 µs on 8 cores, about as much as one event loop saves here.

@@ -98,6 +98,7 @@ An option marked † was rejected by argument, and not built.
 | [One XAResource](java-single-resource.md) | A one-phase commit runs the one-sync protocol | A resource for each store, as the default |
 | [JVMs without a disk](ordered-ids.md) | A rename at the vote, and one watermark for each node | A released range for each dead JVM |
 | [Supported pools](java-supported-resources.md) | A short tested list, and refusals | Guards that inspect call stacks |
+| [The client's CPU time](java-client-cpu.md), and [JTA measurements](jta-measurements.md) | One network thread for all stores | Commits from that thread; delayed commits |
 | [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
 | [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A booking through [the single resource](java-single-resource.md) took about 900 µs of CPU time in all processes. The targets were 500 µs, and 30,000 bookings/s on four nodes at a p99 of 10 ms. **Both are missed.**
+A booking through [the single resource](java-single-resource.md) took about 900 µs of CPU time in all processes. The targets were 500 µs, and 30,000 bookings/s on four nodes at a p99 of 10 ms. The second is missed, and the first is [approached only at saturation](jta-measurements.md).
 
 Narayana alone takes 18 µs. Waking a thread on another core takes 25 µs, and a booking must wake its caller once, or twice in an open loop. Every other wake-up can in principle be shared between bookings. So a JVM's roofline is about 70 µs, plus its share of the socket calls for six requests and six responses.
 
@@ -53,7 +53,7 @@ No rate changed beyond the noise. The single JVM's median fell by 7%, and one th
 
 ## What remains
 
-- The nodes take 410 to 420 µs at 20,000/s, which is half of the total, and 320 to 380 µs at saturation. No change of the client alone reaches 500 µs. On the busy VM, their request threads had about three quarters of it.
+- The nodes take 410 to 420 µs at 20,000/s, which is half of the total, and 240 to 252 µs in saturated runs of 60 s. At 20,000/s, no change of the client alone reaches 500 µs. On the busy VM, their request threads had about three quarters of it.
 - The same code takes 320 µs with one busy JVM and uniform rows. That suggests small batches as the main cost, although that load also has no retries.
 - With skew, saturation leaves over a third of the cores idle. The probable limit is the lock of each store's hottest row, which is held for a sync.
 

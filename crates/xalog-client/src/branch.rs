@@ -108,13 +108,8 @@ impl Branch {
     pub async fn commit(&self) -> Result<CommitResponse, ClientError> {
         self.check_not_rollback_only()?;
         CommitRecord::begin();
-        let send_commit = || {
-            self.client.commit(CommitRequest {
-                xid: Some(self.xid.clone()),
-                heuristic_reason: None,
-                unless_fenced: false,
-            })
-        };
+        let send_commit =
+            || self.client.commit(CommitRequest { xid: Some(self.xid.clone()), ..Default::default() });
         self.client.resend_after_failover(send_commit).await.map_err(|error| match self.attempt {
             Some(_) => ClientError::UndeliveredCommit(error.into()),
             None => error,

@@ -16,9 +16,7 @@ pub(crate) fn send_probe(client: &Client) -> ResponseFuture<GetStoreInfoResponse
 /// An unconditional `Commit` or `Rollback` that is not heuristic, from a caller that knows the decision.
 pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
     match decision {
-        Decision::Commit => {
-            Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None, unless_fenced: false })
-        }
+        Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), ..Default::default() }),
         Decision::Rollback => {
             Request::Rollback(RollbackRequest { xid: Some(xid), is_verified: true, ..Default::default() })
         }
@@ -27,7 +25,7 @@ pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
 
 /// The commit of an unmarked transaction, until a participant has committed.
 pub(crate) fn build_conditional_commit(xid: Xid) -> Request {
-    Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None, unless_fenced: true })
+    Request::Commit(CommitRequest { xid: Some(xid), unless_fenced: true, ..Default::default() })
 }
 
 /// A final response to a decision.

@@ -1,5 +1,6 @@
 //! The engine's answer to a request.
 
+use xalog_log::SyncMode;
 use xalog_proto::Response;
 
 /// A response, which must not be sent before the log is durable up to `durable_at`, and
@@ -8,12 +9,14 @@ use xalog_proto::Response;
 pub struct Reply {
     pub response: Response,
     pub durable_at: u64,
+    /// Whether the wait for `durable_at` starts a sync at once.
+    pub sync_mode: SyncMode,
     /// For [`crate::Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
     pub epoch_round: u64,
 }
 
 impl Reply {
     pub fn new(response: Response, durable_at: u64) -> Self {
-        Self { response, durable_at, epoch_round: 0 }
+        Self { response, durable_at, sync_mode: SyncMode::Immediate, epoch_round: 0 }
     }
 }

@@ -28,7 +28,7 @@ async fn run_branch(client: Client, operations: Vec<Operation>, start_time: Inst
     let global_transaction_id = rand::random::<[u8; 16]>().into();
     let xid = Xid { format_id: 1, global_transaction_id, branch_qualifier: Vec::new() };
     Branch::new(&client, xid.clone()).execute_and_prepare(operations, Vec::new()).await?;
-    client.commit(CommitRequest { xid: Some(xid), heuristic_reason: None, unless_fenced: false }).await?;
+    client.commit(CommitRequest { xid: Some(xid), ..Default::default() }).await?;
     Ok(start_time.elapsed())
 }
 

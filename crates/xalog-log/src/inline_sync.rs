@@ -53,9 +53,9 @@ impl Shared {
 
     /// Has whoever is responsible write what is queued. The caller has just stopped writing.
     pub fn hand_over(&self, state: &WriterState) {
-        if self.is_closing() || !(state.queue.is_empty() || self.is_left_to_waiters(state)) {
+        if self.is_closing() || (state.queue.has_due_batch() && !self.is_left_to_waiters(state)) {
             self.writer_signal.notify_one();
-        } else if !state.queue.is_empty() {
+        } else if state.queue.has_due_batch() {
             self.waiter_signal.notify_waiters();
         }
     }
@@ -86,7 +86,7 @@ impl Shared {
 
     fn try_sync_inline(&self) {
         let mut state = self.state.lock();
-        if state.is_writing || state.queue.is_empty() {
+        if state.is_writing || !state.queue.has_due_batch() {
             return;
         }
         if !self.is_left_to_waiters(&state) {

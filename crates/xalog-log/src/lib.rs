@@ -45,7 +45,7 @@ pub use manifest::{
     REPLICATED_PROPERTY, StoreId, get_epoch_counter,
 };
 pub use pin::{ExpiryCause, PinExpired, PinHolder, SegmentPin};
-pub use queue::Appended;
+pub use queue::{Appended, SyncMode};
 pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};

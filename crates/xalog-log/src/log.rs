@@ -10,10 +10,10 @@ use std::{
 };
 
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{Notify, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 use xalog_platform::prefetch::prefetch_for_write;
 
@@ -24,13 +24,13 @@ use crate::{
     error::LogError,
     large_payload::LargePayload,
     manifest::{Incarnation, StoreId},
-    queue::{Appended, BatchQueue},
+    queue::{Appended, BatchQueue, SyncMode},
     record::RecordBuffer,
     recovery::LogEnd,
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
-    tuning::{INITIAL_SEGMENT_SIZE, PENDING_BYTES_STEP},
+    tuning::{INITIAL_SEGMENT_SIZE, MAX_SYNC_DELAY, PENDING_BYTES_STEP},
     watermark::Watermark,
     writer::{self, HeadFile},
 };
@@ -132,6 +132,20 @@ impl Shared {
         self.is_closing.load(Ordering::Acquire)
     }
 
+    /// Makes the records up to `sequence` due, and wakes the writer thread if it has to write a batch.
+    fn request_sync(&self, mut state: MutexGuard<'_, WriterState>, sequence: u64) {
+        state.queue.due_sequence = sequence.clamp(state.queue.due_sequence, state.queue.position.sequence);
+        let wakes_writer = state.is_writer_idle
+            && state.queue.has_due_batch()
+            && state.can_begin_write()
+            && !self.is_left_to_waiters(&state);
+        state.is_writer_idle &= !wakes_writer;
+        drop(state);
+        if wakes_writer {
+            self.writer_signal.notify_one();
+        }
+    }
+
     /// Fails every pending and later wait with the first `error`, and stops the threads.
     pub fn fail_with(&self, error: LogError) {
         self.durable.fail_with(error.clone());
@@ -230,11 +244,16 @@ impl Log {
 
     /// Orders the record in the log. Never waits for I/O.
     pub fn append(&self, record: &RecordBuffer) -> Appended {
-        self.append_with_payload(record, None)
+        self.append_with_payload(record, None, SyncMode::Immediate)
     }
 
     /// Appends `record` as if its payload started with `payload`; see [`RecordBuffer::encode_for_payload`].
-    pub fn append_with_payload(&self, record: &RecordBuffer, payload: Option<Box<LargePayload>>) -> Appended {
+    pub fn append_with_payload(
+        &self,
+        record: &RecordBuffer,
+        payload: Option<Box<LargePayload>>,
+        sync_mode: SyncMode,
+    ) -> Appended {
         let shared = &*self.0;
         // The mutex and the queue span several lines, which the last appender has in its cache.
         prefetch_for_write(&*shared.state);
@@ -245,13 +264,8 @@ impl Log {
         if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
             shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         }
-        let wakes_writer =
-            state.is_writer_idle && state.can_begin_write() && !shared.is_left_to_waiters(&state);
-        state.is_writer_idle &= !wakes_writer;
-        drop(state);
-        if wakes_writer {
-            shared.writer_signal.notify_one();
-        }
+        // A full batch is due even if all of its records are deferred.
+        shared.request_sync(state, if sync_mode == SyncMode::Immediate { appended.sequence } else { 0 });
         appended
     }
 
@@ -266,11 +280,24 @@ impl Log {
 
     /// Fails if the log closes or a write or sync fails first. A failure is final.
     pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
+        if self.get_durable_sequence() < sequence {
+            self.0.request_sync(self.0.state.lock(), sequence);
+        }
         if self.0.syncs_inline {
             self.0.sync_until_durable(sequence).await
         } else {
             self.0.durable.wait_for(sequence).await
         }
+    }
+
+    /// [`Self::wait_until_durable`]. A deferred wait first gives another sync `MAX_SYNC_DELAY` to cover `sequence`.
+    pub async fn wait_with_mode(&self, sequence: u64, sync_mode: SyncMode) -> Result<(), LogError> {
+        if sync_mode == SyncMode::Deferred
+            && let Ok(result) = timeout(MAX_SYNC_DELAY, self.0.durable.wait_for(sequence)).await
+        {
+            return result;
+        }
+        self.wait_until_durable(sequence).await
     }
 
     /// Returns [`LogError::Closed`] after an orderly close.

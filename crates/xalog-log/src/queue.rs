@@ -17,6 +17,21 @@ pub struct Appended {
     pub length: u32,
 }
 
+/// When the sync of a record starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SyncMode {
+    #[default]
+    Immediate,
+    /// With that of the next immediate record, or at the first [`crate::Log::wait_until_durable`] that covers it.
+    Deferred,
+}
+
+impl SyncMode {
+    pub fn from_flag(defers_sync: bool) -> Self {
+        if defers_sync { Self::Deferred } else { Self::Immediate }
+    }
+}
+
 pub(crate) struct BatchQueue {
     salt: u64,
     closed_batches: VecDeque<BatchBuilder>,
@@ -25,6 +40,8 @@ pub(crate) struct BatchQueue {
     segment_length: usize,
     /// The last record appended.
     pub position: LogPosition,
+    /// The records after this one are deferred, and nothing waits for them.
+    pub due_sequence: u64,
     /// The buffer of the last batch written.
     pub spare_buffer: Vec<u8>,
 }
@@ -37,6 +54,7 @@ impl BatchQueue {
             open_batch: BatchBuilder::new(salt, next_batch, position.sequence + 1, Vec::new()),
             segment_length,
             position,
+            due_sequence: position.sequence,
             spare_buffer: Vec::new(),
         }
     }
@@ -56,6 +74,11 @@ impl BatchQueue {
 
     pub fn is_empty(&self) -> bool {
         self.closed_batches.is_empty() && self.open_batch.get_body_length() == 0
+    }
+
+    /// False if the queue is empty, or is one open batch of deferred records.
+    pub fn has_due_batch(&self) -> bool {
+        !self.closed_batches.is_empty() || self.due_sequence >= self.open_batch.first_sequence
     }
 
     pub fn count_unused_segment_bytes(&self) -> usize {

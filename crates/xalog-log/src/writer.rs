@@ -133,7 +133,7 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
             }
             let next_batch = if state.handed_batch.is_some() {
                 state.handed_batch.take()
-            } else if !state.can_begin_write() {
+            } else if !state.can_begin_write() || !(is_closing || state.queue.has_due_batch()) {
                 None
             } else if shared.is_left_to_waiters(&state) {
                 shared.hand_over(&state);

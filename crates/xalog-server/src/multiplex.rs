@@ -26,6 +26,7 @@ use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Reply, StreamPresence};
+use xalog_log::SyncMode;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
 use xalog_tls::Caller;
@@ -106,6 +107,7 @@ impl Session {
 
 struct DurableWaiter {
     sequence: u64,
+    sync_mode: SyncMode,
     is_durable: BoxFuture<'static, bool>,
 }
 
@@ -353,13 +355,18 @@ impl MultiplexStream {
         let Some(sequence) = self.held_replies.front().map(|held| held.reply.durable_at) else {
             return false;
         };
-        self.durable_waiter.take_if(|waiter| waiter.sequence != sequence);
+        // The replies are sent in order, so a deferred one must not delay those after it.
+        let is_deferred = self.held_replies.iter().all(|held| held.reply.sync_mode == SyncMode::Deferred);
+        let sync_mode = SyncMode::from_flag(is_deferred);
+        self.durable_waiter.take_if(|waiter| (waiter.sequence, waiter.sync_mode) != (sequence, sync_mode));
         let waiter = self.durable_waiter.get_or_insert_with(|| {
             let session = self.session.clone();
             // The wait may sync on this thread, so it is a task that runs after the transport has written.
-            let wait = tokio::spawn(async move { session.engine.wait_until_durable(sequence).await.is_ok() });
+            let wait = tokio::spawn(async move {
+                session.engine.get_log().wait_with_mode(sequence, sync_mode).await.is_ok()
+            });
             let is_durable = wait.map(|result| result.unwrap_or(false)).boxed();
-            DurableWaiter { sequence, is_durable }
+            DurableWaiter { sequence, sync_mode, is_durable }
         });
         let Poll::Ready(is_durable) = waiter.is_durable.poll_unpin(context) else { return false };
         self.durable_waiter = None;

@@ -53,7 +53,8 @@ pub fn build_execute(xid: Xid, operations: Vec<Operation>, completion: Completio
 
 pub fn build_decision(xid: Xid, is_commit: bool, heuristic_reason: Option<String>) -> Request {
     if is_commit {
-        Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason, unless_fenced: false })
+        let defers_sync = xid.global_transaction_id.iter().fold(0, |parity, byte| parity ^ byte) & 1 == 1;
+        Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason, defers_sync, ..Default::default() })
     } else {
         Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason, ..Default::default() })
     }

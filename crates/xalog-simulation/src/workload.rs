@@ -377,6 +377,7 @@ impl Workload {
             format_id: self.format_ids[format_index],
             start_id: self.build_transaction_id(start_index),
             end_id: self.build_transaction_id(end_index.max(start_index + 1)),
+            defers_sync: start_index % 2 == 1,
             ..Default::default()
         })
     }

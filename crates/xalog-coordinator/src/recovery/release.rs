@@ -55,6 +55,7 @@ impl Store {
             end_id: owner.encode_global_id(range.end),
             gap_start_id: previous_epoch.map(encode_gap_start).unwrap_or_default(),
             gap_session: previous_epoch.map(|epoch| Session { owner_id: owner.0.into(), epoch }),
+            defers_sync: true,
         })
     }
 }

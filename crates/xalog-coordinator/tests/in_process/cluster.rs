@@ -240,7 +240,7 @@ impl Node {
         match decision {
             Decision::Commit => {
                 _ = client
-                    .commit(CommitRequest { xid, heuristic_reason, unless_fenced: false })
+                    .commit(CommitRequest { xid, heuristic_reason, ..Default::default() })
                     .await
                     .unwrap()
             }

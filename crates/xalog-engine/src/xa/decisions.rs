@@ -3,6 +3,7 @@
 use std::{ops::Bound, sync::Arc};
 
 use xalog_index::Key;
+use xalog_log::SyncMode;
 use xalog_proto::{
     BranchState, CommitRequest, CommitResponse, ErrorCode, ForgetRequest, ForgetResponse,
     ReleaseOutcomesRequest, ReleaseOutcomesResponse, Response, RollbackRequest, RollbackResponse,
@@ -87,6 +88,7 @@ impl Node {
         shard: &mut BranchShard,
         mut decision: Decision,
         heuristic_reason: Option<String>,
+        sync_mode: SyncMode,
     ) -> (u64, bool) {
         if heuristic_reason.is_some() {
             decision.outcome = if decision.outcome.is_committed() {
@@ -103,8 +105,13 @@ impl Node {
         let (decision, list_increments) =
             (Some(decision), || escrow_holder.iter().flat_map(PreparedBranch::list_increments));
         let Some(reason) = heuristic_reason else {
-            let update =
-                Update { decision, writes, increments: list_increments().collect(), ..Update::default() };
+            let update = Update {
+                decision,
+                writes,
+                increments: list_increments().collect(),
+                sync_mode,
+                ..Update::default()
+            };
             return (self.log_update(shard, update), false);
         };
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
@@ -122,6 +129,7 @@ impl Node {
             values: vec![&value],
             large_payload: None,
             increments: list_increments().collect(),
+            sync_mode,
         };
         let sequence = self.log_update(shard, update);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
@@ -131,13 +139,14 @@ impl Node {
     pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
+        let sync_mode = SyncMode::from_flag(request.defers_sync);
         let decided = self.with_branch(&id, ReadPriority::Decision, |shard, lookup| match lookup {
             BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
                 Err(RequestError::from_state("commit fenced", &id, &lookup))
             }
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
+                Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
             }
             BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))
@@ -146,7 +155,7 @@ impl Node {
         });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
-        Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
+        Ok(Reply { sync_mode, ..Reply::new(response, self.cover_forget(durable_at, heuristic)) })
     }
 
     /// A reply without the heuristic flag reveals a `Forget`, so it must wait for that too.
@@ -162,7 +171,10 @@ impl Node {
         let roll_back_branch = |shard: &mut BranchShard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
-                Ok((self.decide_prepared(shard, decision, request.heuristic_reason), false))
+                Ok((
+                    self.decide_prepared(shard, decision, request.heuristic_reason, SyncMode::Immediate),
+                    false,
+                ))
             }
             BranchLookup::Active(branch) => {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
@@ -215,15 +227,30 @@ impl Node {
     }
 
     pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, RequestError> {
-        let ReleaseOutcomesRequest { format_id, start_id, end_id, .. } = request;
+        let ReleaseOutcomesRequest { format_id, start_id, end_id, defers_sync, .. } = request;
+        let sync_mode = SyncMode::from_flag(defers_sync);
         let (first, range) = parse_release_bounds(format_id, &start_id, &end_id)?;
         if !self.state.read_released().covers(&range) {
-            self.release_range(&first, range, self.get_range_count_limit(parse_start_time_ms(&first)?))?;
+            self.release_range(
+                &first,
+                range,
+                self.get_range_count_limit(parse_start_time_ms(&first)?),
+                sync_mode,
+            )?;
         }
-        Ok(self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {})))
+        Ok(Reply {
+            sync_mode,
+            ..self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {}))
+        })
     }
 
-    fn release_range(&self, first: &BranchId, range: KeyRange, limit: usize) -> Result<(), RequestError> {
+    fn release_range(
+        &self,
+        first: &BranchId,
+        range: KeyRange,
+        limit: usize,
+        sync_mode: SyncMode,
+    ) -> Result<(), RequestError> {
         self.space.check_last_segment(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
@@ -251,7 +278,7 @@ impl Node {
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
-        self.append_record(&mut shards[0], &record, None);
+        self.append_with_mode(&mut shards[0], &record, None, sync_mode);
         for shard in &mut shards {
             let branches: Vec<_> =
                 take_in_range(shard.active.range(bounds), &range).map(|(_, branch)| branch.clone()).collect();

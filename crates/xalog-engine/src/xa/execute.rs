@@ -403,6 +403,7 @@ impl Node {
             values: workspace.list_values(),
             large_payload,
             increments: workspace.list_increments().collect(),
+            ..Update::default()
         };
         let sequence = self.log_update(shard, update);
         // The commit has released their reservations.

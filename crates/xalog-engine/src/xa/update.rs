@@ -1,7 +1,7 @@
 //! Appends and applies an update record: a decision, writes, or both.
 
 use smallvec::SmallVec;
-use xalog_log::{Appended, LargePayload, RecordBuffer};
+use xalog_log::{Appended, LargePayload, RecordBuffer, SyncMode};
 
 use crate::{
     format::records::{
@@ -25,6 +25,7 @@ pub struct Update<'a> {
     pub large_payload: Option<Box<LargePayload>>,
     /// Those that the decision commits, in key order, which is the order of the counters' mutexes.
     pub increments: SmallVec<[HeldIncrement<'a>; 2]>,
+    pub sync_mode: SyncMode,
 }
 
 impl Node {
@@ -34,14 +35,24 @@ impl Node {
         record: &RecordBuffer,
         payload: Option<Box<LargePayload>>,
     ) -> Appended {
-        let appended = self.log.append_with_payload(record, payload);
+        self.append_with_mode(shard, record, payload, SyncMode::Immediate)
+    }
+
+    pub fn append_with_mode(
+        &self,
+        shard: &mut BranchShard,
+        record: &RecordBuffer,
+        payload: Option<Box<LargePayload>>,
+        sync_mode: SyncMode,
+    ) -> Appended {
+        let appended = self.log.append_with_payload(record, payload, sync_mode);
         shard.usage_changes.add_record(appended.location.segment, appended.sequence);
         appended
     }
 
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
-        let Update { decision, mut writes, values, large_payload, increments } = update;
+        let Update { decision, mut writes, values, large_payload, increments, sync_mode } = update;
         // Holders of one counter commit under different shards. Each counter stays locked until its new
         // value is in the index, so that the log, the index and the counter have the commits in one order.
         let mut counters = SmallVec::<[_; 2]>::new();
@@ -64,7 +75,8 @@ impl Node {
         let content = LogRecord::Update { decision, writes };
         let record = encode_record(&content, &values, large_payload.as_deref());
         let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
-        let Appended { sequence, location, .. } = self.append_record(shard, &record, large_payload);
+        let Appended { sequence, location, .. } =
+            self.append_with_mode(shard, &record, large_payload, sync_mode);
         let payload = location.advance_by(record.get_payload_offset());
         self.state.apply_writes(shard, &writes, payload, sequence);
         self.state.cache_values(&writes, payload, &values);

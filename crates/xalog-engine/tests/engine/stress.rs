@@ -73,8 +73,7 @@ async fn execute(
 
 /// Sends a decision and its duplicate, and then the opposite decision.
 async fn decide_branch(engine: &Engine, name: &str, commits: bool) {
-    let commit =
-        Request::Commit(CommitRequest { xid: to_xid(name), heuristic_reason: None, unless_fenced: false });
+    let commit = Request::Commit(CommitRequest { xid: to_xid(name), ..Default::default() });
     let rollback = Request::Rollback(RollbackRequest {
         xid: to_xid(name),
         heuristic_reason: None,

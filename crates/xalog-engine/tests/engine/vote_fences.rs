@@ -88,7 +88,7 @@ async fn forgotten_heuristic_decision_stays_heuristic_for_a_resolver() {
     let commit = xalog_proto::CommitRequest {
         xid: to_xid("a"),
         heuristic_reason: Some("reason".into()),
-        unless_fenced: false,
+        ..Default::default()
     };
     node.engine.handle_durably(xalog_proto::Request::Commit(commit), &"test".into()).await.unwrap();
     node.roll_back("b", Some("reason")).await.unwrap();

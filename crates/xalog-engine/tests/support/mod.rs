@@ -224,7 +224,7 @@ impl TestNode {
     }
 
     pub async fn send_commit(&self, xid: Option<Xid>) -> Result<CommitResponse, Error> {
-        call!(self, Commit, CommitRequest { xid, heuristic_reason: None, unless_fenced: false })
+        call!(self, Commit, CommitRequest { xid, ..Default::default() })
     }
 
     pub async fn commit(&self, name: &str) -> Result<CommitResponse, Error> {

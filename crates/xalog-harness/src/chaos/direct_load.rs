@@ -229,7 +229,7 @@ impl DirectClient {
     ) -> Result<()> {
         let xid = Some(branch.get_xid().clone());
         let request = match should_commit {
-            true => Request::Commit(CommitRequest { xid, heuristic_reason, unless_fenced: false }),
+            true => Request::Commit(CommitRequest { xid, heuristic_reason, ..Default::default() }),
             false => Request::Rollback(RollbackRequest { xid, heuristic_reason, ..Default::default() }),
         };
         send_until_answered(|| self.client.send_request(request.clone())).await.map(drop)

@@ -282,11 +282,9 @@ fn create_contradiction(request: &Request) -> Option<Request> {
             heuristic_reason: None,
             ..Default::default()
         })),
-        Request::Rollback(rollback) => Some(Request::Commit(CommitRequest {
-            xid: rollback.xid.clone(),
-            heuristic_reason: None,
-            unless_fenced: false,
-        })),
+        Request::Rollback(rollback) => {
+            Some(Request::Commit(CommitRequest { xid: rollback.xid.clone(), ..Default::default() }))
+        }
         _ => None,
     }
 }

@@ -187,7 +187,7 @@ async fn run_unary_load(
                     ..Default::default()
                 };
                 let results = stub.execute(request).await?.into_inner().results;
-                stub.commit(CommitRequest { xid, heuristic_reason: None, unless_fenced: false }).await?;
+                stub.commit(CommitRequest { xid, ..Default::default() }).await?;
                 results
             };
             call.plan.verify_one_shot_results(&call.workload, &results)

@@ -244,11 +244,7 @@ impl InDoubtSet {
 /// `OUTCOME_RELEASED`.
 async fn send_decision(client: &Client, xid: &Xid, should_commit: bool, is_committed: bool) -> Result<()> {
     let request = match should_commit {
-        true => Request::Commit(CommitRequest {
-            xid: Some(xid.clone()),
-            heuristic_reason: None,
-            unless_fenced: false,
-        }),
+        true => Request::Commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }),
         false => Request::Rollback(RollbackRequest {
             xid: Some(xid.clone()),
             heuristic_reason: None,

@@ -270,7 +270,11 @@ async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapsh
     let mut payload = Box::new(LargePayload::new(100, SEGMENT_SIZE as usize));
     payload.append_bytes(&[7; SEGMENT_SIZE as usize]);
     source.stage_payload(&mut payload).unwrap();
-    source.append_with_payload(&RecordBuffer::encode_for_payload(&"large", &payload), Some(payload));
+    source.append_with_payload(
+        &RecordBuffer::encode_for_payload(&"large", &payload),
+        Some(payload),
+        xalog_log::SyncMode::Immediate,
+    );
     sleep(SETTLING_TIME).await;
     let expected_properties = source.get_manifest().properties.clone();
     assert!(expected_properties.keys().any(|name| name.starts_with("seed-of-")));

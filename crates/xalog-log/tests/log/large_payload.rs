@@ -37,7 +37,7 @@ async fn append_records(
     log.append(&RecordBuffer::encode(&"before", 0));
     let mut record = RecordBuffer::encode_for_payload(&"large", &payload);
     record.extend_payload(b"end");
-    log.append_with_payload(&record, Some(payload));
+    log.append_with_payload(&record, Some(payload), xalog_log::SyncMode::Immediate);
     let result: Result<(), LogError> =
         log.wait_until_durable(log.append(&RecordBuffer::encode(&"after", 0)).sequence).await;
     disk.lose_power();

@@ -1,5 +1,6 @@
 //! The log's tests, in one binary.
 
+mod deferred_sync;
 mod disk_faults;
 mod follower;
 mod head_allocation;

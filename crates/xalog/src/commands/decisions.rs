@@ -61,7 +61,7 @@ pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
     let request = CommitRequest {
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),
-        unless_fenced: false,
+        ..Default::default()
     };
     let client = arguments.connection.create_client()?;
     let response = client.resend_after_failover(|| client.commit(request.clone())).await?;

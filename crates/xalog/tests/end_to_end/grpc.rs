@@ -32,7 +32,7 @@ async fn every_unary_call_works() {
     assert_eq!(vote.unwrap().get_ref().state(), BranchState::Prepared);
     assert_eq!(stub.recover(RecoverRequest::default()).await.unwrap().get_ref().branches[0].xid, xid);
     let request =
-        CommitRequest { xid: xid.clone(), heuristic_reason: Some("test".into()), unless_fenced: false };
+        CommitRequest { xid: xid.clone(), heuristic_reason: Some("test".into()), ..Default::default() };
     assert!(stub.commit(request).await.unwrap().get_ref().heuristic);
     stub.forget(ForgetRequest { xid: xid.clone() }).await.unwrap();
     let branch = stub.get_branch(GetBranchRequest { xid: xid.clone() }).await.unwrap().into_inner();

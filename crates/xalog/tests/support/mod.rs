@@ -171,7 +171,7 @@ pub fn create_execute(name: &str, operations: Vec<Operation>, completion: Comple
 }
 
 pub fn create_commit(name: &str) -> CommitRequest {
-    CommitRequest { xid: Some(create_xid(name)), heuristic_reason: None, unless_fenced: false }
+    CommitRequest { xid: Some(create_xid(name)), ..Default::default() }
 }
 
 pub fn create_get(key: &str, lock_timeout: Duration) -> ReadRequest {

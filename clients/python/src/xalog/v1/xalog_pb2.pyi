@@ -262,14 +262,16 @@ class PrepareResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "unless_fenced")
+    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     UNLESS_FENCED_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     unless_fenced: bool
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ...) -> None: ...
+    defers_sync: bool
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("state", "heuristic")
@@ -378,18 +380,20 @@ class ReadResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
 
 class ReleaseOutcomesRequest(_message.Message):
-    __slots__ = ("format_id", "start_id", "end_id", "gap_start_id", "gap_session")
+    __slots__ = ("format_id", "start_id", "end_id", "gap_start_id", "gap_session", "defers_sync")
     FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
     START_ID_FIELD_NUMBER: _ClassVar[int]
     END_ID_FIELD_NUMBER: _ClassVar[int]
     GAP_START_ID_FIELD_NUMBER: _ClassVar[int]
     GAP_SESSION_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
     format_id: int
     start_id: bytes
     end_id: bytes
     gap_start_id: bytes
     gap_session: Session
-    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ..., gap_start_id: _Optional[bytes] = ..., gap_session: _Optional[_Union[Session, _Mapping]] = ...) -> None: ...
+    defers_sync: bool
+    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ..., gap_start_id: _Optional[bytes] = ..., gap_session: _Optional[_Union[Session, _Mapping]] = ..., defers_sync: _Optional[bool] = ...) -> None: ...
 
 class ReleaseOutcomesResponse(_message.Message):
     __slots__ = ()

@@ -53,7 +53,7 @@ fn heuristic_decision_must_be_listed_until_it_is_forgotten() {
         let request = CommitRequest {
             xid: create_xid("x"),
             heuristic_reason: Some("reason".into()),
-            unless_fenced: false,
+            ..Default::default()
         };
         let response = CommitResponse { state: Committed.into(), heuristic: true };
         script.call(Request::Commit(request), Response::Commit(response));

@@ -51,7 +51,7 @@ pub fn create_execute_response(results: Vec<OperationResult>, state: BranchState
 }
 
 pub fn create_commit(name: &str) -> Request {
-    Request::Commit(CommitRequest { xid: create_xid(name), heuristic_reason: None, unless_fenced: false })
+    Request::Commit(CommitRequest { xid: create_xid(name), ..Default::default() })
 }
 
 pub fn create_rollback(name: &str) -> Request {

@@ -155,7 +155,10 @@ record MarkedTransaction(XalogXid xid, List<Voter> voters) {
     /** Requires that the participants' states have decided the transaction, because it ignores fences. */
     static MultiplexRequest buildDecision(XalogXid xid, boolean isCommit) {
         if (isCommit) {
-            return NodeApi.buildCommit(xid).build();
+            // The votes have committed the transaction, so no caller waits for the acknowledgement.
+            MultiplexRequest.Builder request = NodeApi.buildCommit(xid);
+            request.getCommitBuilder().setDefersSync(true);
+            return request.build();
         }
         MultiplexRequest.Builder request = NodeApi.buildRollback(xid);
         request.getRollbackBuilder().setIsVerified(true);

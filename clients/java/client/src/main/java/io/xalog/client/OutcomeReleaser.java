@@ -63,6 +63,7 @@ final class OutcomeReleaser {
                     .setFormatId(TransactionIds.FORMAT_ID)
                     .setStartId(series.encodeGlobalId(start))
                     .setEndId(series.encodeGlobalId(end))
+                    .setDefersSync(true)
                     .build();
             Call call = node.startCall(MultiplexRequest.newBuilder().setReleaseOutcomes(request));
             return call.getResponseAsync().thenCompose(response -> {

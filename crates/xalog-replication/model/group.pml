@@ -47,6 +47,10 @@
 #ifndef MAX_EMPTY_DISK_COUNT
 #define MAX_EMPTY_DISK_COUNT 0
 #endif
+/* 1: any follower may discard its copy, until its next file transfer. */
+#ifndef HAS_DISCARDS
+#define HAS_DISCARDS 0
+#endif
 /* 0: a sole voter restarts without --peer. Its answers may then be wrong, so only the last assertion applies. */
 #ifndef HAS_PEER_FLAG
 #define HAS_PEER_FLAG 1
@@ -57,7 +61,7 @@
 
 /* -DWITHOUT=RULE removes one rule, and must make the check fail. */
 mtype = {
-  NO_RULE, VOLATILE_ADMISSION, NEW_DIRECTORY_ID, FENCING, ATOMIC_INSTALLATION,
+  NO_RULE, VOLATILE_ADMISSION, NEW_DIRECTORY_ID, FENCING, ATOMIC_INSTALLATION, DISCARD_VOTE,
   WRITE_QUORUM, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
@@ -85,6 +89,8 @@ typedef Member {
   /* In memory. */
   unsigned role : 2;
   bit is_admitted;
+  /* The process remembers `log`, which nobody can read. A restart then is a loss, which roll_back_log covers. */
+  bit is_discarded;
   /* The fault model: this disk is old or damaged, and no other may be until this member is admitted. */
   bit has_lost_data;
   /* A bit that identifies this member's current campaign or readmission. */
@@ -245,7 +251,15 @@ inline sync_log() {
   :: SELF.log > 0 && CONTAINS(OFFERED_LOG, SELF.log) -> SET_BITS(SELF.log, bit_mask & -bit_mask)
   :: else -> SELF.log = (OMITS(ATOMIC_INSTALLATION) -> 1 : OFFERED_LOG & 2 * FIRST_BATCH_OF(EPOCH_OF(SELF.version)) - 1)
   fi;
+  SELF.is_discarded = 0;
   printf("%c syncs log %d\n", name[self], SELF.log)
+}
+
+#define MAY_DISCARD_COPY (HAS_DISCARDS && SELF.role == FOLLOWER && SELF.is_admitted && FOLLOWS(self, EPOCH_OF(SELF.version)))
+
+inline discard_copy() {
+  printf("%c discards its copy\n", name[self]);
+  SELF.is_discarded = 1
 }
 
 /* ---- Membership changes ---- */
@@ -299,7 +313,7 @@ inline end_change() {
   inherited_version[EPOCH_OF(version)] : version)
 #define HAS_LATER_VERSION(m) (RANK(member[m].version) > RANK(SELF.version))
 #define HAS_CONSENT_OF_PEERS (COUNT_MEMBERS(HAS_LATER_VERSION) == 0 || !HAS_PEER_FLAG || OMITS(SOLE_VOTER_PEERS))
-#define MAY_START_CAMPAIGN (!HAS_BIT(used_counters, chosen_epoch) && \
+#define MAY_START_CAMPAIGN (!HAS_BIT(used_counters, chosen_epoch) && !SELF.is_discarded && \
   (SIZE(NEW_SET) > 1 || HAS_CONSENT_OF_PEERS || OMITS(SOLE_VOTER_JOINT_PEERS) && IS_JOINT))
 
 inline count_vote(m) {
@@ -314,7 +328,7 @@ inline start_campaign() {
 }
 
 #define MAY_GRANT_VOTE (peer != self && IS_VOTER(peer) && PEER.promise < SELF.promise + OMITS(SINGLE_VOTE) && \
-  (!HAS_LATER_VERSION(peer) || OMITS(VERSION_CHECK)))
+  (!HAS_LATER_VERSION(peer) || OMITS(VERSION_CHECK)) && (!PEER.is_discarded || PEER.log <= SELF.log || OMITS(DISCARD_VOTE)))
 
 inline grant_vote() {
   printf("%c votes for %c\n", name[peer], name[self]);
@@ -329,7 +343,8 @@ inline become_leader() {
   printf("%c leads epoch %d", name[self], SELF.promise);
   assert(SENT_LOG == 0);
   FOR_EACH_MEMBER(i) {
-    SELF.log = (HAS_VOTED(i) && member[i].log > SELF.log && !OMITS(LOG_ADOPTION) -> member[i].log : SELF.log)
+    SELF.log = (HAS_VOTED(i) && member[i].log > SELF.log && !member[i].is_discarded && !OMITS(LOG_ADOPTION) ->
+      member[i].log : SELF.log)
   }
   SENT_LOG = SELF.log | (OMITS(FIRST_BATCH) -> 0 : FIRST_BATCH_OF(SELF.promise));
   admit_member(self);
@@ -503,6 +518,7 @@ active proctype run_group() {
           select(chosen_version : SELF.version + 1 .. MAX_VERSION);
           TRY_STEP(MAY_STORE_MEMBERSHIP, store_membership())
        :: STEP(MAY_SYNC_LOG, sync_log())
+       :: STEP(MAY_DISCARD_COPY, discard_copy())
        :: SELF.promise < MAX_EPOCH && HAS_BIT(SELF.voter_sets, NEW_SET) ->
           select(chosen_epoch : SELF.promise + 1 .. MAX_EPOCH);
           TRY_STEP(MAY_START_CAMPAIGN, start_campaign())

@@ -78,6 +78,9 @@ pub struct LogReport {
     pub tip: Option<Tip>,
     /// Of a damaged log: the last record that its headers show as acknowledged.
     pub lost_record: Option<RecordId>,
+    /// `DISCARD_VOTE`: the tip of the copy that this process has discarded to make room for a file transfer. A machine keeps
+    /// it only if it was admitted then, and is admitted again once the transfer is installed, which reaches this tip.
+    pub discarded_tip: Option<Tip>,
     pub damage: DamageReport,
     /// A new epoch must exceed it.
     pub epoch_floor: u64,
@@ -278,7 +281,7 @@ impl Machine {
                 }
             }
             Event::FollowerOpened { stored, log, has_synced_tip } => {
-                self.is_admitted &= has_synced_tip;
+                self.keep_admission_if(has_synced_tip);
                 self.open_directory(Phase::Follower, stored, log);
             }
             Event::EngineOpenedAlone { stored, log } => {
@@ -302,7 +305,7 @@ impl Machine {
                 self.abandon_election();
             }
             Event::AdoptionEnded { epoch, log } => self.finish_adoption(epoch, log),
-            Event::RecordsLost => self.is_admitted &= self.is_leader(),
+            Event::RecordsLost => self.keep_admission_if(self.is_leader()),
             Event::StepDown { reason, successor_id } => self.step_down(reason, successor_id),
             Event::Command(command) => {
                 let error = self.run_command(command).err();
@@ -333,13 +336,20 @@ impl Machine {
         if stored.promised_epoch != self.stored.promised_epoch {
             self.timers.leaderless_tick_count = 0;
         }
-        self.is_admitted &= stored.membership.contains_id(stored.id);
+        self.keep_admission_if(stored.membership.contains_id(stored.id));
         (self.stored, self.pending_state) = (stored, None);
     }
 
+    fn keep_admission_if(&mut self, condition: bool) {
+        self.is_admitted &= condition;
+        self.log.discarded_tip.take_if(|_| !condition);
+    }
+
     fn set_log(&mut self, log: LogReport) {
+        let was_admitted = self.is_admitted || self.log.discarded_tip.is_some();
         (self.log, self.log_serial_number, self.timers.unobserved_tick_count) = (log, self.serial_number, 0);
-        self.is_admitted &= log.tip.is_some();
+        self.is_admitted = log.tip.is_some();
+        self.keep_admission_if(was_admitted);
         self.lag.observe_tip(log.tip, self.is_admitted);
     }
 
@@ -383,6 +393,7 @@ impl Machine {
             is_admitted: self.is_admitted,
             tip: self.log.tip,
             lost_record: self.log.lost_record,
+            discarded_tip: self.log.discarded_tip,
             damage: self.get_own_damage(),
             timeline_id: self.log.timeline_id,
             grants_pre_vote: self.grants_pre_vote(),

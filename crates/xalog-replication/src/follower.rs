@@ -33,6 +33,7 @@ impl LogReport {
                 .map_or(0, Manifest::get_incarnation_floor)
                 .max(tip.map_or(0, |tip| tip.incarnation)),
             lost_record: None,
+            discarded_tip: None,
             damage: DamageReport::default(),
             active_format: manifest.map_or(0, Manifest::get_active_format),
             timeline_id: manifest.map(|manifest| manifest.timelines.get_current_id()),
@@ -121,7 +122,9 @@ impl Follower {
 
     /// Blocks while an append or an installation runs.
     pub fn describe_log(&self) -> LogReport {
-        let log = LogReport::new(self.replica.get_tip(), self.replica.get_manifest().as_deref());
+        let (tip, discarded_tip) = self.replica.get_tip_or_discarded_tip();
+        let mut log = LogReport::new(tip, self.replica.get_manifest().as_deref());
+        log.discarded_tip = discarded_tip.map(Into::into);
         let requests = self.replica.repair_requests.lock();
         let damage = DamageReport {
             segment_count: requests.get_segment_count(),

@@ -81,7 +81,10 @@ impl Machine {
     fn has_election_quorum(&self, is_voting: impl Fn(&Heartbeat) -> bool) -> bool {
         self.stored.membership.is_election_quorum(|id| match id == self.stored.id {
             true => Some(self.get_own_vote()),
-            false => self.find_responsive_peer(id).filter(|peer| is_voting(peer)).map(Heartbeat::get_vote),
+            false => self
+                .find_responsive_peer(id)
+                .filter(|peer| is_voting(peer))
+                .map(|peer| peer.get_vote(self.log.tip)),
         })
     }
 
@@ -204,7 +207,7 @@ impl Machine {
 
     fn collect_votes(&self, serial_number: u64) -> BTreeMap<u64, (u64, Vote)> {
         self.list_voters(serial_number)
-            .map(|(_, peer)| (peer.stored.id, (peer.process_id, peer.get_vote())))
+            .map(|(_, peer)| (peer.stored.id, (peer.process_id, peer.get_vote(self.log.tip))))
             .collect()
     }
 

@@ -1,6 +1,6 @@
 //! When a leader steps down, or transfers its leadership. No promise depends on it.
 
-use super::{Action, EngineReport, Heartbeat, Machine, MemberKind, Phase};
+use super::{Action, EngineReport, Machine, MemberKind, Phase};
 use crate::tuning::{
     CHECKPOINT_TIMEOUT_TICKS, FULL_LEADER_TICKS, LEAVING_LEADER_TICKS, OUTRANKED_LEADER_TICKS,
     PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
@@ -107,7 +107,8 @@ impl Machine {
                     .find_by_id(id)
                     .is_some_and(|member| !self.peers.is_silent_for(member, QUORUM_TIMEOUT_TICKS))
         };
-        let find_vote = |id| self.list_followers().find(|peer| peer.stored.id == id).map(Heartbeat::get_vote);
+        let find_vote =
+            |id| self.list_followers().find(|peer| peer.stored.id == id).map(|peer| peer.get_vote(None));
         if self.is_replaceable() && !membership.is_write_quorum(answers) {
             self.step_down("too few voters answer", None);
         } else if membership.is_election_quorum(find_vote) {

@@ -156,12 +156,17 @@ pub struct Heartbeat {
     /// See [`super::LogReport::lost_record`].
     #[prost(message, optional, tag = 19)]
     pub lost_record: Option<RecordId>,
+    /// See [`super::LogReport::discarded_tip`].
+    #[prost(message, optional, tag = 40)]
+    pub discarded_tip: Option<Tip>,
     #[prost(message, required, tag = 30)]
     pub damage: DamageReport,
 }
 
 impl Heartbeat {
-    pub(super) fn get_vote(&self) -> Vote {
-        Vote { is_admitted: self.is_admitted, has_log: self.tip.is_some() }
+    /// `DISCARD_VOTE`: nobody can adopt a discarded log, so it counts only for a candidate whose own is as late.
+    pub(super) fn get_vote(&self, candidate_tip: Option<Tip>) -> Vote {
+        let is_covered = self.discarded_tip.is_some() && self.discarded_tip <= candidate_tip;
+        Vote { is_admitted: self.is_admitted || is_covered, has_log: self.tip.is_some() || is_covered }
     }
 }

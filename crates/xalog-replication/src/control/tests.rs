@@ -406,3 +406,20 @@ fn a_member_serves_although_every_recovery_exceeds_the_timeout() {
         cluster.wait_for_commit(3 * recovery_tick_count);
     }
 }
+
+#[test]
+fn a_discarded_copy_elects_only_a_candidate_that_has_its_records() {
+    for is_candidate_behind in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.cut_links.push((0, if is_candidate_behind { 2 } else { 1 }));
+        cluster.run_ticks(5);
+        (cluster.nodes[0].process, cluster.nodes[1].has_discarded_copy) = (None, true);
+        if is_candidate_behind {
+            assert_no_commit(&mut cluster);
+            assert_eq!(cluster.find_leader(), None);
+            cluster.cut_links.clear();
+            cluster.restart_node(0);
+        }
+        cluster.wait_for_commit(FAILOVER_TICKS);
+    }
+}

@@ -6,9 +6,9 @@
 use std::{collections::BTreeSet, path::Path};
 
 use xalog_engine::{RESERVED_INODE_COUNT, mirroring::MirrorReserve, ownership::is_table_file_name};
-use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
+use xalog_log::{IoAction, IoContext, LogError, LogTip, SegmentId, batch::BLOCK_SIZE};
 
-use super::{Content, Replica};
+use super::{Content, Damage, Replica};
 use crate::{
     error::{ReplicationError, Result, fail},
     snapshot::FileEntry,
@@ -230,6 +230,20 @@ impl Replica {
             *self.discard_offer.lock() = Some(DiscardOffer { token, kept_names });
         }
         Err(ReplicationError::DiscardNeeded { message, token })
+    }
+
+    /// Returns the tip, and the one before a discard by this process. They are read together, because a report with
+    /// neither ends the admission.
+    pub fn get_tip_or_discarded_tip(&self) -> (Option<LogTip>, Option<LogTip>) {
+        match &*self.content.lock() {
+            Content::Intact(log) => (log.get_tip(), None),
+            Content::Damaged(Damage { error: LogError::Corrupted { path, .. }, reached_tip, .. })
+                if *path == self.staging.get_incomplete_path() =>
+            {
+                (None, *reached_tip)
+            }
+            _ => (None, None),
+        }
     }
 
     /// Deletes the files that the offer's snapshot lacks. Until a snapshot is installed, the copy is

@@ -64,6 +64,8 @@ pub struct Node {
     pub log_phase: Option<LogPhase>,
     pub is_checkpoint_overdue: bool,
     pub lacks_space: bool,
+    /// Until a later leader's log arrives.
+    pub has_discarded_copy: bool,
 }
 
 enum Task {
@@ -249,7 +251,12 @@ impl Cluster {
         }
     }
 
-    pub fn step_machine(&mut self, index: usize, event: Event) -> Result<(), CommandError> {
+    pub fn step_machine(&mut self, index: usize, mut event: Event) -> Result<(), CommandError> {
+        if let Event::LogObserved { log, .. } | Event::StateStored { log: Some(log), .. } = &mut event
+            && self.nodes[index].has_discarded_copy
+        {
+            log.discarded_tip = log.tip.take();
+        }
         let process_id = self.nodes[index].config.process_id;
         let process = self.nodes[index].process.as_mut().expect("the node runs");
         let (actions, mut result) = (process.machine.step(event), Ok(()));
@@ -365,7 +372,9 @@ impl Cluster {
                     && disk.stored.promised_epoch == tip.epoch
                     && Some(tip) >= get_tip(&disk.log)
                 {
+                    let has_same_epoch = disk.log.last() == log.last();
                     (disk.log, disk.log_format) = (log, disk.log_format.max(format));
+                    self.nodes[index].has_discarded_copy &= has_same_epoch;
                     self.send_message(
                         index,
                         leader.0,

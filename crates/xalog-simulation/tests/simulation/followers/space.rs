@@ -12,7 +12,7 @@ use xalog_proto::{
     BranchState, CommitRequest, Completion, ErrorCode, Operation, Request, Response, RollbackCondition,
     RollbackRequest, Xid,
 };
-use xalog_replication::control::MemberPhase;
+use xalog_replication::control::{MemberPhase, MemberRole};
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use super::fixture::{
@@ -875,5 +875,49 @@ fn a_delayed_release_of_inodes_does_not_consume_the_reserve() {
         let environment = use_reserve(&setup.create_environment(disk), data_directory);
         environment.file_system.create_file(&data_directory.join("log/new")).unwrap();
         assert_eq!(list_reserved_files().len() as u64, RESERVED_INODE_COUNT - 1);
+    });
+}
+
+/// Returns while the first follower, which has never restarted, receives the files that replace its discarded copy.
+async fn start_with_discarding_follower() -> Setup {
+    let mut setup = Setup::start(2, CAPACITY).await;
+    setup.write_rows(0..count_rows(55), Some(1)).await;
+    sleep(Duration::from_secs(5)).await;
+    setup.network.lock().file_delay = Duration::from_secs(20);
+    setup.network.lock().undelayed_index = Some(1);
+    setup.overwrite_rows(count_rows(55)).await;
+    setup.wait_until("the discard", || !setup.get_follower_report(0).is_admitted).await;
+    assert!(setup.open_follower_copy().is_err());
+    setup
+}
+
+#[test]
+fn the_leader_may_fail_while_a_follower_replaces_its_copy() {
+    build_runtime().block_on(async {
+        let setup = start_with_discarding_follower().await;
+        setup.crash_leader();
+        setup.network.lock().file_delay = Duration::ZERO;
+        let has_write_quorum = || {
+            setup.get_follower_report(1).role == MemberRole::Leader
+                && setup.get_follower_report(0).has_caught_up
+        };
+        for _ in 0..100 {
+            if has_write_quorum() {
+                return setup.audit_follower().await;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        panic!("the two followers are no write quorum after 5 s");
+    });
+}
+
+#[test]
+fn a_follower_that_restarts_while_it_replaces_its_copy_elects_nobody() {
+    build_runtime().block_on(async {
+        let setup = start_with_discarding_follower().await;
+        setup.crash_leader();
+        setup.start_follower(0);
+        sleep(Duration::from_secs(10)).await;
+        assert_ne!(setup.get_follower_report(1).role, MemberRole::Leader);
     });
 }

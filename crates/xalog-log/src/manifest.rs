@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    directory::LogDirectory, error::LogError, format::get_max_format, metadata_file, segment::SegmentId,
-    timeline::Timelines,
+    directory::LogDirectory, error::LogError, format::get_max_format, metadata_file,
+    segment_lengths::SegmentLengths, timeline::Timelines,
 };
 
 /// The format version with which the log was created. Versions 1 and 2 did not record it; see
@@ -56,7 +56,7 @@ pub struct Incarnation {
 pub struct Manifest {
     pub store_id: StoreId,
     /// Every segment, with the length that its file had when it was listed.
-    pub segments: BTreeMap<SegmentId, u32>,
+    pub segments: SegmentLengths,
     pub next_head_number: u64,
     pub next_sealed_number: u64,
     /// Every record up to this one was synced before this manifest was written.
@@ -119,7 +119,7 @@ impl Manifest {
     }
 
     pub fn sum_segment_lengths(&self) -> u64 {
-        self.segments.values().map(|length| u64::from(*length)).sum()
+        self.segments.get_total_bytes()
     }
 
     /// Incarnations below this ID may belong to a history whose loss the operator accepted.

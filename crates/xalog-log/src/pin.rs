@@ -259,7 +259,7 @@ impl LogDirectory {
         let mut pins = self.pins.lock();
         pins.files.extend(files);
         if !pins.states.is_empty() {
-            let log_bytes = self.get_manifest().segments.values().map(|length| u64::from(*length)).sum();
+            let log_bytes = self.get_manifest().sum_segment_lengths();
             pins.enforce_limit(MIN_RETENTION_LIMIT.max(log_bytes));
         }
         pins.take_unpinned_files()

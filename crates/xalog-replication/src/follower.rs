@@ -249,7 +249,7 @@ impl Follower {
                 return Err(ReplicationError::HandshakeNeeded);
             }
             Request::Install { snapshot, .. } => check_discarded_tail(&self.replica, snapshot)?,
-            Request::ReserveSpace(reserve) => {
+            Request::ReserveSpace { reserve, .. } => {
                 self.refill_reserve(Some(reserve.length)).inspect_err(|error| self.record_failure(error))?
             }
             _ => {}

@@ -104,7 +104,11 @@ pub enum Request {
         process_id: Option<u64>,
     },
     /// The follower sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
-    ReserveSpace(MirrorReserve),
+    ReserveSpace {
+        reserve: MirrorReserve,
+        /// Of the last report, or 0.
+        segments_digest: u64,
+    },
     /// Follows [`ReplicationError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
     DiscardCopy {
         token: u64,
@@ -272,8 +276,8 @@ impl Link {
         expect_response!(reply, Response::Control(ControlResponse::Heartbeat(heartbeat)) => *heartbeat)
     }
 
-    pub async fn reserve_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
-        let reply = self.send(Request::ReserveSpace(reserve), Bytes::new());
+    pub async fn reserve_space(&self, reserve: MirrorReserve, segments_digest: u64) -> Result<SpaceReport> {
+        let reply = self.send(Request::ReserveSpace { reserve, segments_digest }, Bytes::new());
         expect_response!(reply, Response::Space(report) => report)
     }
 

@@ -294,8 +294,8 @@ impl Replica {
             Request::WriteFile { salt, file, offset } => {
                 self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
             }
-            Request::ReserveSpace(reserve) => {
-                return Ok((Response::Space(self.report_space(reserve)?), Bytes::new()));
+            Request::ReserveSpace { reserve, segments_digest } => {
+                return Ok((Response::Space(self.report_space(reserve, segments_digest)?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install { snapshot, .. } => {

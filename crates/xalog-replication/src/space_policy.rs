@@ -38,7 +38,9 @@ impl CleaningBudget {
 
     /// False while the follower has all output, however small the limit, so cleaning always continues.
     pub fn is_exceeded(&self, manifest: &Manifest) -> bool {
-        let later_segments = manifest.segments.range(self.first_unsent_segment..);
+        let next_output = SegmentId::from_sealed_number(manifest.next_sealed_number);
+        let later_segments = (manifest.segments.range(self.first_unsent_segment..))
+            .take_while(|(segment, _)| **segment < next_output);
         let unsent_segments = later_segments.filter(|(segment, _)| !segment.is_head());
         unsent_segments.map(|(_, length)| u64::from(*length)).sum::<u64>() > self.byte_limit
     }

@@ -1,10 +1,12 @@
 //! A follower's free space together with the files that it had then, from which the leader estimates that space
 //! as the store changes.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use itertools::{EitherOrBoth, Itertools};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xalog_engine::SpaceDemand;
-use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId};
+use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId, SegmentLengths};
 
 #[derive(Clone, Debug)]
 pub struct SpaceReport {
@@ -17,10 +19,52 @@ pub struct SpaceReport {
     /// What the leader has asked for.
     pub reserve_length: u64,
     pub table_bytes: u64,
-    /// The follower's own lengths, which differ from the leader's for head segments.
-    pub segments: BTreeMap<SegmentId, u32>,
+    /// Empty in a reply whose request named `segments_digest`.
+    pub segments: Arc<ReportedSegments>,
+    pub segments_digest: u64,
     /// The head segment of the next batch. It and later ones grow to the leader's lengths.
     pub open_head_number: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct ReportedSegments {
+    /// The follower's own lengths, which differ from the leader's for head segments.
+    pub lengths: SegmentLengths,
+    /// Estimates are far more frequent than changes of either list.
+    last_comparison: Mutex<Option<Comparison>>,
+}
+
+/// The segments that only one of two lists has.
+#[derive(Debug)]
+struct Comparison {
+    leader_lengths: SegmentLengths,
+    missing_segments: Vec<(SegmentId, u32)>,
+    extra_segments: Vec<(SegmentId, u32)>,
+}
+
+impl ReportedSegments {
+    pub fn new(lengths: SegmentLengths) -> Arc<Self> {
+        Arc::new(Self { lengths, last_comparison: Mutex::default() })
+    }
+
+    fn compare_with(&self, leader_lengths: &SegmentLengths) -> MappedMutexGuard<'_, Comparison> {
+        MutexGuard::map(self.last_comparison.lock(), |comparison| {
+            comparison.take_if(|comparison| !comparison.leader_lengths.is_same_version(leader_lengths));
+            comparison.get_or_insert_with(|| {
+                let (mut missing_segments, mut extra_segments) = (Vec::new(), Vec::new());
+                for pair in
+                    leader_lengths.iter().merge_join_by(&self.lengths, |left, right| left.0.cmp(right.0))
+                {
+                    match pair {
+                        EitherOrBoth::Left((segment, length)) => missing_segments.push((*segment, *length)),
+                        EitherOrBoth::Right((segment, length)) => extra_segments.push((*segment, *length)),
+                        EitherOrBoth::Both(..) => {}
+                    }
+                }
+                Comparison { leader_lengths: leader_lengths.clone(), missing_segments, extra_segments }
+            })
+        })
+    }
 }
 
 impl SpaceReport {
@@ -40,22 +84,24 @@ impl SpaceReport {
     ) -> ReplicaSpace {
         // A follower deletes its old tables first if the new ones do not fit beside them.
         let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
-        let (mut head_length, mut later_head_count, mut missing_count) = (0, 0, 0);
-        for (segment, &length) in &manifest.segments {
-            let own_length = self.segments.get(segment).copied();
-            missing_count += u64::from(own_length.is_none());
-            let is_later_head = segment.is_head() && segment.get_number() >= self.open_head_number;
-            if own_length.is_none() || is_later_head {
-                missing_bytes += u64::from(length.saturating_sub(own_length.unwrap_or(0)));
-            }
-            if is_later_head {
-                (head_length, later_head_count) = (u64::from(length), later_head_count + 1);
-            }
+        let Comparison { missing_segments, extra_segments, .. } =
+            &*self.segments.compare_with(&manifest.segments);
+        let missing_count = missing_segments.len() as u64;
+        missing_bytes += missing_segments.iter().map(|(_, length)| u64::from(*length)).sum::<u64>();
+        let (mut head_length, mut later_head_count) = (0, 0);
+        let next_head = SegmentId::from_head_number(manifest.next_head_number);
+        let later_heads = (manifest.segments.range(SegmentId::from_head_number(self.open_head_number)..))
+            .take_while(|(segment, _)| **segment < next_head)
+            .filter(|(segment, _)| segment.is_head());
+        for (segment, &length) in later_heads {
+            let own_length = self.segments.lengths.get(segment);
+            missing_bytes += u64::from(own_length.map_or(0, |own_length| length.saturating_sub(*own_length)));
+            (head_length, later_head_count) = (u64::from(length), later_head_count + 1);
         }
         let (mut removed_bytes, mut removed_count) = (0, 0);
-        for (segment, &length) in &self.segments {
+        for &(segment, length) in extra_segments {
             let is_spare = segment.is_head() && segment.get_number() >= manifest.next_head_number;
-            if !is_spare && !manifest.segments.contains_key(segment) {
+            if !is_spare {
                 removed_bytes += u64::from(length);
                 removed_count += 1;
                 later_head_count +=
@@ -66,10 +112,7 @@ impl SpaceReport {
         let unlisted_count =
             manifest.next_head_number.saturating_sub(self.open_head_number + later_head_count);
         // The follower does not know of the outputs that it lacks, so its own spare segments may take their room.
-        let lacks_output = manifest
-            .segments
-            .keys()
-            .any(|segment| !segment.is_head() && !self.segments.contains_key(segment));
+        let lacks_output = missing_segments.iter().any(|(segment, _)| !segment.is_head());
         let transient_count = unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT;
         ReplicaSpace {
             usable_bytes: self.available_bytes.saturating_sub(missing_bytes + transient_count * head_length),
@@ -81,5 +124,40 @@ impl SpaceReport {
                 .saturating_sub(missing_count),
             has_snapshot_failed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_log::StoreId;
+
+    use super::*;
+
+    #[test]
+    fn an_estimate_follows_each_change_of_the_manifest() {
+        let (head, output) = (SegmentId::from_head_number, SegmentId::from_sealed_number(0));
+        let mut manifest = Manifest { next_head_number: 2, ..Manifest::new(StoreId([0; 16])) };
+        manifest.segments.extend([(head(0), 100), (head(1), 100)]);
+        let report = SpaceReport {
+            available_bytes: 10_000,
+            index_available_bytes: 10_000,
+            available_inode_count: 50,
+            reserve_length: 0,
+            table_bytes: 0,
+            segments: ReportedSegments::new(manifest.segments.clone()),
+            segments_digest: 1,
+            open_head_number: 1,
+        };
+        let estimate_space = |manifest: &Manifest| {
+            let space = report.estimate_space(manifest, 0, false);
+            (space.eventual_bytes, space.eventual_inode_count)
+        };
+        assert_eq!(estimate_space(&manifest), (10_000, 50));
+        manifest.segments.insert(output, 30);
+        assert_eq!(estimate_space(&manifest), (9_970, 49));
+        manifest.segments.remove(&head(0));
+        assert_eq!(estimate_space(&manifest), (10_070, 50));
+        manifest.segments.insert(head(1), 105);
+        assert_eq!(estimate_space(&manifest), (10_065, 50));
     }
 }

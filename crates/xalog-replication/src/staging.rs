@@ -194,16 +194,16 @@ impl Staging {
     }
 
     pub fn measure_files(&self, is_selected: impl Fn(&str) -> bool) -> Result<u64> {
-        let mut byte_count = 0;
-        for directory in self.list_directories() {
-            let mut names =
-                self.get_file_system().list_directory(directory).with_path(IoAction::Read, directory)?;
-            names.sort_unstable();
-            // The open log may rename a file meanwhile.
-            let measure = |name: &String| self.files.get_length(&directory.join(name)).unwrap_or(0);
-            byte_count += names.iter().filter(|name| is_selected(name)).map(measure).sum::<u64>();
-        }
-        Ok(byte_count)
+        self.list_directories().iter().map(|directory| self.measure_directory(directory, &is_selected)).sum()
+    }
+
+    pub fn measure_directory(&self, directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<u64> {
+        let mut names =
+            self.get_file_system().list_directory(directory).with_path(IoAction::Read, directory)?;
+        names.sort_unstable();
+        // The open log may rename a file meanwhile.
+        let measure = |name: &String| self.files.get_length(&directory.join(name)).unwrap_or(0);
+        Ok(names.iter().filter(|name| is_selected(name)).map(measure).sum())
     }
 
     pub fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
@@ -340,7 +340,7 @@ impl Staging {
     /// For an installation that replaces the log, which must be closed.
     pub fn replace_manifest(&self, installation: &Installation) -> Result<()> {
         let mut manifest = installation.snapshot.manifest.clone();
-        manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
+        *manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
         let replace = |name, bytes: Vec<u8>| {
             metadata_file::replace(self.get_file_system(), &self.files.log_directory.join(name), &bytes)
         };

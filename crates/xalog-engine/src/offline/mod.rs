@@ -77,7 +77,7 @@ fn replace_missing_segments(
         return Ok(BTreeSet::new());
     };
     let present_segments = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
-    let missing_segments = &BTreeSet::from_iter(segments.into_keys()) - &present_segments;
+    let missing_segments = &BTreeSet::from_iter(segments.keys().copied()) - &present_segments;
     for path in missing_segments.iter().map(|segment| log_directory.join(segment.to_string())) {
         file_system.create_file(&path).with_path(IoAction::Create, &path)?;
     }
@@ -123,7 +123,13 @@ impl OfflineStore {
 
     /// Every segment with its length: the sealed ones, then the head segments in log order.
     pub fn list_segments(&self) -> Vec<(SegmentId, u32)> {
-        let mut segments: Vec<_> = self.directory.get_manifest().segments.clone().into_iter().collect();
+        let mut segments: Vec<_> = self
+            .directory
+            .get_manifest()
+            .segments
+            .iter()
+            .map(|(segment, length)| (*segment, *length))
+            .collect();
         segments.sort_by_key(|(segment, _)| (segment.is_head(), *segment));
         segments
     }

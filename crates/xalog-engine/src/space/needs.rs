@@ -50,7 +50,7 @@ impl SpaceNeeds {
             index_bytes,
             merge_bytes: index.estimate_merge_bytes(),
             compaction_step_bytes: index_bytes.min(options.index_table_size + options.index_table_size / 4),
-            largest_segment_bytes: manifest.segments.values().copied().max().map_or(0, u64::from),
+            largest_segment_bytes: manifest.segments.get_max_length().into(),
         }
     }
 

@@ -141,8 +141,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         lock_wait_count: load(&counters.lock_wait_count),
         escrow_wait_count: load(&counters.escrow_wait_count),
         lock_conflict_count: load(&counters.lock_conflict_count),
-        log_bytes: manifest.segments.values().map(|length| u64::from(*length)).sum::<u64>()
-            + node.log.get_recyclable_bytes(),
+        log_bytes: manifest.sum_segment_lengths() + node.log.get_recyclable_bytes(),
         live_bytes: space.live_bytes,
         retained_outcome_bytes: space.outcome_bytes,
         pinned_bytes: space.pinned_bytes,

@@ -107,6 +107,8 @@ struct CallMessage {
     token: u64,
     #[prost(uint64, tag = 48)]
     timeout_ns: u64,
+    #[prost(fixed64, tag = 60)]
+    segments_digest: u64,
 }
 
 pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
@@ -145,8 +147,14 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
             process_id,
             ..create_message(CallKind::Install)
         },
-        Request::ReserveSpace(MirrorReserve { length: reserve_length, spare_segment_floor }) => {
-            CallMessage { reserve_length, spare_segment_floor, ..create_message(CallKind::ReserveSpace) }
+        Request::ReserveSpace { reserve, segments_digest } => {
+            let MirrorReserve { length: reserve_length, spare_segment_floor } = reserve;
+            CallMessage {
+                reserve_length,
+                spare_segment_floor,
+                segments_digest,
+                ..create_message(CallKind::ReserveSpace)
+            }
         }
         Request::DiscardCopy { token } => CallMessage { token, ..create_message(CallKind::DiscardCopy) },
         Request::HoldCommits { timeout } => CallMessage {
@@ -185,7 +193,8 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
         }
         CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
         CallKind::ReserveSpace => {
-            Request::ReserveSpace(MirrorReserve { length: message.reserve_length, spare_segment_floor })
+            let reserve = MirrorReserve { length: message.reserve_length, spare_segment_floor };
+            Request::ReserveSpace { reserve, segments_digest: message.segments_digest }
         }
         CallKind::DiscardCopy => Request::DiscardCopy { token: message.token },
         CallKind::HoldCommits => Request::HoldCommits { timeout: Duration::from_nanos(message.timeout_ns) },

@@ -12,7 +12,7 @@ use super::{Content, Damage, Replica};
 use crate::{
     error::{ReplicationError, Result, fail},
     snapshot::FileEntry,
-    space_report::SpaceReport,
+    space_report::{ReportedSegments, SpaceReport},
     state::{ReplicaState, Role},
 };
 
@@ -70,7 +70,7 @@ impl Replica {
     }
 
     /// Later spare segments leave the floor of `reserve`.
-    pub(super) fn report_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
+    pub(super) fn report_space(&self, reserve: MirrorReserve, known_digest: u64) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
         // A file that waits to be recycled frees no inode. Above this count, the leader refuses nothing for inodes.
@@ -78,12 +78,19 @@ impl Replica {
             directory.delete_recyclable_files()?;
         }
         let index_directory = &self.files.index_directory;
+        let lengths = directory.get_manifest().segments.clone();
+        let segments_digest = lengths.get_digest();
         Ok(SpaceReport {
             reserve_length: reserve.length,
-            segments: directory.get_manifest().segments.clone(),
+            segments: if segments_digest == known_digest {
+                Default::default()
+            } else {
+                ReportedSegments::new(lengths)
+            },
+            segments_digest,
             open_head_number: tip.next_batch.segment.get_number(),
             // The next snapshot creates a lost `index/` again, and sends every table.
-            table_bytes: self.staging.measure_files(is_table_file_name).unwrap_or(0),
+            table_bytes: self.staging.measure_directory(index_directory, is_table_file_name).unwrap_or(0),
             available_inode_count: self
                 .count_available_inodes(&self.files.log_directory)?
                 .min(self.count_available_inodes(index_directory).unwrap_or(u64::MAX)),

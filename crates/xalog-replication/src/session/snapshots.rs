@@ -44,11 +44,16 @@ impl Session<'_> {
     /// Returns the follower's available bytes.
     async fn reserve_space(&self, link: &Link) -> Result<u64> {
         let progress = TransferProgress::default();
-        let report = tokio::select! {
+        let last_report = self.inspect(|follower| follower.space_report.clone());
+        let known_digest = last_report.as_ref().map_or(0, |report| report.segments_digest);
+        let mut report = tokio::select! {
             biased;
-            result = link.reserve_space(self.replicator.engine.get_mirror_reserve()) => result?,
+            result = link.reserve_space(self.replicator.engine.get_mirror_reserve(), known_digest) => result?,
             never = self.watch_progress(&progress) => match never {},
         };
+        if let Some(last_report) = last_report.filter(|_| report.segments_digest == known_digest) {
+            report.segments = last_report.segments.clone();
+        }
         let available_bytes = report.available_bytes;
         self.update(|follower| follower.space_report = Some(Arc::new(report)));
         Ok(available_bytes)

@@ -128,7 +128,7 @@ async fn seal_value(group: &TestGroup) -> Vec<PathBuf> {
     let list_sealed_segments = |process: &LocalNode| {
         let path = process.data_directory.join("log/manifest");
         let manifest: Manifest = metadata_file::read(&OsFileSystem, &path).unwrap().unwrap();
-        manifest.segments.into_keys().filter(|segment| !segment.is_head()).collect::<Vec<_>>()
+        manifest.segments.keys().copied().filter(|segment| !segment.is_head()).collect::<Vec<_>>()
     };
     let is_replicated =
         async || list_sealed_segments(&group.members[0]) == list_sealed_segments(&group.members[1]);

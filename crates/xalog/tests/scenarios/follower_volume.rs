@@ -106,7 +106,7 @@ impl Setup {
             let path = self.group.members[index].data_directory.join("log/manifest");
             let manifest: Option<Manifest> = metadata_file::read(&OsFileSystem, &path).unwrap();
             manifest.map(|manifest| {
-                Vec::from_iter(manifest.segments.into_keys().filter(|segment| !segment.is_head()))
+                Vec::from_iter(manifest.segments.keys().copied().filter(|segment| !segment.is_head()))
             })
         };
         wait_until("all followers count, and the first has the cleaner's output", async || {

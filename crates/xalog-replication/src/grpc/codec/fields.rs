@@ -1,13 +1,16 @@
 //! The messages that are fields of calls and replies.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use prost::Message;
 use xalog_log::{Identity, Location, LogTip, SegmentId, StoreId, metadata_file};
 
 use super::{DecodeError, require_field};
-use crate::protocol::{FileEntry, Snapshot, SpaceReport};
+use crate::{
+    protocol::{FileEntry, Snapshot, SpaceReport},
+    space_report::ReportedSegments,
+};
 
 #[derive(Message)]
 pub struct LocationMessage {
@@ -63,15 +66,15 @@ implement_conversions!(LogTip, TipMessage, incarnation, last_batch, next_batch, 
 #[derive(Message)]
 struct SegmentLengths(#[prost(btree_map = "uint64, uint32", tag = 1)] BTreeMap<u64, u32>);
 
-impl From<BTreeMap<SegmentId, u32>> for SegmentLengths {
-    fn from(lengths: BTreeMap<SegmentId, u32>) -> Self {
-        Self(lengths.into_iter().map(|(segment, length)| (segment.0, length)).collect())
+impl From<Arc<ReportedSegments>> for SegmentLengths {
+    fn from(segments: Arc<ReportedSegments>) -> Self {
+        Self(segments.lengths.iter().map(|(segment, length)| (segment.0, *length)).collect())
     }
 }
 
-impl From<SegmentLengths> for BTreeMap<SegmentId, u32> {
+impl From<SegmentLengths> for Arc<ReportedSegments> {
     fn from(lengths: SegmentLengths) -> Self {
-        lengths.0.into_iter().map(|(segment, length)| (SegmentId(segment), length)).collect()
+        ReportedSegments::new(lengths.0.into_iter().map(|(id, length)| (SegmentId(id), length)).collect())
     }
 }
 
@@ -91,6 +94,8 @@ pub struct SpaceMessage {
     segments: SegmentLengths,
     #[prost(uint64, tag = 7)]
     open_head_number: u64,
+    #[prost(fixed64, tag = 8)]
+    segments_digest: u64,
 }
 
 implement_conversions!(
@@ -102,6 +107,7 @@ implement_conversions!(
     reserve_length,
     table_bytes,
     segments,
+    segments_digest,
     open_head_number
 );
 

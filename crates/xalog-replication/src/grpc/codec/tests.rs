@@ -1,7 +1,10 @@
 use xalog_log::{Location, LogTip, Manifest, SegmentId, StoreId};
 
 use super::*;
-use crate::protocol::{FileEntry, Snapshot, SpaceReport};
+use crate::{
+    protocol::{FileEntry, Snapshot, SpaceReport},
+    space_report::ReportedSegments,
+};
 
 const TIP: LogTip = LogTip {
     incarnation: 1,
@@ -38,7 +41,10 @@ fn every_request_keeps_its_fields() {
         Request::WriteFile { salt: 12, file: create_file(), offset: 13 },
         Request::Install { snapshot: create_snapshot(None), process_id: None },
         Request::Install { snapshot: create_snapshot(Some("")), process_id: Some(0) },
-        Request::ReserveSpace(MirrorReserve { length: 12, spare_segment_floor: 13 }),
+        Request::ReserveSpace {
+            reserve: MirrorReserve { length: 12, spare_segment_floor: 13 },
+            segments_digest: 14,
+        },
         Request::DiscardCopy { token: 12 },
         Request::HoldCommits { timeout: Duration::new(12, 13) },
         Request::TakeCut,
@@ -58,7 +64,8 @@ fn every_response_and_error_keeps_its_fields() {
         available_inode_count: u64::MAX,
         reserve_length: 3,
         table_bytes: 4,
-        segments: [(SegmentId(0), 0), (SegmentId(5), 6)].into(),
+        segments: ReportedSegments::new([(SegmentId(0), 0), (SegmentId(5), 6)].into_iter().collect()),
+        segments_digest: 8,
         open_head_number: 7,
     };
     let responses = [

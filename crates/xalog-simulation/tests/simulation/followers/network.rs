@@ -84,7 +84,7 @@ impl Peer for Connection {
         let stalled_index = match call.request {
             Request::ReadBatch { .. } => state.stalled_batch_index,
             Request::WriteFile { .. } | Request::WaitForWrites => state.stalled_write_index,
-            Request::ReserveSpace(_) => state.stalled_report_index,
+            Request::ReserveSpace { .. } => state.stalled_report_index,
             _ => None,
         };
         if is_recipient(stalled_index) {

@@ -2,6 +2,7 @@
 //!
 //! It fills whole blocks, so a torn write cannot damage an earlier batch. It is written only after
 //! every earlier batch is synced, so a valid header proves that everything before it was durable.
+//! A follower writes several at once, and each of its headers excludes the earlier ones from that proof.
 
 pub(crate) mod copy;
 
@@ -22,6 +23,8 @@ pub const BATCH_HEADER_SIZE: usize = 40;
 const TAG_SIZE: usize = 8;
 const FLAG_ENDS_SEGMENT: u32 = 1;
 const SEED_SHIFT: u32 = 1;
+/// Offsets have 32 bits.
+const MAX_SEGMENT_BLOCK_COUNT: u64 = (1 << u32::BITS) / BLOCK_SIZE as u64;
 
 /// Starts and ends every batch of one segment. The bytes that a recycled file still holds have
 /// another segment's tag, so they never parse.
@@ -37,7 +40,22 @@ impl SegmentTag {
 
     /// Whether `block` is the first or the last block of a batch of this segment.
     pub fn is_in_block(self, block: &[u8]) -> bool {
-        read_u64(block, 0) == self.0 || read_u64(block, BLOCK_SIZE - TAG_SIZE) == self.0
+        self.read_unsynced_block_count(block).is_some() || read_u64(block, BLOCK_SIZE - TAG_SIZE) == self.0
+    }
+
+    /// Returns how many blocks before `header` were written together with it. A header's tag is XORed with that
+    /// count. `None` if `header` lacks this tag.
+    pub(crate) fn read_unsynced_block_count(self, header: &[u8]) -> Option<usize> {
+        let block_count = read_u64(header, 0) ^ self.0;
+        (block_count < MAX_SEGMENT_BLOCK_COUNT).then_some(block_count as usize)
+    }
+
+    /// `header` must be valid, and stays so.
+    pub(crate) fn write_unsynced_block_count(self, header: &mut [u8], offset: u32, block_count: usize) {
+        let mask = read_u32(header, 8) ^ self.compute_header_checksum(header, offset);
+        header[..TAG_SIZE].copy_from_slice(&(self.0 ^ block_count as u64).to_le_bytes());
+        let checksum = self.compute_header_checksum(header, offset) ^ mask;
+        header[8..12].copy_from_slice(&checksum.to_le_bytes());
     }
 
     /// Returns the block that follows a batch from its sync until the next batch overwrites it at `offset`.
@@ -59,7 +77,8 @@ impl SegmentTag {
     }
 
     fn compute_header_checksum(self, header: &[u8], offset: u32) -> u32 {
-        let prefix_checksum = crc32c::crc32c_append(offset, &self.0.to_le_bytes());
+        let unsynced_block_count = (read_u64(header, 0) ^ self.0) as u32;
+        let prefix_checksum = crc32c::crc32c_append(offset, &self.0.to_le_bytes()) ^ unsynced_block_count;
         let checksum = crc32c::crc32c_append(prefix_checksum, &header[12..BATCH_HEADER_SIZE]);
         // A follower of an earlier release must not confirm a batch whose records it cannot verify.
         if read_seed(header) == ChecksumSeed::UNBOUND { checksum } else { !checksum }
@@ -95,9 +114,7 @@ pub struct BatchHeader {
 impl BatchHeader {
     /// `block` is the block at `offset` of the segment.
     pub fn parse(block: &[u8], tag: SegmentTag, offset: u32) -> Option<Self> {
-        if read_u64(block, 0) != tag.0 {
-            return None;
-        }
+        tag.read_unsynced_block_count(block)?;
         let mask = read_u32(block, 8) ^ tag.compute_header_checksum(block, offset);
         get_supported_formats().find(|format| get_checksum_mask(*format) == mask).map(|format| Self {
             format,

@@ -1,12 +1,14 @@
 //! A log that receives finished batches of another log, at the same locations.
 //!
-//! Recovery relies on every batch being written after all earlier ones are synced. A follower writes
-//! all that have arrived at once, so it first syncs their extent to the group file. Opening the log
-//! cuts an incomplete group off at its first damaged batch, which restores the rule.
+//! A follower writes all batches that have arrived at once, and a power loss may keep any of them. So each
+//! header records where its write starts, and proves to a recovery only the sync of what precedes that.
+
+mod format_3;
 
 use std::{
+    borrow::Cow,
     collections::BTreeMap,
-    io, mem,
+    mem,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -17,6 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use xalog_platform::{file_system::File, scheduler::Environment};
 
+pub use self::format_3::GROUP_FILE_NAME;
 use crate::{
     batch::{BLOCK_SIZE, SegmentTag},
     directory::LogDirectory,
@@ -24,18 +27,12 @@ use crate::{
     head_allocation::ReplicationRole,
     log::{LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE},
     manifest::{Incarnation, Manifest},
-    metadata_file,
     reader::Batch,
     recovery::{RecoveringLog, TornTail},
     replication::LogTip,
-    segment::{Location, LogPosition, SegmentId},
+    segment::{LogPosition, SegmentId},
     tuning::{SPARE_SEGMENT_COUNT, URGENT_SEGMENT_SIZE},
 };
-
-pub const GROUP_FILE_NAME: &str = "group";
-
-/// Segment, start offset and end offset. Byte arrays keep the file's length constant.
-type Group = ([u8; 8], [u8; 4], [u8; 4]);
 
 struct Allocator {
     directory: Arc<LogDirectory>,
@@ -95,7 +92,6 @@ pub struct FollowerLog {
     /// Dealt with before the first append, so that opening a log changes nothing in it.
     cleanup: Option<Option<TornTail>>,
     head: Option<(SegmentId, Arc<dyn File>, u64)>,
-    group_file: Option<Arc<dyn File>>,
     /// A failed write may have left bytes after the tip.
     may_have_torn_tail: bool,
 }
@@ -109,7 +105,7 @@ impl FollowerLog {
     ) -> Result<Self, LogError> {
         let mut log = RecoveringLog::open(environment, path, LogOptions::default())?;
         let directory = log.get_directory().clone();
-        cut_incomplete_group(&directory)?;
+        format_3::cut_incomplete_group(&directory)?;
         let manifest = directory.get_manifest();
         let is_outdated = |position: &LogPosition| {
             let mut numbers = position.batch.segment.get_number()..manifest.next_head_number;
@@ -131,7 +127,6 @@ impl FollowerLog {
             tip: end.tip,
             cleanup,
             head: None,
-            group_file: None,
             may_have_torn_tail: false,
         })
     }
@@ -162,11 +157,9 @@ impl FollowerLog {
         let end_offset = start.offset + bytes.len() as u32;
         let path = directory.get_segment_path(start.segment);
         let file = self.open_head(start.segment, end_offset.into(), segment_size)?;
-        if tips.len() > 1 {
-            self.record_group(start, end_offset)?;
-        }
+        let bytes = record_write_start(bytes, &tips, SegmentTag::new(directory.identity.salt, start.segment));
         let had_torn_tail = mem::replace(&mut self.may_have_torn_tail, true);
-        file.write_at(bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
+        file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
         file.sync().with_path(IoAction::Sync, &path)?;
         let mut last = previous;
         for tip in tips {
@@ -264,24 +257,6 @@ impl FollowerLog {
         }
         Ok(self.head.insert((segment, file, file_length)).1.clone())
     }
-
-    fn record_group(&mut self, start: Location, end_offset: u32) -> Result<(), LogError> {
-        let directory = &self.allocator.directory;
-        let (file_system, path) =
-            (&*directory.environment.file_system, directory.get_path().join(GROUP_FILE_NAME));
-        let group: Group =
-            (start.segment.0.to_le_bytes(), start.offset.to_le_bytes(), end_offset.to_le_bytes());
-        let bytes = metadata_file::encode(directory.get_active_format(), &group);
-        if let Some(file) = &self.group_file
-            && !file_system.is_hard_linked(&path)
-        {
-            file.write_at(&bytes, 0).with_path(IoAction::Write, &path)?;
-            return file.sync().with_path(IoAction::Sync, &path);
-        }
-        metadata_file::replace(file_system, &path, &bytes)?;
-        self.group_file = Some(file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?);
-        Ok(())
-    }
 }
 
 impl Drop for FollowerLog {
@@ -291,47 +266,18 @@ impl Drop for FollowerLog {
     }
 }
 
-fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
-    let (file_system, group_path) =
-        (&*directory.environment.file_system, directory.get_path().join(GROUP_FILE_NAME));
-    let (segment, start_offset, end_offset): Group = match metadata_file::read(file_system, &group_path) {
-        Ok(Some(group)) => group,
-        // A torn record precedes its group, and follows the sync of the one before.
-        Ok(None) | Err(LogError::Corrupted { .. }) => return Ok(()),
-        Err(error) => return Err(error),
-    };
-    let segment = SegmentId(u64::from_le_bytes(segment));
-    let [start_offset, end_offset] = [start_offset, end_offset].map(u32::from_le_bytes);
-    let manifest = directory.get_manifest();
-    let successor = segment.get_successor();
-    if manifest.segments.contains_key(&segment) {
-        let path = directory.get_segment_path(segment);
-        let file = file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
-        file.sync().with_path(IoAction::Sync, &path)?;
-        file.drop_cache().with_path(IoAction::Evict, &path)?;
-        let mut reader = directory.open_reader(segment)?;
-        let mut is_synced = reader.read_header(end_offset)?.is_some()
-            || (manifest.segments.contains_key(&successor)
-                && directory.open_reader(successor)?.read_header(0)?.is_some());
-        // The manifest's position passes a record of the group only after the sync of all of it.
-        for offset in (start_offset..end_offset).step_by(BLOCK_SIZE) {
-            is_synced = is_synced
-                || reader
-                    .read_header(offset)?
-                    .is_some_and(|header| header.first_sequence <= manifest.synced_sequence);
-        }
-        if !is_synced && let Some(offset) = reader.find_damage(start_offset, end_offset)? {
-            directory.cut_torn_tail(TornTail {
-                location: Location { segment, offset },
-                length: end_offset.min(reader.get_file_length() as u32).saturating_sub(offset),
-            })?;
+/// Returns `bytes`, the batches of `tips`, with the headers of one write. The sender's headers may describe the
+/// writes in which it received them itself.
+fn record_write_start<'a>(bytes: &'a [u8], tips: &[LogTip], tag: SegmentTag) -> Cow<'a, [u8]> {
+    let mut bytes = Cow::Borrowed(bytes);
+    for offset in tips.iter().map(|tip| tip.last_batch.offset) {
+        let index = (offset - tips[0].last_batch.offset) as usize;
+        let block_count = index / BLOCK_SIZE;
+        if tag.read_unsynced_block_count(&bytes[index..]) != Some(block_count) {
+            tag.write_unsynced_block_count(&mut bytes.to_mut()[index..], offset, block_count);
         }
     }
-    match file_system.remove_file(&group_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.with_path(IoAction::Delete, &group_path),
-    }?;
-    file_system.sync_directory(directory.get_path()).with_path(IoAction::Sync, directory.get_path())
+    bytes
 }
 
 impl LogDirectory {

@@ -297,7 +297,9 @@ impl SegmentReader {
             }
             if self.tag.is_in_block(block) {
                 let header = BatchHeader::parse(block, self.tag, offset);
-                if offset > start_offset && header.is_some() {
+                let is_later_write =
+                    |block_count| block_count * BLOCK_SIZE < (offset - start_offset) as usize;
+                if header.is_some() && self.tag.read_unsynced_block_count(block).is_some_and(is_later_write) {
                     remainder.has_later_batch = true;
                     break;
                 }

@@ -4,8 +4,10 @@ use std::{env, fs, path::Path, process::Command, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::{
-    FollowerLog, IoAction, LargePayload, Log, LogError, LogOptions, LogTip, Manifest, RecordBuffer,
-    RecoveringLog, create_log,
+    FollowerLog, IoAction, LargePayload, Location, Log, LogDirectory, LogError, LogOptions, LogTip, Manifest,
+    RecordBuffer, RecoveringLog, SegmentId,
+    batch::BLOCK_SIZE,
+    create_log,
     format::{FORMAT_VERSION, TEST_FORMAT_VARIABLE, TEST_FORMAT_VERSION},
     metadata_file,
 };
@@ -188,6 +190,106 @@ async fn a_damaged_last_group_is_cut_off_and_appended_again() {
     }
     append_next_batch(&source, &mut follower).await.unwrap();
     assert!(follower.get_tip() > Some(tip));
+}
+
+/// Appends `batch_count` batches of one block each with one write. Returns the tip before them.
+fn append_at_once(source: &LogDirectory, follower: &mut FollowerLog, batch_count: usize) -> LogTip {
+    let tip = follower.get_tip().unwrap();
+    let end = Location { offset: u32::MAX, ..tip.next_batch };
+    let batches = source.read_batches(tip.next_batch, end, batch_count * BLOCK_SIZE).unwrap();
+    follower.append_batches(&batches, SEGMENT_SIZE).unwrap().unwrap();
+    tip
+}
+
+/// Returns a follower whose next batch starts a segment.
+async fn open_at_segment_start(source: &Log, disk: &SimulatedDisk) -> FollowerLog {
+    let mut follower = open_follower(disk).unwrap();
+    while follower.get_tip().unwrap().next_batch.offset > 0 {
+        append_next_batch(source, &mut follower).await.unwrap();
+    }
+    follower
+}
+
+/// Opens a copy of `disk` in which the blocks of `segment` with `block_indexes` are zero.
+fn open_without_blocks(
+    disk: &SimulatedDisk,
+    segment: SegmentId,
+    block_indexes: &[usize],
+) -> Result<FollowerLog, LogError> {
+    let (disk, path) = (disk.fork(1), Path::new(DIRECTORY).join(segment.to_string()));
+    disk.lose_power();
+    let mut bytes = disk.read_file(&path);
+    block_indexes.iter().for_each(|index| bytes[index * BLOCK_SIZE..][..BLOCK_SIZE].fill(0));
+    disk.write_file(&path, &bytes);
+    open_follower(&disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_batches_are_corruption_exactly_if_a_header_of_a_later_write_remains() {
+    let (source, initial_disk) = create_source_and_old_copy().await;
+    for first_count in 1..4 {
+        let disk = initial_disk.fork(1);
+        let mut follower = open_at_segment_start(&source, &disk).await;
+        let start = append_at_once(&source, &mut follower, first_count).next_batch;
+        append_at_once(&source, &mut follower, 4 - first_count);
+        for lost_mask in 1..16 {
+            let (lost, kept): (Vec<usize>, Vec<usize>) =
+                (0..4).partition(|index| lost_mask >> index & 1 == 1);
+            let result = open_without_blocks(&disk, start.segment, &lost);
+            if lost[0] < first_count && kept.last() >= Some(&first_count) {
+                assert!(matches!(result, Err(LogError::Corrupted { .. })), "{first_count} {lost:?}");
+                continue;
+            }
+            let mut reopened = result.unwrap();
+            assert_eq!(
+                reopened.get_tip().unwrap().next_batch,
+                start.advance_by((lost[0] * BLOCK_SIZE) as u32)
+            );
+            // Another leader's batches could otherwise be continued by the remaining ones.
+            reopened.clean_up().unwrap();
+            let header_count =
+                reopened.get_directory().open_reader(start.segment).unwrap().read_headers().count();
+            assert_eq!(header_count, lost[0], "{first_count} {lost:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_from_another_follower_describe_the_writes_of_their_receiver() {
+    let (source, sender_disk) = create_source_and_old_copy().await;
+    let disk = sender_disk.fork(1);
+    let mut sender = open_at_segment_start(&source, &sender_disk).await;
+    let segment = append_at_once(&source, &mut sender, 2).next_batch.segment;
+    assert!(open_without_blocks(&sender_disk, segment, &[0]).is_ok());
+    let mut follower = open_at_segment_start(&source, &disk).await;
+    for _ in 0..2 {
+        append_at_once(sender.get_directory(), &mut follower, 1);
+    }
+    assert!(matches!(open_without_blocks(&disk, segment, &[0]), Err(LogError::Corrupted { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_group_of_format_3_is_cut_off() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_at_segment_start(&source, &disk).await;
+    let [tip, _] = [1, 1].map(|batch_count| append_at_once(&source, &mut follower, batch_count));
+    let segment = tip.next_batch.segment;
+    let group = (segment.0.to_le_bytes(), 0u32.to_le_bytes(), (2 * BLOCK_SIZE as u32).to_le_bytes());
+    let bytes = metadata_file::encode(3, &group);
+    metadata_file::replace(&*disk.get_file_system(), Path::new("/log/group"), &bytes).unwrap();
+    assert_eq!(open_without_blocks(&disk, segment, &[0]).unwrap().get_tip(), Some(tip));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_several_batches_takes_one_sync() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_at_segment_start(&source, &disk).await;
+    append_next_batch(&source, &mut follower).await.unwrap();
+    disk.schedule_fault(Fault { skip_count: 1, ..Fault::fail_next(IoKind::Sync, "") });
+    append_at_once(&source, &mut follower, 3);
+    disk.cancel_faults();
+    disk.lose_power();
+    assert_eq!(open_follower(&disk).unwrap().get_tip(), follower.get_tip());
 }
 
 #[tokio::test(start_paused = true)]

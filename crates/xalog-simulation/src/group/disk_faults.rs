@@ -14,7 +14,7 @@ pub fn choose_disk_fault(random: &mut SmallRng) -> Fault {
     let effect = choose_one(random, &[FaultEffect::Crash, FaultEffect::Crash, FaultEffect::Error]);
     let path_substring = choose_one(
         random,
-        &["", "", "", "head", "manifest", "replica", "install", "group", "staged", "partial"],
+        &["", "", "", "head", "manifest", "replica", "install", "head", "staged", "partial"],
     );
     let max_skip_count = if path_substring.is_empty() { choose_one(random, &[20, 200]) } else { 8 };
     Fault { effect, kind: None, path_substring, skip_count: random.random_range(0..max_skip_count) }

@@ -5,6 +5,7 @@
 //! A follower writes several at once, and each of its headers excludes the earlier ones from that proof.
 
 pub(crate) mod copy;
+pub mod padding;
 
 use std::ops::Range;
 

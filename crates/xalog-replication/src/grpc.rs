@@ -18,7 +18,10 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, HostCache, describe_status};
-use xalog_log::LogError;
+use xalog_log::{
+    LogError,
+    batch::padding::{remove_padding, restore_padding},
+};
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 use xalog_tls::{Caller, Role};
 
@@ -35,7 +38,7 @@ use crate::{
     append_connection::{self, ConnectionKind, ElectionPeer},
     authorization::{authorize_request, get_permitted_roles},
     error::{ReplicationError, Result},
-    protocol::{Call, CallSender, Peer, Reply, Transport},
+    protocol::{Call, CallSender, Peer, Reply, Request, Transport},
     tuning::MAX_FRAME_SIZE,
 };
 
@@ -45,6 +48,8 @@ mod generated {
 
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
 pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
+/// An append of up to this many bytes is sent without its padding. A larger one is not worth the copy.
+const MAX_UNPADDED_APPEND_SIZE: usize = 1 << 20;
 /// Of a request that carries no files or batches.
 pub const MAX_CONTROL_SIZE: usize = 64 << 10;
 pub const CALL_PATH: &str = "/xalog.replication.v1.Replication/Call";
@@ -76,7 +81,10 @@ fn start_runtime(name: &str, thread_count: usize) -> Runtime {
 }
 
 pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
-    Frame { message: codec::encode_request(epoch, request), data, ..Frame::default() }
+    let is_small_append = matches!(request, Request::Append { .. }) && data.len() <= MAX_UNPADDED_APPEND_SIZE;
+    let unpadded = is_small_append.then(|| remove_padding(&data)).flatten();
+    let (omits_padding, data) = (unpadded.is_some(), unpadded.map_or(data, Bytes::from));
+    Frame { message: codec::encode_request(epoch, request), data, omits_padding, ..Frame::default() }
 }
 
 /// Every call from another process passes through here, so none escapes the check of its role.
@@ -90,7 +98,15 @@ pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status>
     let (epoch, request) =
         codec::decode_request(&frame.message).map_err(|error| Status::invalid_argument(error.to_string()))?;
     authorize_request(caller, &request).map_err(|denial| Status::permission_denied(denial.0))?;
-    Ok(Call { epoch, request, data: frame.data })
+    if !frame.omits_padding {
+        return Ok(Call { epoch, request, data: frame.data });
+    }
+    let batches = restore_padding(&frame.data, MAX_UNPADDED_APPEND_SIZE).ok_or_else(|| {
+        Status::invalid_argument(format!(
+            "data ends inside a batch, or exceeds {MAX_UNPADDED_APPEND_SIZE} bytes with its padding"
+        ))
+    })?;
+    Ok(Call { epoch, request, data: batches.into() })
 }
 
 pub(crate) fn encode_reply(reply: Reply) -> Frame {

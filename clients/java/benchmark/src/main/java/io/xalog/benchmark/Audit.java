@@ -10,7 +10,7 @@ import javax.transaction.xa.XAResource;
 /** Compares every row with what the load generators were told. Throws IllegalStateException on a difference. */
 final class Audit {
     private final int accountCount;
-    /** For each booking, the nodes of its mask on which its row has not been found. */
+    /** For each booking, the nodes of its {@link NodeList} on which its row has not been found. */
     private final Map<Long, Long> missingNodes = new ConcurrentHashMap<>();
 
     Audit(int accountCount) {
@@ -39,8 +39,9 @@ final class Audit {
                 differences[work.firstAccount()] += work.amount();
                 differences[work.secondAccount()] -= work.amount();
                 slotCount.add(work.takesSlot() ? 1 : 0);
-                missingNodes.compute(
-                        work.bookingId(), (id, mask) -> (mask == null ? work.nodeMask() : mask) ^ 1L << nodeIndex);
+                long node = NodeList.selectNode(work.nodeList(), nodeIndex);
+                checkEqual("rows of another store's booking", 0, node == 0 ? 1 : 0);
+                missingNodes.compute(work.bookingId(), (id, list) -> (list == null ? work.nodeList() : list) ^ node);
             }
         });
         checkEqual("accounts on node " + nodeIndex, accountCount, foundAccountCount.sum());

@@ -7,9 +7,9 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * One node's part of a booking: it moves amount from one account row to another and inserts a row that
  * describes itself, so that the audit can recompute every balance. firstAccount is less than secondAccount, and
- * nodeMask has one bit for each node of the booking. With takesSlot it also decrements the sailing's counter.
+ * nodeList is the booking's {@link NodeList}. With takesSlot it also decrements the sailing's counter.
  */
-record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAccount, long amount, boolean takesSlot) {
+record BranchWork(long bookingId, long nodeList, int firstAccount, int secondAccount, long amount, boolean takesSlot) {
     static final int VALUE_SIZE = 400;
     static final byte[] SAILING_KEY = {'s'};
     static final long SAILING_CAPACITY = 1L << 40;
@@ -57,11 +57,7 @@ record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAcc
 
     /** The node of the booking's branch with this index. */
     int getNodeIndex(int branchIndex) {
-        long remainingMask = nodeMask;
-        for (int index = 0; index < branchIndex; index++) {
-            remainingMask &= remainingMask - 1;
-        }
-        return Long.numberOfTrailingZeros(remainingMask);
+        return NodeList.getNodeIndex(nodeList, branchIndex);
     }
 
     byte[] createBookingKey() {
@@ -69,7 +65,7 @@ record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAcc
     }
 
     byte[] createBookingValue() {
-        return ByteBuffer.wrap(createValue(nodeMask))
+        return ByteBuffer.wrap(createValue(nodeList))
                 .position(Long.BYTES)
                 .putInt(firstAccount)
                 .putInt(secondAccount)

@@ -14,6 +14,7 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
@@ -34,23 +35,17 @@ import org.apache.commons.rng.simple.RandomSource;
  * the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
  */
 final class LoadGenerator {
-    private static final int MAX_NODES_PER_BOOKING = 4;
     private static final int MAX_AMOUNT = 1000;
     private static final int FIRST_COMMIT_TIMEOUT_MINUTES = 2;
     /** xalog refuses quickly where the other backends wait, so its bookings are retried for as long. */
-    private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(MAX_NODES_PER_BOOKING);
+    private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(NodeList.MAX_LENGTH);
     /** How long an open loop works on its backlog after the measurement. */
     private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(2);
 
     private final Settings settings;
     private final TransactionManager manager = com.arjuna.ats.jta.TransactionManager.transactionManager();
-    private final Timeline timeline;
-    private final LongAdder commitCount = new LongAdder();
-    private final LongAdder commitHash = new LongAdder();
-    private final LongAdder abortCount = new LongAdder();
-    private final LongAdder missedCount = new LongAdder();
+    private final LoadTotals totals;
     private final LongAdder slotCount = new LongAdder();
-    private final LongAdder attemptCount = new LongAdder();
     private final CountDownLatch firstCommit = new CountDownLatch(1);
     private volatile boolean isRunning = true;
     private final long originNanos = System.nanoTime();
@@ -61,7 +56,7 @@ final class LoadGenerator {
 
     private LoadGenerator(Settings settings) {
         this.settings = settings;
-        timeline = new Timeline(settings.nodeCount, settings.durationSeconds);
+        totals = new LoadTotals(settings);
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -132,15 +127,14 @@ final class LoadGenerator {
         long delayMillis = Long.parseLong(input.readLine()) - System.currentTimeMillis();
         measurementStartNanos = readClockNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
         TimeUnit.MILLISECONDS.sleep(delayMillis);
-        long measuredSlotCount = -slotCount.sum();
+        totals.measuredSlotCount.add(-slotCount.sum());
         input.readLine();
-        measuredSlotCount += slotCount.sum();
+        totals.measuredSlotCount.add(slotCount.sum());
         isRunning = false;
         for (Thread thread : threads) {
             thread.join();
         }
-        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " " + attemptCount + " "
-                + missedCount + " " + timeline.encode();
+        return totals.encode();
     }
 
     private long readClockNanos() {
@@ -180,12 +174,12 @@ final class LoadGenerator {
             }
             long minLatencyNanos = 0;
             if (nowNanos - durationNanos - BACKLOG_TIMEOUT.toNanos() >= measurementStartNanos) {
-                missedCount.increment();
+                totals.missedCount.increment();
             } else if (!booking.test(startNanos)) {
                 minLatencyNanos = BOOKING_TIMEOUT.toNanos();
             }
             if (startNanos >= measurementStartNanos && startNanos - durationNanos < measurementStartNanos) {
-                timeline.recordScheduledBooking(
+                totals.timeline.recordScheduledBooking(
                         TimeUnit.NANOSECONDS.toMicros(Math.max(readClockNanos() - startNanos, minLatencyNanos)));
             }
         }
@@ -197,19 +191,19 @@ final class LoadGenerator {
         try {
             Retries.runTransaction(BOOKING_TIMEOUT, () -> runAttempt(runner, booking));
         } catch (RollbackException exception) {
-            abortCount.increment();
+            totals.abortCount.increment();
             return false;
         } catch (Exception exception) {
             throw new IllegalStateException("booking " + lastWork.bookingId() + " failed", exception);
         }
         long endNanos = readClockNanos();
         if (endNanos >= measurementStartNanos) {
-            timeline.recordCommit(TimeUnit.NANOSECONDS.toMillis(endNanos - measurementStartNanos), lastWork.nodeMask(),
-                    TimeUnit.NANOSECONDS.toMicros(endNanos - startNanos));
+            totals.timeline.recordCommit(TimeUnit.NANOSECONDS.toMillis(endNanos - measurementStartNanos),
+                    lastWork.nodeList(), TimeUnit.NANOSECONDS.toMicros(endNanos - startNanos));
         }
-        commitCount.increment();
+        totals.commitCount.increment();
         firstCommit.countDown();
-        commitHash.add(BranchWork.hashBookingId(lastWork.bookingId()));
+        totals.commitHash.add(BranchWork.hashBookingId(lastWork.bookingId()));
         slotCount.add(lastWork.takesSlot() ? 1 : 0);
         return true;
     }
@@ -219,12 +213,14 @@ final class LoadGenerator {
      * where a backend that locks it holds the lock for the shortest time.
      */
     private List<BranchWork> createBooking(long bookingId, DiscreteSampler accounts, UniformRandomProvider random) {
-        int nodeCount = random.nextInt(2, Math.min(MAX_NODES_PER_BOOKING, settings.nodeCount) + 1);
+        int nodeCount = random.nextInt(2, Math.min(NodeList.MAX_LENGTH, settings.nodeCount) + 1);
         boolean takesSlot = random.nextDouble() < settings.hotSailingShare;
-        long nodeMask = takesSlot ? 1L << settings.nodeCount - 1 : 0;
-        while (Long.bitCount(nodeMask) < nodeCount) {
-            nodeMask |= 1L << random.nextInt(settings.nodeCount);
+        BitSet nodes = new BitSet(settings.nodeCount);
+        nodes.set(settings.nodeCount - 1, takesSlot);
+        while (nodes.cardinality() < nodeCount) {
+            nodes.set(random.nextInt(settings.nodeCount));
         }
+        long nodeList = NodeList.packIndexes(nodes);
         List<BranchWork> booking = new ArrayList<>();
         while (booking.size() < nodeCount) {
             int account = accounts.sample() - 1;
@@ -232,7 +228,7 @@ final class LoadGenerator {
             while (otherAccount == account) {
                 otherAccount = accounts.sample() - 1;
             }
-            booking.add(new BranchWork(bookingId, nodeMask, Math.min(account, otherAccount),
+            booking.add(new BranchWork(bookingId, nodeList, Math.min(account, otherAccount),
                     Math.max(account, otherAccount), random.nextInt(1, MAX_AMOUNT),
                     takesSlot && booking.size() == nodeCount - 1));
         }
@@ -240,7 +236,7 @@ final class LoadGenerator {
     }
 
     private void runAttempt(BookingRunner runner, List<BranchWork> booking) throws Exception {
-        attemptCount.increment();
+        totals.attemptCount.increment();
         manager.begin();
         if (!runner.runBranches(manager.getTransaction(), booking)) {
             manager.rollback();

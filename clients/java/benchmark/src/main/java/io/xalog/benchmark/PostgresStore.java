@@ -49,6 +49,11 @@ final class PostgresStore implements SessionStore {
                 "lock_timeout=" + LOCK_TIMEOUT.toMillis(), "shared_buffers=2GB", "wal_buffers=64MB", "min_wal_size=2GB",
                 "max_wal_size=16GB", "checkpoint_timeout=15min", "jit=off", "fsync=on", "synchronous_commit=on",
                 "synchronous_standby_names=" + (settings.usesGroups ? "ANY 1 (*)" : "")));
+        if (settings.serverMemoryMebibytes > 0) {
+            serverSettings.add("shared_buffers=" + settings.serverMemoryMebibytes / 4 + "MB");
+            // -1 sizes it from shared_buffers.
+            serverSettings.add("wal_buffers=-1");
+        }
         serverSettings.addAll(settings.postgresSettings);
         return serverSettings;
     }

@@ -2,11 +2,13 @@ package io.xalog.benchmark;
 
 import io.xalog.testing.Certificates;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** The command line, which the benchmark passes on to its load generators. The results omit transient fields. */
 @Command(name = "xalog-benchmark", showDefaultValues = true, sortOptions = false,
@@ -18,19 +20,37 @@ final class Settings {
 
     enum ManagerLog { JOURNAL, FILES, XALOG }
 
+    enum Phase { ALL, PRELOAD, LOAD, AUDIT }
+
     @Option(names = "--backend", description = "one of ${COMPLETION-CANDIDATES}. Narayana coordinates one resource"
             + " for each store, except that xalog's client coordinates the stores of XALOG_SINGLE_RESOURCE")
     Backend backend = Backend.XALOG;
-    @Option(names = "--nodes", description = "independent stores, 2 to 64; a booking uses 2 to 4 of them")
+    @Option(names = "--nodes", description = "independent stores; a booking uses 2 to 4 of them")
     int nodeCount = 4;
     @Option(names = "--groups",
             description = "each store is a group of three, or a PostgreSQL server with two standbys and ANY 1")
     boolean usesGroups;
     @Option(names = "--tls", description = "mutual TLS for the clients and the replication")
     boolean usesTls;
-    @Option(names = "--endpoints", split = ",",
-            description = "running, empty xalog stores, instead of --nodes; + joins the members of a group")
+    @Option(names = "--server-memory", description = "MiB for each server, with its page cache; a quarter becomes"
+            + " --cache-size or shared_buffers. Needs root. 0 is no limit")
+    int serverMemoryMebibytes;
+    @Option(names = "--endpoints", split = ",", description = "running, empty stores, instead of --nodes: JDBC URLs,"
+            + " or xalog endpoints in which + joins the members of a group")
     List<String> endpoints = new ArrayList<>();
+    @Option(names = "--tls-directory", description = "has certificate.pem, key.pem and ca.pem for --endpoints")
+    transient Path tlsDirectory;
+    @Option(names = "--phase", description = "one of ${COMPLETION-CANDIDATES}. For JVMs on several machines, run"
+            + " PRELOAD once, LOAD on each machine, and AUDIT once")
+    transient Phase phase = Phase.ALL;
+    @Option(names = "--machines", description = "machines that run the LOAD phase, and divide --jvms and --rate")
+    int machineCount = 1;
+    @Option(names = "--machine-index", description = "this machine's index among those, from 0")
+    transient int machineIndex;
+    @Option(names = "--start-time", description = "when the measurement starts, such as 2027-01-09T12:00:00Z")
+    transient Instant startTime;
+    @Option(names = "--load-output", description = "for AUDIT, a file with the line that each LOAD phase printed")
+    transient Path loadOutputFile;
     @Option(names = "--rows", description = "preloaded rows in each store")
     int rowCount = 250_000;
     @Option(names = "--zipf", description = "skew of the row choice; 0 is uniform")
@@ -74,30 +94,45 @@ final class Settings {
         CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
         commandLine.parseArgs(arguments);
         if (!settings.endpoints.isEmpty()) {
-            if (!settings.isXalog() || settings.usesGroups || settings.usesTls) {
-                throw new CommandLine.ParameterException(
-                        commandLine, "--endpoints needs an xalog backend, and excludes --groups and --tls");
+            if (settings.isEmbedded() || settings.usesGroups || settings.usesTls
+                    || settings.serverMemoryMebibytes != 0) {
+                throw new ParameterException(commandLine,
+                        "--endpoints needs xalog or PostgreSQL, and excludes --groups, --tls and --server-memory");
             }
             settings.nodeCount = settings.endpoints.size();
+            settings.usesTls = settings.tlsDirectory != null;
+        } else if (settings.phase != Phase.ALL || settings.tlsDirectory != null) {
+            throw new ParameterException(commandLine, "--phase and --tls-directory need --endpoints");
         }
-        if (settings.nodeCount < 2 || settings.nodeCount > Long.SIZE || settings.rowCount < 2) {
-            throw new CommandLine.ParameterException(
-                    commandLine, "--nodes or --endpoints must give 2 to 64 stores, and --rows must be at least 2");
+        if (settings.machineIndex < 0 || settings.machineIndex >= settings.machineCount
+                || settings.machineCount > settings.jvmCount) {
+            throw new ParameterException(commandLine, "expected 0 <= --machine-index < --machines <= --jvms");
+        }
+        if (settings.machineCount > 1
+                && (settings.phase == Phase.ALL || settings.phase == Phase.LOAD && settings.startTime == null)) {
+            throw new ParameterException(commandLine, "--machines needs --phase, and --start-time for LOAD");
+        }
+        if (settings.phase == Phase.AUDIT && settings.loadOutputFile == null) {
+            throw new ParameterException(commandLine, "--phase AUDIT needs --load-output");
+        }
+        if (settings.nodeCount < 2 || settings.nodeCount > NodeList.MAX_NODE_COUNT || settings.rowCount < 2) {
+            throw new ParameterException(commandLine, "--nodes or --endpoints must give 2 to "
+                    + NodeList.MAX_NODE_COUNT + " stores, and --rows must be at least 2");
         }
         if (settings.jvmCount < 1 || settings.threadCount < 1 || settings.durationSeconds < 1) {
-            throw new CommandLine.ParameterException(commandLine, "--jvms, --threads and --duration must be positive");
+            throw new ParameterException(commandLine, "--jvms, --threads and --duration must be positive");
         }
         if (!(settings.hotSailingShare >= 0 && settings.hotSailingShare <= 1)) {
-            throw new CommandLine.ParameterException(commandLine, "--hot-sailing must be 0 to 1");
+            throw new ParameterException(commandLine, "--hot-sailing must be 0 to 1");
         }
         if (settings.backend == Backend.JE && settings.jvmCount != 1) {
-            throw new CommandLine.ParameterException(commandLine, "--jvms must be 1 with --backend je");
+            throw new ParameterException(commandLine, "--jvms must be 1 with --backend je");
         }
-        if (settings.isEmbedded() && (settings.usesGroups || settings.usesTls)) {
-            throw new CommandLine.ParameterException(commandLine, "--groups and --tls need xalog or PostgreSQL");
+        if (settings.isEmbedded() && (settings.usesGroups || settings.usesTls || settings.serverMemoryMebibytes != 0)) {
+            throw new ParameterException(commandLine, "--groups, --tls and --server-memory need xalog or PostgreSQL");
         }
         if (settings.targetRate < 0) {
-            throw new CommandLine.ParameterException(commandLine, "--rate must not be negative");
+            throw new ParameterException(commandLine, "--rate must not be negative");
         }
         if (settings.isXalog()) {
             settings.managerLog = ManagerLog.XALOG;

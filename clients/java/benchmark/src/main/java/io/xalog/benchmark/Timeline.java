@@ -28,11 +28,11 @@ final class Timeline {
     }
 
     /** Ignores a commit outside the measurement. */
-    synchronized void recordCommit(long elapsedMillis, long nodeMask, long micros) {
+    synchronized void recordCommit(long elapsedMillis, long nodeList, long micros) {
         if (elapsedMillis >= 0 && elapsedMillis < getDurationMillis()) {
             latencyMicros.get((int) elapsedMillis / MILLIS_PER_SECOND).recordValue(micros);
-            for (long mask = nodeMask; mask != 0; mask &= mask - 1) {
-                commitTimes.get(Long.numberOfTrailingZeros(mask)).set((int) elapsedMillis);
+            for (int branchIndex = 0; branchIndex < NodeList.getLength(nodeList); branchIndex++) {
+                commitTimes.get(NodeList.getNodeIndex(nodeList, branchIndex)).set((int) elapsedMillis);
             }
         }
     }

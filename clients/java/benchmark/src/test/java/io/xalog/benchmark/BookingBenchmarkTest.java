@@ -10,7 +10,11 @@ import io.xalog.client.KeyValueReader;
 import io.xalog.testing.XalogNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,13 +70,52 @@ class BookingBenchmarkTest {
     }
 
     @Test
+    void auditNeedsTheOutputOfEveryLoad(@TempDir Path directory) throws Exception {
+        try (XalogNode first = new XalogNode(directory.resolve("first"));
+                XalogNode second = new XalogNode(directory.resolve("second"))) {
+            Path outputFile = directory.resolve("loads");
+            String options = "--endpoints=" + first.getEndpoint() + "," + second.getEndpoint() + " --rows=20 --jvms=2"
+                    + " --threads=2 --rate=20 --warmup=60 --duration=1 --jvm-option=-XX:TieredStopAtLevel=1"
+                    + " --machines=2 --load-output=" + outputFile + " --phase=";
+            runPhase(options + "preload");
+            String loadOptions = options + "load --start-time=" + Instant.now().plusSeconds(60) + " --machine-index=";
+            FutureTask<String> otherLoad = new FutureTask<>(() -> runPhase(loadOptions + 1));
+            new Thread(otherLoad).start();
+            List<String> outputs = List.of(runPhase(loadOptions + 0), otherLoad.get());
+
+            Files.write(outputFile, outputs);
+            String result = runPhase(options + "audit");
+            assertTrue(result.matches("(?s).* audited=[1-9].*"), result);
+            Files.write(outputFile, outputs.subList(0, 1));
+            Exception failure = assertThrows(IllegalStateException.class, () -> runPhase(options + "audit"));
+            assertTrue(failure.getMessage().startsWith("audit failed: bookings"), failure.getMessage());
+        }
+    }
+
+    private static String runPhase(String options) throws Exception {
+        return BookingBenchmark.runBenchmark(options.split(" "));
+    }
+
+    private static long packNodes(int... indexes) {
+        return NodeList.packIndexes(IntStream.of(indexes).collect(BitSet::new, BitSet::set, BitSet::or));
+    }
+
+    @Test
+    void nodeListHoldsTheLargestIndex() {
+        long list = packNodes(99, NodeList.MAX_NODE_COUNT - 1, 0, 64);
+        assertEquals(List.of(0, 64, 99, NodeList.MAX_NODE_COUNT - 1),
+                IntStream.range(0, NodeList.getLength(list)).mapToObj(index -> NodeList.getNodeIndex(list, index))
+                        .toList());
+    }
+
+    @Test
     void longestGapIsThatOfOneStoreAcrossAllGenerators() {
         Timeline first = new Timeline(2, 2);
         Timeline second = new Timeline(2, 2);
-        first.recordCommit(100, 0b11, 100);
-        second.recordCommit(700, 0b01, 200);
-        second.recordCommit(1300, 0b11, 100);
-        second.recordCommit(2000, 0b11, 100);
+        first.recordCommit(100, packNodes(0, 1), 100);
+        second.recordCommit(700, packNodes(0), 200);
+        second.recordCommit(1300, packNodes(0, 1), 100);
+        second.recordCommit(2000, packNodes(0, 1), 100);
         assertEquals(1900, first.findLongestGapMillis());
         first.addEncoded(second.encode());
         assertEquals(1200, first.findLongestGapMillis());
@@ -81,7 +124,7 @@ class BookingBenchmarkTest {
 
     @Test
     void auditFindsWrongBalancesSplitBookingsAndLostBookings(@TempDir Path directory) throws Exception {
-        BranchWork work = new BranchWork(7, 0b11, 0, 1, 5, true);
+        BranchWork work = new BranchWork(7, packNodes(0, 1), 0, 1, 5, true);
         Store store = new JeStore(directory);
         try {
             store.insertRows(List.of(createAccount(0, -5), createAccount(1, 0),
@@ -97,6 +140,8 @@ class BookingBenchmarkTest {
             long hash = BranchWork.hashBookingId(7);
             audit.checkStore(0, store);
             assertAuditFails("split bookings: expected 0, found 1", () -> audit.checkBookings(1, hash));
+
+            assertAuditFails("rows of another store's booking: expected 0, found 1", () -> audit.checkStore(2, store));
 
             audit.checkStore(1, store);
             audit.checkBookings(1, hash);

@@ -63,6 +63,7 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         } else {
             shared.target_segment_size.load(Ordering::Relaxed)
         };
+        shared.state.lock().statistics.allocation_step_count += 1;
         shared.directory.environment.yield_at("log.before_allocating_head").await;
         let directory = &shared.directory;
         let role = shared.replication.get().map_or(ReplicationRole::Standalone, |_| ReplicationRole::Source);
@@ -88,7 +89,8 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
 /// of every log on the disk, and logs with equal loads all fill at the same moment.
 async fn pace_fill(shared: &Shared, offset: usize) -> Option<usize> {
     let (write_rate, open_number) = {
-        let state = shared.state.lock();
+        let mut state = shared.state.lock();
+        state.statistics.allocation_step_count += 1;
         (state.write_rate, state.queue.get_open_segment().get_number())
     };
     let has_spare = shared.directory.get_manifest().next_head_number > open_number + 1;

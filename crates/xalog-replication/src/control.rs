@@ -7,6 +7,8 @@
 
 mod changes;
 mod commands;
+mod degradation;
+mod delays;
 mod election;
 mod follower;
 mod leader;
@@ -19,17 +21,22 @@ mod report;
 mod tests;
 mod upgrade;
 
+use std::time::Duration;
+
 use xalog_log::format::MIN_ACTIVE_FORMAT;
 
 pub use self::{
     commands::{Command, CommandError},
+    degradation::HealthReport,
+    delays::{Delay, HealthSample},
     leader::{FollowerPlan, ReplicationPlan, Successor},
-    leader_health::LogPhase,
+    leader_health::{LogPhase, TransferCause},
     membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
-    messages::{DamageReport, Heartbeat, MemberRole, RecordId, StoredState, Tip},
+    messages::{DamageReport, Heartbeat, MemberRole, RecordId, StepDownReport, StoredState, Tip},
     report::{LeaderHint, MemberList, MemberPhase, MemberReport, MemberSummary, VotingRole},
 };
 use self::{
+    degradation::HealthMonitor,
     election::{Campaign, ElectionTimers},
     follower::LagMonitor,
     leader::Leadership,
@@ -98,6 +105,7 @@ pub struct EngineReport {
     /// Of the [`ReplicationPlan`] that was in force before `sent_tip` was read.
     pub plan_version: Version,
     pub log_phase: LogPhase,
+    pub last_sync_latency: Duration,
     pub active_format: u32,
     pub is_checkpoint_overdue: bool,
     /// Its volume is full, and a successor would admit the values that it refuses.
@@ -108,6 +116,10 @@ pub struct EngineReport {
 #[derive(Clone, Debug)]
 pub enum Event {
     Tick,
+    /// Precedes each tick.
+    HealthObserved(HealthSample),
+    /// Between ticks, while [`Machine::needs_probes`] holds.
+    ProbeDue,
     /// The reply is [`Machine::create_heartbeat`] after the step.
     HeartbeatReceived(Heartbeat),
     /// Ends the call with the heartbeat of `serial_number`.
@@ -115,6 +127,7 @@ pub enum Event {
         address: String,
         serial_number: u64,
         reply: Result<Heartbeat, String>,
+        round_trip: Duration,
     },
     /// At the start, and after each leadership. `has_synced_tip` says that the log has lost nothing of the last one.
     FollowerOpened {
@@ -151,7 +164,11 @@ pub enum Event {
     RecordsLost,
     StepDown {
         reason: &'static str,
-        successor_id: Option<u64>,
+    },
+    /// The leader steps down in favor of a successor.
+    LogDrained {
+        cause: TransferCause,
+        successor_id: u64,
     },
     Command(Command),
 }
@@ -174,10 +191,10 @@ pub enum Action {
     OpenEngine,
     /// Replaces the previous plan of this leadership.
     Replicate(ReplicationPlan),
-    /// Drains the log, and then reports [`Event::StepDown`].
+    /// Drains the log, and then reports [`Event::LogDrained`].
     TransferLeadership {
         address: Option<String>,
-        reason: &'static str,
+        cause: TransferCause,
     },
     /// The answer to [`Event::Command`], which has succeeded otherwise.
     RejectCommand(CommandError),
@@ -214,7 +231,8 @@ pub struct Machine {
     timers: ElectionTimers,
     lag: LagMonitor,
     leader_timeouts: LeaderTimeouts,
-    step_down_reason: &'static str,
+    health: HealthMonitor,
+    last_step_down: Option<StepDownReport>,
     /// Of the current step.
     actions: Vec<Action>,
     needs_broadcast: bool,
@@ -237,7 +255,8 @@ impl Machine {
             timers: ElectionTimers::default(),
             lag: LagMonitor::default(),
             leader_timeouts: LeaderTimeouts::default(),
-            step_down_reason: "",
+            health: HealthMonitor::default(),
+            last_step_down: None,
             actions: Vec::new(),
             needs_broadcast: false,
         }
@@ -266,13 +285,16 @@ impl Machine {
     fn apply_event(&mut self, event: Event) {
         match event {
             Event::Tick => self.advance_tick(),
+            Event::HealthObserved(sample) => self.observe_health(sample),
+            Event::ProbeDue => self.send_probes(),
             Event::HeartbeatReceived(heartbeat) => {
                 if let Some(latest) = self.peers.record_request(heartbeat, &self.stored.membership) {
                     self.obey_heartbeat(&latest);
                     self.record_leader_call(&latest);
                 }
             }
-            Event::HeartbeatAnswered { address, serial_number, reply } => {
+            Event::HeartbeatAnswered { address, serial_number, reply, round_trip } => {
+                self.health.delays.record_round_trip(&address, round_trip, reply.is_ok());
                 // A binary that lacks the store's format counts as silent, and so is demoted.
                 let format = self.get_required_format();
                 let reply = reply.and_then(|peer| peer.find_format_objection(format).map_or(Ok(peer), Err));
@@ -306,7 +328,8 @@ impl Machine {
             }
             Event::AdoptionEnded { epoch, log } => self.finish_adoption(epoch, log),
             Event::RecordsLost => self.keep_admission_if(self.is_leader()),
-            Event::StepDown { reason, successor_id } => self.step_down(reason, successor_id),
+            Event::StepDown { reason } => self.step_down(reason),
+            Event::LogDrained { cause, successor_id } => self.finish_transfer(cause, successor_id),
             Event::Command(command) => {
                 let error = self.run_command(command).err();
                 self.actions.extend(error.map(Action::RejectCommand));
@@ -382,6 +405,13 @@ impl Machine {
         }
     }
 
+    fn send_probes(&mut self) {
+        let members = self.list_other_members().filter(|member| self.peers.find_responsive(member).is_some());
+        for address in Vec::from_iter(members.map(|member| member.address.clone())) {
+            self.actions.push(Action::SendHeartbeat { address, heartbeat: self.create_heartbeat().into() });
+        }
+    }
+
     pub fn create_heartbeat(&self) -> Heartbeat {
         let silent_members =
             self.list_other_members().filter(|member| self.peers.find_responsive(member).is_none());
@@ -403,7 +433,9 @@ impl Machine {
             silent_ids: silent_members.map(|member| member.id).collect(),
             leader_id: self.timers.leader_id,
             successor_id: self.timers.successor_id,
-            leader_priority: self.config.leader_priority,
+            leader_priority: self.get_announced_priority(),
+            health: self.health.report,
+            last_step_down: self.last_step_down.clone(),
             slow_recovery_tick_count: self.leader_timeouts.slow_recovery_tick_count,
             min_format: MIN_ACTIVE_FORMAT,
             max_format: self.config.max_format,
@@ -432,8 +464,8 @@ impl Machine {
         self.is_leader() && self.stored.promised_epoch == epoch
     }
 
-    pub fn get_step_down_reason(&self) -> &'static str {
-        self.step_down_reason
+    pub fn get_step_down_reason(&self) -> &str {
+        self.last_step_down.as_ref().map_or("", |step_down| &step_down.reason)
     }
 
     fn has_caught_up(&self) -> bool {

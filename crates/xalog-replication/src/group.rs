@@ -1,6 +1,7 @@
 //! A member's process. It feeds the [`Machine`] with events, and carries out its actions.
 
 mod adoption;
+mod client_hosts;
 mod commands;
 mod heartbeats;
 mod lifecycle;
@@ -9,6 +10,7 @@ mod vm_generation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
     path::PathBuf,
     sync::Arc,
 };
@@ -18,12 +20,13 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::{
     sync::{SetOnce, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
 use xalog_log::{LogError, SegmentId, StoreId, format::get_max_format};
 use xalog_platform::Environment;
 
+use self::client_hosts::ClientHosts;
 use crate::{
     condition::Watched,
     control::{Action, CommandError, Config, Event, Heartbeat, Machine, MemberReport, ReplicationPlan},
@@ -71,6 +74,9 @@ pub struct GroupMember {
     directory_action: Watched<Option<Action>>,
     next_plan: Watched<Option<ReplicationPlan>>,
     next_heartbeats: Mutex<BTreeMap<String, Watched<Option<Box<Heartbeat>>>>>,
+    /// These two are for the next [`crate::control::HealthSample`].
+    squared_sync_seconds: Mutex<f64>,
+    client_hosts: Mutex<ClientHosts>,
     transfer_lock: tokio::sync::Mutex<()>,
     /// Those for whose damage this process has transferred its leadership.
     unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
@@ -106,6 +112,8 @@ impl GroupMember {
             directory_action: Watched::new(None),
             next_plan: Watched::new(None),
             next_heartbeats: Mutex::default(),
+            squared_sync_seconds: Mutex::default(),
+            client_hosts: Mutex::default(),
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
             tail_damage: Mutex::default(),
@@ -113,6 +121,7 @@ impl GroupMember {
             failure: SetOnce::new(),
         });
         member.transport.spawn_for_election(Box::pin(member.clone().run_ticks()));
+        member.transport.spawn_for_election(Box::pin(member.clone().run_probes()));
         member.transport.spawn(Box::pin(member.clone().log_obstacles()));
         member
     }
@@ -146,8 +155,8 @@ impl GroupMember {
                     self.directory_action.put_value(action)
                 }
                 Action::Replicate(plan) => self.next_plan.put_value(plan),
-                Action::TransferLeadership { address, reason } => {
-                    self.transport.spawn(Box::pin(self.clone().transfer_unless_busy(address, reason)))
+                Action::TransferLeadership { address, cause } => {
+                    self.transport.spawn(Box::pin(self.clone().transfer_unless_busy(address, cause)))
                 }
                 Action::RejectCommand(CommandError::Refused(reason)) => {
                     result = Err(ReplicationError::Refused(reason))
@@ -165,17 +174,13 @@ impl GroupMember {
     }
 
     /// Does nothing unless this member leads `epoch`.
-    fn step_down(self: &Arc<Self>, epoch: u64, reason: &'static str, successor_id: Option<u64>) {
-        let event = Event::StepDown { reason, successor_id };
+    fn end_leadership(self: &Arc<Self>, epoch: u64, event: Event) {
         self.machine.modify(|machine| machine.leads_epoch(epoch).then(|| self.run_step(machine, event)));
     }
 
     /// Gives up the tip of a log that would win every election, but that no follower can receive because of `error`.
     pub(crate) fn step_down_without_tip(self: &Arc<Self>, epoch: u64, error: LogError) {
-        let event = Event::StepDown {
-            reason: "a batch that no write quorum has received is damaged",
-            successor_id: None,
-        };
+        let event = Event::StepDown { reason: "a batch that no write quorum has received is damaged" };
         self.machine.modify(|machine| {
             machine.leads_epoch(epoch).then(|| {
                 *self.tail_damage.lock() = Some(error);
@@ -186,8 +191,17 @@ impl GroupMember {
 
     async fn wait_for_step_down(&self, epoch: u64) -> LogError {
         self.machine.wait_until(move |machine| !machine.leads_epoch(epoch)).await;
-        let reason = self.machine.lock().get_step_down_reason();
+        let reason = self.machine.lock().get_step_down_reason().to_owned();
         LogError::Superseded(format!("this member no longer leads, because {reason}"))
+    }
+
+    fn record_syncs(&self, squared_seconds: f64) {
+        *self.squared_sync_seconds.lock() += squared_seconds;
+    }
+
+    /// A client that keeps sending requests must be recorded at least every second.
+    pub fn record_client_request(&self, host: IpAddr) {
+        self.client_hosts.lock().record_request(host, Instant::now());
     }
 
     pub fn get_report(&self) -> MemberReport {
@@ -237,7 +251,7 @@ impl GroupMember {
         const REASON: &str = "its virtual machine was restored from a snapshot";
         let error = ReplicationError::Unreachable(format!("the member must restart, because {REASON}"));
         let _ = self.failure.set(error.clone());
-        self.report_event(Event::StepDown { reason: REASON, successor_id: None });
+        self.report_event(Event::StepDown { reason: REASON });
         Err(error)
     }
 
@@ -266,6 +280,12 @@ impl GroupMember {
         let directory = self.directory.lock().clone();
         match directory {
             Directory::Closed => fail!(Unreachable, "the node is starting"),
+            Directory::Following(follower) if matches!(call.request, Request::Append { .. }) => {
+                let start_time = Instant::now();
+                let reply = follower.answer_call(call).await;
+                self.record_syncs(start_time.elapsed().as_secs_f64().powi(2));
+                reply
+            }
             Directory::Following(follower) => follower.answer_call(call).await,
             Directory::Leading(store) => store.answer_call(call).await,
         }

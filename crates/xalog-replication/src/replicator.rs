@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 use xalog_engine::Engine;
-use xalog_log::{LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
+use xalog_log::{LogStatistics, LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
 
 pub use self::state::{FollowerState, ReplicatorState};
 use crate::{
@@ -208,7 +208,7 @@ impl LeaderReplicator {
     }
 }
 
-pub fn describe_engine(store: &OpenStore) -> EngineReport {
+pub fn describe_engine(store: &OpenStore, statistics: &LogStatistics) -> EngineReport {
     let (log, replicator) = (store.engine.get_log(), store.get_replicator());
     let (plan_version, sent_tip, confirmed_tip) =
         replicator.as_ref().map_or((Version::default(), None, None), |replicator| {
@@ -222,7 +222,10 @@ pub fn describe_engine(store: &OpenStore) -> EngineReport {
     let log_phase = if confirmed_tip > Some(synced_tip) {
         LogPhase::Syncing
     } else if confirmed_tip == Some(sent_tip) && log.get_end_position().sequence > sent_tip.sequence {
-        LogPhase::Preparing
+        match log.get_manifest().segments.contains_key(&sent_tip.next_batch.segment) {
+            true => LogPhase::Preparing,
+            false => LogPhase::Allocating { step_count: statistics.allocation_step_count },
+        }
     } else {
         LogPhase::Waiting
     };
@@ -231,6 +234,7 @@ pub fn describe_engine(store: &OpenStore) -> EngineReport {
         sent_tip: sent_tip.into(),
         plan_version,
         log_phase,
+        last_sync_latency: statistics.last_sync_latency,
         active_format: log.get_active_format(),
         is_checkpoint_overdue: store.engine.is_checkpoint_overdue(),
         lacks_space: replicator.is_some_and(|replicator| replicator.can_successor_store_values()),

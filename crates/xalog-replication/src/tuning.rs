@@ -100,6 +100,8 @@ pub const QUORUM_TIMEOUT_TICKS: u32 = 12;
 pub const SYNC_TIMEOUT_TICKS: u32 = 20;
 pub const PREPARATION_TIMEOUT_TICKS: u32 = 100;
 pub const RECOVERY_TIMEOUT_TICKS: u32 = 200;
+/// One step of a segment's allocation may take as long as this many syncs of a batch, beyond [`SYNC_TIMEOUT_TICKS`].
+pub const SYNCS_PER_ALLOCATION_STEP: u32 = 20;
 /// The same if it admits no branch, because a checkpoint is overdue. Doubles each time, in one process.
 pub const CHECKPOINT_TIMEOUT_TICKS: u32 = 200;
 /// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].
@@ -120,6 +122,33 @@ pub const OUTRANKED_LEADER_TICKS: u32 = 40;
 pub const FULL_LEADER_TICKS: u32 = 100;
 /// Members that pass the leadership around have similar timeouts, so it returns to each within far fewer than this many.
 pub const TRANSFER_BACKOFF_RESET_FACTOR: u32 = 32;
+
+// Degraded members. See `journal/degraded-leaders.md`.
+
+/// Twice TCP's shortest retransmission timeout, so that nearly every period of a lossy link has a retransmission.
+pub const DELAY_PERIOD: Duration = Duration::from_millis(400);
+pub const DELAY_PERIOD_COUNT: usize = 5;
+/// A member is slow if its delay exceeds this multiple of the others' by the difference.
+pub const SLOW_DELAY_FACTOR: u32 = 3;
+pub const MIN_DELAY_DIFFERENCE: Duration = Duration::from_millis(5);
+/// After a heartbeat that took as long as a retransmission, a member sends more of them for a while.
+pub const PROBED_ROUND_TRIP: Duration = Duration::from_millis(190);
+pub const PROBING_DURATION: Duration = Duration::from_secs(1);
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(2);
+/// Twice the interval at which an idle client refreshes its list of members.
+pub const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that searches for the leader asks each member at least every 150 ms.
+pub const CLIENT_SEARCH_GAP: Duration = Duration::from_millis(500);
+pub const MIN_CLIENT_SEARCH_TIME: Duration = Duration::from_secs(1);
+/// A follower must have more clients than the leader for this long, which exceeds [`CLIENT_SEARCH_GAP`].
+pub const CLIENT_MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
+pub const MAX_CLIENT_HOST_COUNT: usize = 8192;
+/// After a transfer for a degradation, a member's `--leader-priority` counts as 0 for this long. See [`extend_timeout`].
+pub const PRIORITY_SUSPENSION: Duration = Duration::from_secs(120);
+/// The cause of its next such transfer must last this much longer. See [`extend_timeout`].
+pub const REPEATED_TRANSFER_DELAY: Duration = Duration::from_secs(1);
+/// It forgets those transfers this long after the suspension.
+pub const DEGRADATION_MEMORY: Duration = Duration::from_secs(1800);
 
 // Memberships
 

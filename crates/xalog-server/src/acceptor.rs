@@ -55,6 +55,7 @@ impl Acceptor {
             let close_signal = CloseSignal::new(address);
             let info = ConnectionInfo {
                 client: address.to_string().into(),
+                host: address.ip(),
                 caller,
                 reply_budget: ReplyBudget::new(&self.reply_pool, close_signal.clone()),
                 close_signal: close_signal.clone(),

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::Pin,
     sync::{
         Arc,
@@ -29,6 +29,7 @@ const PREFACE_LENGTH: usize = 24;
 pub(crate) struct ConnectionInfo {
     /// The name under which `xalog branches` shows the caller.
     pub client: Arc<str>,
+    pub host: IpAddr,
     pub caller: Arc<Caller>,
     /// For the responses of unary calls. Each `Multiplex` stream has its own.
     pub reply_budget: Arc<ReplyBudget>,

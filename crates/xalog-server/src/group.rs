@@ -1,5 +1,7 @@
 //! What clients and operators see of a group's member.
 
+use std::{net::IpAddr, time::Instant};
+
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -14,7 +16,27 @@ use xalog_replication::{
 use crate::{
     metrics::{Metric, list_metrics},
     status_code::create_error,
+    tuning::HOST_RECORD_INTERVAL,
 };
+
+/// Tells the member that a stream's requests arrive, without taking its lock for each.
+pub(crate) struct HostRecorder {
+    host: IpAddr,
+    next_time: Option<Instant>,
+}
+
+impl HostRecorder {
+    pub fn new(host: IpAddr) -> Self {
+        Self { host, next_time: None }
+    }
+
+    pub fn record_request(&mut self, member: &GroupMember, arrival_time: Instant) {
+        if self.next_time <= Some(arrival_time) {
+            self.next_time = Some(arrival_time + HOST_RECORD_INTERVAL);
+            member.record_client_request(self.host);
+        }
+    }
+}
 
 pub(crate) fn create_not_leader_error(report: MemberReport) -> Error {
     let store_id = report.store_id.map_or_else(Vec::new, |store_id| store_id.0.into());
@@ -70,6 +92,8 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
         catch_up_remaining_bytes = progress.get_total_bytes().saturating_sub(progress.get_completed_bytes()), "Bytes left of a file transfer to or from another member";
     };
     if !member.is_standalone() {
+        let (delay, convert_to_seconds) =
+            (report.health.sustained_delay, |delay_us| f64::from(delay_us) / 1e6);
         metrics.extend(list_metrics! {
             member_leader = u8::from(report.role == MemberRole::Leader), "1 if this member leads its group";
             member_admitted = u8::from(report.is_admitted), "1 if this member counts in elections and confirms records";
@@ -77,6 +101,13 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
             member_last_record = report.last_sequence, "Sequence number of the last synced record";
             member_voters = report.voter_count, "Voters in this member's group, without the demoted ones";
             elections_total = report.election_count, "Elections that this process has started";
+            member_slow = u8::from(report.health.is_slow), "1 while this member's delay far exceeds that of most other voters";
+            member_sync_delay_seconds = convert_to_seconds(delay.sync_us), "Sustained delay from the writes and syncs of the log";
+            member_network_delay_seconds = convert_to_seconds(delay.network_us), "Sustained delay of round trips to a write quorum, beyond the shortest";
+            member_scheduling_delay_seconds = convert_to_seconds(delay.scheduling_us), "Sustained delay from waiting for a CPU";
+            member_client_hosts = report.health.client_host_count, "Hosts that send requests to this leader, or keep asking this follower for the leader";
+            slow_leader_transfers_total = report.slow_transfer_count, "Leaderships given up because this member was slow";
+            unreachable_leader_transfers_total = report.unreachable_transfer_count, "Leaderships given up because most client hosts could not reach this member";
         });
     }
     metrics

@@ -36,7 +36,7 @@ use crate::{
     budget::Reservation,
     connection::ConnectionInfo,
     framing::encode_stream,
-    group::{add_member_addresses, watch_members},
+    group::{HostRecorder, add_member_addresses, watch_members},
     node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
@@ -151,6 +151,7 @@ struct MultiplexStream {
     recorder: RequestRecorder,
     presence_monitor: PresenceMonitor,
     member: Arc<GroupMember>,
+    host_recorder: HostRecorder,
     /// At most one stream. The set polls it only after a change, because a poll takes a lock that all threads share.
     member_updates: SelectAll<BoxStream<'static, MultiplexResponse>>,
 }
@@ -167,6 +168,7 @@ impl MultiplexStream {
             presence_monitor: PresenceMonitor::new(presence.clone(), connection.socket_read_count),
             requests: Some(requests),
             member: node.member.clone(),
+            host_recorder: HostRecorder::new(connection.host),
             member_updates: SelectAll::new(),
             final_status: None,
             stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
@@ -208,6 +210,7 @@ impl MultiplexStream {
             arrival_time: Instant::now(),
             watches_members: matches!(&request, Request::GetStoreInfo(request) if request.watch_members),
         };
+        self.host_recorder.record_request(&self.member, header.arrival_time);
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
             self.presence_monitor.start_checks();
         }

@@ -44,7 +44,9 @@ async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
     } else {
         StatusCode::SERVICE_UNAVAILABLE
     };
-    (code, format!("{state:?}\n").to_lowercase())
+    // A slow member still serves or counts, so a supervisor must not restart it.
+    let slowness = node.member.get_report().health.describe_slowness().map(|text| text + "\n");
+    (code, format!("{state:?}\n").to_lowercase() + &slowness.unwrap_or_default())
 }
 
 async fn check_safe_to_stop(State(node): State<Arc<ServerState>>) -> impl IntoResponse {

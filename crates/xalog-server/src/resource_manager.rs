@@ -28,7 +28,7 @@ impl ResourceManagerService {
     }
 
     async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
-        let (ConnectionInfo { client, caller, reply_budget, .. }, arrival_time) =
+        let (ConnectionInfo { client, host, caller, reply_budget, .. }, arrival_time) =
             (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
         authorize_request(&caller, call.get_ref()).map_err(convert_to_status)?;
         let phase = self.node.wait_for_phase(call.metadata()).await?;
@@ -41,6 +41,7 @@ impl ResourceManagerService {
                 .list_expected_store_ids()
                 .try_for_each(|expected_id| check_store_id(phase.get_store_id(), expected_id))?;
         }
+        self.node.member.record_client_request(host);
         let engine = phase.into_engine()?;
         let mut request = call.into_inner();
         let call = Call::from(&request);

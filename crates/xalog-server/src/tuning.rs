@@ -86,3 +86,8 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// At shutdown, the time for sending finished responses, and then for closing the engine.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+// Groups
+
+/// How often a busy stream tells the group's member that its client's requests arrive.
+pub const HOST_RECORD_INTERVAL: Duration = Duration::from_millis(200);

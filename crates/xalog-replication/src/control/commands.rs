@@ -189,7 +189,7 @@ impl Machine {
     /// The other members return as demoted voters. The removed one cannot elect anybody with the new ID.
     fn force_removal(&mut self, address: &str, new_id: u64) -> Result<(), CommandError> {
         if !self.can_change_to(&self.stored.membership.voters) {
-            self.step_down("the operator forces a removal", None);
+            self.step_down("the operator forces a removal");
         }
         self.require_intact_follower()?;
         let StoredState { id, mut membership, promised_epoch, store_id } = self.stored.clone();

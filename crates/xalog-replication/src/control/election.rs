@@ -52,6 +52,7 @@ fn compute_rank(peer: &Heartbeat) -> impl Ord + use<> {
         peer.is_admitted,
         peer.successor_id == Some(*id),
         peer.tip.is_some(),
+        !peer.health.is_slow,
         peer.leader_priority,
         // Its tip may still grow.
         !peer.grants_pre_vote,

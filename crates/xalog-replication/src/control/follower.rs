@@ -73,7 +73,7 @@ impl Machine {
             Phase::Closed => {}
             Phase::Elected | Phase::Leader(_) => {
                 if self.stored.membership.contains_id(peer.stored.id) && !self.can_be_followed_by(peer) {
-                    self.step_down("another member has promised a later epoch", None);
+                    self.step_down("another member has promised a later epoch");
                 }
             }
             Phase::Follower | Phase::Candidate(_) => {
@@ -147,7 +147,7 @@ impl Machine {
     pub(super) fn record_leader_call(&mut self, peer: &Heartbeat) {
         if self.is_outgrown_by(peer) {
             self.timers.rival_tick_count = RIVAL_TIMEOUT_TICKS;
-            self.step_down("its directory is from before the store had other voters", None);
+            self.step_down("its directory is from before the store had other voters");
         }
         if self.is_leader() || !self.is_current_leader(peer) {
             return;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Action, EngineReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership, Phase, Tip,
-    Version, messages::Admission,
+    Action, EngineReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
+    Phase, StepDownReport, Tip, TransferCause, Version, messages::Admission,
 };
 use crate::tuning::ELECTION_TIMEOUT_TICKS;
 
@@ -51,6 +51,13 @@ pub struct Successor {
     pub id: u64,
     pub leader_priority: u32,
     pub has_caught_up: bool,
+    pub health: HealthReport,
+}
+
+impl Successor {
+    pub fn get_preference(&self) -> impl Ord + use<> {
+        (!self.health.is_slow, self.leader_priority)
+    }
 }
 
 struct Readmission {
@@ -200,17 +207,28 @@ impl Machine {
     }
 
     /// Does nothing unless this member leads.
-    pub(super) fn step_down(&mut self, reason: &'static str, successor_id: Option<u64>) {
+    pub(super) fn step_down(&mut self, reason: &str) {
         match self.phase {
             Phase::Elected => self.abandon_election(),
             Phase::Leader(_) => self.phase = Phase::Closed,
             _ => return,
         }
-        if successor_id.is_some() {
+        self.last_step_down =
+            Some(StepDownReport { epoch: self.stored.promised_epoch, reason: reason.into() });
+        (self.timers.successor_id, self.timers.leaderless_tick_count) = (None, ELECTION_TIMEOUT_TICKS);
+    }
+
+    pub(super) fn finish_transfer(&mut self, cause: TransferCause, successor_id: u64) {
+        if self.is_leader() {
+            self.step_down(&cause.to_string());
+            self.timers.successor_id = Some(successor_id);
             self.leader_timeouts.record_transfer();
+            self.health.record_transfer(cause);
         }
-        (self.step_down_reason, self.timers.successor_id) = (reason, successor_id);
-        self.timers.leaderless_tick_count = ELECTION_TIMEOUT_TICKS;
+    }
+
+    pub(super) fn list_current_successors(&self) -> impl Iterator<Item = Successor> {
+        self.list_successors().into_iter().filter(|successor| successor.has_caught_up)
     }
 
     pub fn list_successors(&self) -> Vec<Successor> {
@@ -221,12 +239,13 @@ impl Machine {
                 && (peer.role(), peer.leader_id) == (MemberRole::Follower, Some(self.stored.id))
                 && peer.is_admitted
                 && self.has_own_view(peer);
-            let Heartbeat { leader_priority, has_caught_up, .. } = *peer;
+            let Heartbeat { leader_priority, has_caught_up, health, .. } = *peer;
             is_ready.then(|| Successor {
                 address: member.address.clone(),
                 id: member.id,
                 leader_priority,
                 has_caught_up,
+                health,
             })
         };
         self.list_other_members().filter_map(describe_successor).collect()

@@ -1,10 +1,12 @@
 //! When a leader steps down, or transfers its leadership. No promise depends on it.
 
-use super::{Action, EngineReport, Machine, MemberKind, Phase};
+use std::{fmt, time::Duration};
+
+use super::{Action, Delay, EngineReport, Machine, MemberKind, Phase, Successor};
 use crate::tuning::{
     CHECKPOINT_TIMEOUT_TICKS, FULL_LEADER_TICKS, LEAVING_LEADER_TICKS, OUTRANKED_LEADER_TICKS,
     PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
-    TRANSFER_BACKOFF_RESET_FACTOR,
+    SYNCS_PER_ALLOCATION_STEP, TICK_INTERVAL, TRANSFER_BACKOFF_RESET_FACTOR,
 };
 
 /// What a leader's log does on the local disk, while its followers wait.
@@ -12,10 +14,39 @@ use crate::tuning::{
 pub enum LogPhase {
     /// The log is idle, or waits for a follower.
     Waiting,
-    /// It has records but has sent no batch of them, as while it allocates a segment.
+    /// It has records but has sent no batch of them, as while it extends a segment.
     Preparing,
+    /// The same, because their segment does not exist yet. `step_count` grows while the allocator makes progress.
+    Allocating { step_count: u64 },
     /// The followers have confirmed a batch that it has not synced.
     Syncing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferCause {
+    Command,
+    Shutdown,
+    Leaving,
+    FullVolume,
+    Damage,
+    Outranked,
+    Slow(Delay),
+    Unreachable,
+}
+
+impl fmt::Display for TransferCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Command => "an operator has requested a transfer",
+            Self::Shutdown => "it is stopping",
+            Self::Leaving => "it leaves the voters",
+            Self::FullVolume => "its volume is full and the followers have space",
+            Self::Damage => "no follower has supplied a damaged batch",
+            Self::Outranked => "another voter has a higher --leader-priority",
+            Self::Slow(delay) => return write!(formatter, "it is slow, with {delay}"),
+            Self::Unreachable => "most client hosts cannot reach it",
+        })
+    }
 }
 
 /// Every member may be as slow or as full as this one, so the timeouts grow until one is allowed to finish.
@@ -96,6 +127,8 @@ impl Machine {
         let (base_timeout, transfer) = self.plan_transfer().unzip();
         if self.leader_timeouts.advance_transfer_timer(base_timeout) {
             self.actions.extend(transfer);
+        } else if let Some((successor, cause)) = self.plan_transfer_for_degradation() {
+            self.actions.push(Action::TransferLeadership { address: Some(successor.address), cause });
         }
         if !self.is_leader() {
             return;
@@ -110,7 +143,7 @@ impl Machine {
         let find_vote =
             |id| self.list_followers().find(|peer| peer.stored.id == id).map(|peer| peer.get_vote(None));
         if self.is_replaceable() && !membership.is_write_quorum(answers) {
-            self.step_down("too few voters answer", None);
+            self.step_down("too few voters answer");
         } else if membership.is_election_quorum(find_vote) {
             // Otherwise a slow leader is better than none.
             self.step_down_if_stalled();
@@ -140,6 +173,12 @@ impl Machine {
             slow_tick_counts.fold(self.leader_timeouts.slow_recovery_tick_count, u32::max);
         let recovery_timeout = double_timeout(slowest_tick_count, 1).max(RECOVERY_TIMEOUT_TICKS);
         let log_phase = self.get_engine_report().map(|engine| engine.log_phase);
+        // No follower has the waiting batch, so none shows that its disk is faster. The leader's own syncs are the scale.
+        let sync_latency = self.get_engine_report().map_or(Duration::ZERO, |engine| engine.last_sync_latency);
+        let step_tick_count =
+            (SYNCS_PER_ALLOCATION_STEP * sync_latency).div_duration_f64(TICK_INTERVAL) as u32;
+        let allocation_timeout =
+            SYNC_TIMEOUT_TICKS.saturating_add(step_tick_count).min(PREPARATION_TIMEOUT_TICKS);
         let timeouts = &mut self.leader_timeouts;
         let checkpoint_timeout = double_timeout(CHECKPOINT_TIMEOUT_TICKS, timeouts.checkpoint_timeout_count);
         let reason = match (log_phase, timeouts.stalled_tick_count) {
@@ -149,30 +188,34 @@ impl Machine {
             }
             (Some(LogPhase::Syncing), SYNC_TIMEOUT_TICKS..) => "a sync of its log has stalled",
             (Some(LogPhase::Preparing), PREPARATION_TIMEOUT_TICKS..) => "its log cannot grow",
+            (Some(LogPhase::Allocating { .. }), tick_count) if tick_count >= allocation_timeout => {
+                "the allocation of a segment has stalled"
+            }
             (Some(_), _) if timeouts.overdue_tick_count >= checkpoint_timeout => {
                 timeouts.checkpoint_timeout_count += 1;
                 "its checkpoint has stalled"
             }
             _ => return,
         };
-        self.step_down(reason, None);
+        self.step_down(reason);
     }
 
-    /// Returns a transfer, and for how many ticks its reason must last.
+    /// Returns a transfer, and for how many ticks its cause must last.
     fn plan_transfer(&self) -> Option<(u32, Action)> {
         let (engine, membership) = (self.get_engine_report()?, &self.stored.membership);
-        let successors = self.list_successors().into_iter().filter(|successor| successor.has_caught_up);
-        let successor = successors.max_by_key(|successor| successor.leader_priority)?;
+        self.list_current_successors().next()?;
         let is_leaving = membership.find_by_id(self.stored.id)?.kind() == MemberKind::Leaving;
-        let (tick_count, address, reason) = if is_leaving {
-            (LEAVING_LEADER_TICKS, None, "this member leaves the voters")
+        let (tick_count, address, cause) = if is_leaving {
+            (LEAVING_LEADER_TICKS, None, TransferCause::Leaving)
         } else if engine.lacks_space {
-            (FULL_LEADER_TICKS, None, "this volume is full and the followers have space")
-        } else if successor.leader_priority > self.config.leader_priority {
-            (OUTRANKED_LEADER_TICKS, Some(successor.address), "another voter has a higher --leader-priority")
+            (FULL_LEADER_TICKS, None, TransferCause::FullVolume)
         } else {
-            return None;
+            let successors = self.list_current_successors().filter(|successor| {
+                successor.leader_priority > self.config.leader_priority && !self.is_much_slower(successor)
+            });
+            let successor = successors.max_by_key(Successor::get_preference)?;
+            (OUTRANKED_LEADER_TICKS, Some(successor.address), TransferCause::Outranked)
         };
-        Some((tick_count, Action::TransferLeadership { address, reason }))
+        Some((tick_count, Action::TransferLeadership { address, cause }))
     }
 }

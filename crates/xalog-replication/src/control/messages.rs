@@ -3,7 +3,10 @@
 use prost::{Enumeration, Message};
 use xalog_log::{LogTip, StoreId};
 
-use super::membership::{Membership, Version, Vote};
+use super::{
+    HealthReport,
+    membership::{Membership, Version, Vote},
+};
 
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct StoredState {
@@ -68,6 +71,15 @@ pub struct DamageReport {
     /// Of this process. The leader starts a file transfer when it changes.
     #[prost(uint64, tag = 2)]
     pub repair_request_count: u64,
+}
+
+/// Why the last leadership of a process has ended.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct StepDownReport {
+    #[prost(fixed64, tag = 1)]
+    pub epoch: u64,
+    #[prost(string, tag = 2)]
+    pub reason: String,
 }
 
 impl From<LogTip> for Tip {
@@ -161,6 +173,10 @@ pub struct Heartbeat {
     pub discarded_tip: Option<Tip>,
     #[prost(message, required, tag = 30)]
     pub damage: DamageReport,
+    #[prost(message, required, tag = 31)]
+    pub health: HealthReport,
+    #[prost(message, optional, tag = 32)]
+    pub last_step_down: Option<StepDownReport>,
 }
 
 impl Heartbeat {

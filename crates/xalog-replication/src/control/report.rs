@@ -3,7 +3,10 @@
 use prost::{Enumeration, Message};
 use xalog_log::StoreId;
 
-use super::{DamageReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership};
+use super::{
+    DamageReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
+    StepDownReport,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderHint {
@@ -32,6 +35,10 @@ pub struct MemberReport {
     /// 0 while its directory is empty or not open yet.
     pub active_format: u32,
     pub max_format: u32,
+    pub health: HealthReport,
+    /// The leaderships that this process has given up because it was slow, and because its clients could not reach it.
+    pub slow_transfer_count: u64,
+    pub unreachable_transfer_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
@@ -72,6 +79,11 @@ pub struct MemberSummary {
     /// Of its binary. `None` if it does not answer.
     #[prost(uint32, optional, tag = 11)]
     pub max_format: Option<u32>,
+    /// `None` if it does not answer.
+    #[prost(message, optional, tag = 20)]
+    pub health: Option<HealthReport>,
+    #[prost(message, optional, tag = 21)]
+    pub last_step_down: Option<StepDownReport>,
 }
 
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -135,6 +147,9 @@ impl Machine {
             damaged_segment_count: self.get_own_damage().segment_count,
             active_format: self.log.active_format,
             max_format: self.config.max_format,
+            health: self.health.report,
+            slow_transfer_count: self.health.slow_transfer_count,
+            unreachable_transfer_count: self.health.unreachable_transfer_count,
         }
     }
 
@@ -236,6 +251,8 @@ impl Machine {
                     .map(|heartbeat| heartbeat.active_format)
                     .filter(|format| *format > 0),
                 max_format: heartbeat.map(|heartbeat| heartbeat.max_format),
+                health: heartbeat.map(|heartbeat| heartbeat.health),
+                last_step_down: heartbeat.and_then(|heartbeat| heartbeat.last_step_down.clone()),
             }
         };
         let unlisted_peers = self

@@ -1,4 +1,5 @@
 mod cluster;
+mod degradation;
 mod random_faults;
 mod upgrade;
 
@@ -336,7 +337,9 @@ fn a_transfer_elects_the_successor_without_a_timeout() {
         let mut cluster = Cluster::new(seed, 5, 5);
         cluster.run_ticks(2);
         let successor = cluster.get_machine(0).list_successors().remove(seed as usize % 4);
-        cluster.step_machine(0, Event::StepDown { reason: "", successor_id: Some(successor.id) }).unwrap();
+        cluster
+            .step_machine(0, Event::LogDrained { cause: TransferCause::Command, successor_id: successor.id })
+            .unwrap();
         cluster.wait_until(2, |cluster| cluster.find_leader() == successor.address.parse().ok());
     }
 }
@@ -402,7 +405,7 @@ fn a_member_serves_although_every_recovery_exceeds_the_timeout() {
     for recovery_tick_count in [3, 5, 20].map(|factor| factor * RECOVERY_TIMEOUT_TICKS / 2) {
         let mut cluster = Cluster::new(1, 3, 3);
         cluster.recovery_tick_count = recovery_tick_count;
-        cluster.step_machine(0, Event::StepDown { reason: "", successor_id: None }).unwrap();
+        cluster.step_machine(0, Event::StepDown { reason: "" }).unwrap();
         cluster.wait_for_commit(3 * recovery_tick_count);
     }
 }

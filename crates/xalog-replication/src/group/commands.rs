@@ -7,7 +7,7 @@ use xalog_log::SegmentId;
 
 use super::{Directory, GroupMember, heartbeats::exchange_heartbeats};
 use crate::{
-    control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor},
+    control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor, TransferCause},
     error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Replacement},
     replicator::LeaderReplicator,
@@ -18,12 +18,14 @@ use crate::{
 struct StepDownGuard<'a> {
     member: &'a Arc<GroupMember>,
     epoch: u64,
+    cause: TransferCause,
     successor_id: u64,
 }
 
 impl Drop for StepDownGuard<'_> {
     fn drop(&mut self) {
-        self.member.step_down(self.epoch, "it transfers the leadership", Some(self.successor_id));
+        let Self { member, epoch, cause, successor_id } = *self;
+        member.end_leadership(epoch, Event::LogDrained { cause, successor_id });
     }
 }
 
@@ -37,7 +39,11 @@ impl GroupMember {
                 return Ok(list);
             }
             ControlRequest::TransferLeadership(address) => {
-                self.transfer_leadership(Some(&*address).filter(|address| !address.is_empty())).await?;
+                self.transfer_leadership(
+                    Some(&*address).filter(|address| !address.is_empty()),
+                    TransferCause::Command,
+                )
+                .await?;
                 return Ok(self.list_members());
             }
             ControlRequest::ReportLostRecords(()) => Event::RecordsLost,
@@ -121,16 +127,16 @@ impl GroupMember {
     /// A leader hands over if the others can go on without it, so that they do not wait for the election timeout.
     pub async fn prepare_shutdown(self: &Arc<Self>) {
         if self.get_replicator().is_some_and(|replicator| replicator.state.lock().plan.can_spare_leader())
-            && let Err(error) = self.transfer_leadership(None).await
+            && let Err(error) = self.transfer_leadership(None, TransferCause::Shutdown).await
         {
             tracing::warn!(%error, "stopping without a successor");
         }
     }
 
-    pub(super) async fn transfer_unless_busy(self: Arc<Self>, address: Option<String>, reason: &'static str) {
+    pub(super) async fn transfer_unless_busy(self: Arc<Self>, address: Option<String>, cause: TransferCause) {
         let Ok(_guard) = self.transfer_lock.try_lock() else { return };
-        tracing::warn!("transferring the leadership, because {reason}");
-        if let Err(error) = self.transfer_leadership(address.as_deref()).await {
+        tracing::warn!("transferring the leadership, because {cause}");
+        if let Err(error) = self.transfer_leadership(address.as_deref(), cause).await {
             tracing::warn!(%error, "cannot transfer the leadership");
         }
     }
@@ -144,7 +150,7 @@ impl GroupMember {
             return;
         }
         tracing::warn!(%segment, "transferring the leadership, because no follower has supplied a damaged batch");
-        if let Err(error) = self.transfer_leadership(None).await {
+        if let Err(error) = self.transfer_leadership(None, TransferCause::Damage).await {
             tracing::warn!(%segment, %error, "cannot transfer the leadership");
             self.unrepaired_segments.lock().remove(&segment);
         }
@@ -169,7 +175,7 @@ impl GroupMember {
                 });
                 match successors
                     .into_iter()
-                    .max_by_key(|successor| (successor.leader_priority, get_tip(successor)))
+                    .max_by_key(|successor| (successor.get_preference(), get_tip(successor)))
                 {
                     Some(successor) => return successor,
                     None => sleep(SUCCESSOR_POLL_INTERVAL).await,
@@ -188,7 +194,11 @@ impl GroupMember {
 
     /// Steps down in favor of the voter at `address`, or of the preferred one. The voters then hold an ordinary
     /// election, without its timeout.
-    async fn transfer_leadership(self: &Arc<Self>, address: Option<&str>) -> Result<()> {
+    async fn transfer_leadership(
+        self: &Arc<Self>,
+        address: Option<&str>,
+        cause: TransferCause,
+    ) -> Result<()> {
         let MemberList { members, is_from_leader } = self.list_members();
         let find_phase =
             |address| members.iter().find(|member| member.address == address).map(MemberSummary::phase);
@@ -211,7 +221,8 @@ impl GroupMember {
             self.wait_for_successor(&replicator, address).await?;
         // A batch that the successor lacked would be a diverged tail here, which only a file transfer replaces.
         let log = replicator.engine.get_log();
-        let step_down_guard = StepDownGuard { member: self, epoch: log.get_incarnation(), successor_id };
+        let step_down_guard =
+            StepDownGuard { member: self, epoch: log.get_incarnation(), cause, successor_id };
         let drain_log = async {
             let tip = Some(log.stop_writing().await);
             replicator

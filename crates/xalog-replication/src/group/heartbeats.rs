@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::GroupMember;
 use crate::{
     condition::Watched,
-    control::{Event, Heartbeat},
+    control::{Event, HealthSample, Heartbeat, Machine},
     error::{Result, fail},
     protocol::{Link, Peer},
-    tuning::{MEMBER_HEARTBEAT_TIMEOUT, TICK_INTERVAL},
+    tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, TICK_INTERVAL},
 };
 
 pub(super) async fn exchange_heartbeats(
@@ -27,9 +27,31 @@ pub(super) async fn exchange_heartbeats(
 
 impl GroupMember {
     pub(super) async fn run_ticks(self: Arc<Self>) {
+        let mut tick_time = Instant::now();
         while self.check_vm_generation().is_ok() {
             sleep(TICK_INTERVAL).await;
+            let previous_time = std::mem::replace(&mut tick_time, Instant::now());
+            let (elapsed, is_leader) = (tick_time - previous_time, self.machine.lock().is_leader());
+            let squared_sync_seconds = std::mem::take(&mut *self.squared_sync_seconds.lock());
+            let client_host_count = self.client_hosts.lock().count_hosts(is_leader, tick_time);
+            self.report_event(Event::HealthObserved(HealthSample {
+                elapsed,
+                tick_lateness: elapsed.saturating_sub(TICK_INTERVAL),
+                squared_sync_seconds,
+                client_host_count,
+            }));
             self.report_event(Event::Tick);
+        }
+    }
+
+    pub(super) async fn run_probes(self: Arc<Self>) {
+        loop {
+            self.machine.wait_until(Machine::needs_probes).await;
+            sleep(PROBE_INTERVAL).await;
+            if self.check_vm_generation().is_err() {
+                return;
+            }
+            self.report_event(Event::ProbeDue);
         }
     }
 
@@ -49,9 +71,14 @@ impl GroupMember {
     async fn run_sender(self: Arc<Self>, address: String, next_heartbeat: Watched<Option<Box<Heartbeat>>>) {
         let peer = self.transport.connect_for_election(&address);
         while let Ok(heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
-            let serial_number = heartbeat.serial_number;
+            let (serial_number, start_time) = (heartbeat.serial_number, Instant::now());
             let reply = exchange_heartbeats(peer.clone(), heartbeat).await.map_err(|error| error.to_string());
-            self.report_event(Event::HeartbeatAnswered { address: address.clone(), serial_number, reply });
+            self.report_event(Event::HeartbeatAnswered {
+                address: address.clone(),
+                serial_number,
+                reply,
+                round_trip: start_time.elapsed(),
+            });
         }
         self.next_heartbeats.lock().remove(&address);
     }

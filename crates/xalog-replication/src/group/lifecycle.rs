@@ -29,7 +29,7 @@ impl GroupMember {
         options: EngineOptions,
         progress: Arc<RecoveryProgress>,
     ) -> Result<Engine> {
-        self.report_event(Event::StepDown { reason: "its engine has stopped", successor_id: None });
+        self.report_event(Event::StepDown { reason: "its engine has stopped" });
         let mut synced_tip = match self.directory.modify(std::mem::take) {
             Directory::Leading(store) => self.environment.run_blocking(move || store.close()).await,
             _ => None,
@@ -55,7 +55,7 @@ impl GroupMember {
                 Err(ReplicationError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
                     if self.get_report().voter_count > 1 =>
                 {
-                    self.report_event(Event::StepDown { reason: "its log is damaged", successor_id: None });
+                    self.report_event(Event::StepDown { reason: "its log is damaged" });
                     damage = Some(error);
                 }
                 result => return result,
@@ -252,7 +252,7 @@ impl GroupMember {
                 error = member.wait_for_step_down(epoch) => log.fail_with(error),
                 _ = async { tokio::join!(member.apply_plans(&store), member.run_leader_actions(&store), member.observe_engine(&store), member.raise_formats(&store)) } => {}
             }
-            member.step_down(epoch, "its engine has stopped", None);
+            member.end_leadership(epoch, Event::StepDown { reason: "its engine has stopped" });
         }));
         // `FIRST_BATCH`: the adopted log is final only once a write quorum has a batch of this epoch.
         if let Some(replicator) = replicator {
@@ -308,9 +308,16 @@ impl GroupMember {
     }
 
     async fn observe_engine(self: &Arc<Self>, store: &OpenStore) {
+        let mut reported_sum = 0;
         loop {
             let serial_number = self.machine.lock().get_serial_number();
-            self.report_event(Event::EngineObserved { serial_number, engine: describe_engine(store) });
+            let statistics = store.engine.get_log().get_statistics();
+            let sum = statistics.squared_sync_microseconds;
+            self.record_syncs(sum.wrapping_sub(std::mem::replace(&mut reported_sum, sum)) as f64 / 1e12);
+            self.report_event(Event::EngineObserved {
+                serial_number,
+                engine: describe_engine(store, &statistics),
+            });
             sleep(TICK_INTERVAL).await;
         }
     }

@@ -229,9 +229,7 @@ fn leader_whose_stalled_checkpoint_fills_its_volume_is_replaced() {
     });
 }
 
-/// An open bug: `journal/bugs/k93-stalled-allocation-delays-failover.md`.
 #[test]
-#[should_panic(expected = "the failover is late")]
 fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;

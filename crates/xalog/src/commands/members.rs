@@ -8,6 +8,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 use xalog_client::{AdminClient, ClientOptions};
+use xalog_log::get_epoch_counter;
 use xalog_replication::{
     ReplicationError,
     control::{MemberList, MemberPhase},
@@ -143,9 +144,11 @@ pub struct ListArguments {
 
 pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
     let (source_address, MemberList { members, is_from_leader }) = list_members(&connection).await?;
-    let mut rows = Vec::new();
+    let (mut rows, mut notes) = (Vec::new(), Vec::new());
     for member in members {
         let (role, state) = (format!("{:?}", member.role()).to_lowercase(), format_phase(member.phase()));
+        let step_down =
+            member.last_step_down.map(|step_down| (get_epoch_counter(step_down.epoch), step_down.reason));
         let (address, lag_record_count, error) = (member.address, member.lag_record_count, member.last_error);
         if json {
             print_line(json!({
@@ -156,8 +159,16 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
                 "active_format": member.active_format,
                 "max_format": member.max_format,
                 "error": error,
+                "is_slow": member.health.map(|health| health.is_slow),
+                "delay_seconds": member.health.map(|health| health.sustained_delay.get_total().as_secs_f64()),
+                "last_step_down": step_down.as_ref().map(|(epoch, reason)| json!({"epoch": epoch, "reason": reason})),
             }))?;
         }
+        let slowness = member.health.and_then(|health| health.describe_slowness());
+        notes.extend(slowness.map(|slowness| format!("{address} is {slowness}")));
+        notes.extend(
+            step_down.map(|(epoch, reason)| format!("{address} stepped down in epoch {epoch}: {reason}")),
+        );
         let [address, error] = [address, error.unwrap_or_default()].map(|text| escape_bytes(text.as_bytes()));
         let [active_format, max_format] = [member.active_format, member.max_format]
             .map(|format| format.map_or("-".into(), |format| format.to_string()));
@@ -173,6 +184,8 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
     }
     if !json && !rows.is_empty() {
         print_table(["MEMBER", "STATE", "LAG", "ROLE", "FORMAT", "MAX_FORMAT", "ERROR"], &rows)?;
+        // Standard output has only the table, which scripts may parse.
+        notes.iter().for_each(|note| eprintln!("{}", escape_bytes(note.as_bytes())));
     }
     match (is_from_leader, rows.is_empty()) {
         (true, _) => Ok(()),

@@ -81,6 +81,7 @@ fn list_notes(status: &NodeStatus) -> String {
             "failing_mirrors",
             format!("failing followers: {} (see `xalog members`)", get_value("failing_mirrors")),
         ),
+        ("member_slow", "slower than the other voters (see `xalog members`)".into()),
         ("throttled", "throttled".into()),
         ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),
         ("damaged_segments", format!("damaged segments: {}", get_value("damaged_segments"))),

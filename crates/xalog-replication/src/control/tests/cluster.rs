@@ -1,6 +1,6 @@
 //! Machines with a model of their disks, their network and the data plane, all driven by one seed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_log::format::FORMAT_VERSION;
@@ -8,6 +8,8 @@ use xalog_log::format::FORMAT_VERSION;
 use crate::control::*;
 
 const TICK_MS: u64 = 50;
+const PROBE_MS: u64 = 2;
+const RETRANSMISSION_MS: u64 = 200;
 const STORE_ID: [u8; 16] = [7; 16];
 
 #[derive(Clone, Default)]
@@ -51,6 +53,7 @@ pub struct Process {
     engine: Option<Engine>,
     plan: ReplicationPlan,
     is_follower_open: bool,
+    tick_time_ms: u64,
 }
 
 #[derive(Default)]
@@ -66,12 +69,26 @@ pub struct Node {
     pub lacks_space: bool,
     /// Until a later leader's log arrives.
     pub has_discarded_copy: bool,
+    pub degradation: Degradation,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Degradation {
+    /// Of each of its syncs, which follow each other without a pause.
+    pub sync_ms: u64,
+    /// Added to that while it leads.
+    pub leader_sync_ms: u64,
+    /// It runs for only the first 20 ms of each such period.
+    pub pause_period_ms: Option<u64>,
+    /// Of each of its heartbeats, which then arrives after a retransmission.
+    pub loss_probability: f64,
 }
 
 enum Task {
     Tick,
     Step(Event),
-    Request { sender: (usize, u64), heartbeat: Heartbeat },
+    Request { sender: (usize, u64), heartbeat: Heartbeat, start_time_ms: u64 },
+    Probe,
     OpenFollower,
     Write(StoredState),
     Adopt { epoch: u64, tip: Tip, source_index: usize },
@@ -89,6 +106,10 @@ pub struct Cluster {
     /// Of a lost message, a long delay and a failed write.
     pub fault_probability: f64,
     pub recovery_tick_count: u32,
+    /// For each client host, the nodes that it cannot reach.
+    pub client_hosts: Vec<Vec<usize>>,
+    /// By sender and recipient. A sender has one call in progress, so it sends nothing until then.
+    retransmission_times_ms: BTreeMap<(usize, usize), u64>,
     /// Of the first leader that has raised the format of its log.
     upgrade_epoch: Option<u64>,
     time_ms: u64,
@@ -107,6 +128,8 @@ impl Cluster {
             cut_links: Vec::new(),
             fault_probability: 0.0,
             recovery_tick_count: 0,
+            client_hosts: Vec::new(),
+            retransmission_times_ms: BTreeMap::new(),
             upgrade_epoch: None,
             time_ms: 0,
             task_count: 0,
@@ -135,6 +158,7 @@ impl Cluster {
             engine: None,
             plan: ReplicationPlan::default(),
             is_follower_open: false,
+            tick_time_ms: self.time_ms,
         });
         self.schedule_locally(index, Task::Tick);
         self.schedule_locally(index, Task::OpenFollower);
@@ -213,6 +237,10 @@ impl Cluster {
             self.time_ms = time_ms;
             if self.nodes[index].is_paused {
                 self.schedule_task(TICK_MS, index, process_id, task);
+            } else if let Some(period_ms) = self.nodes[index].degradation.pause_period_ms
+                && time_ms % period_ms >= 20
+            {
+                self.schedule_task(period_ms - time_ms % period_ms, index, process_id, task);
             } else if self.nodes[index].process.is_some()
                 && process_id.is_none_or(|id| id == self.nodes[index].config.process_id)
             {
@@ -251,6 +279,46 @@ impl Cluster {
         }
     }
 
+    fn send_heartbeat(&mut self, sender: (usize, u64), index: usize, heartbeat: Heartbeat) {
+        let (link, loss_probability) = ((sender.0, index), self.nodes[sender.0].degradation.loss_probability);
+        if self.retransmission_times_ms.get(&link) > Some(&self.time_ms) {
+            return;
+        }
+        let task = Task::Request { sender, heartbeat, start_time_ms: self.time_ms };
+        if loss_probability > 0.0 && self.random.random_bool(loss_probability) {
+            self.retransmission_times_ms.insert(link, self.time_ms + RETRANSMISSION_MS);
+            self.schedule_task(RETRANSMISSION_MS, index, None, task);
+        } else {
+            self.send_message(sender.0, index, None, task);
+        }
+    }
+
+    fn observe_health(&mut self, index: usize) {
+        let leader_index = self.find_leader();
+        let is_leader = leader_index == Some(index);
+        let is_counted = |unreachable_indexes: &&Vec<usize>| {
+            !unreachable_indexes.contains(&index)
+                && (is_leader || leader_index.is_none_or(|leader| unreachable_indexes.contains(&leader)))
+        };
+        let Node { process: Some(process), degradation, config, .. } = &mut self.nodes[index] else { return };
+        let elapsed_ms = self.time_ms - std::mem::replace(&mut process.tick_time_ms, self.time_ms);
+        let sync_ms = degradation.sync_ms + if is_leader { degradation.leader_sync_ms } else { 0 };
+        let sample = HealthSample {
+            elapsed: Duration::from_millis(elapsed_ms),
+            tick_lateness: Duration::from_millis(elapsed_ms.saturating_sub(TICK_MS)),
+            squared_sync_seconds: (sync_ms * elapsed_ms) as f64 / 1e6,
+            client_host_count: self.client_hosts.iter().filter(is_counted).count() as u32,
+        };
+        // Probes would hide the lost messages of the other schedules.
+        if degradation.loss_probability > 0.0 && process.machine.needs_probes() {
+            let process_id = Some(config.process_id);
+            for delay_ms in (0..TICK_MS).step_by(PROBE_MS as usize) {
+                self.schedule_task(delay_ms, index, process_id, Task::Probe);
+            }
+        }
+        self.step_machine(index, Event::HealthObserved(sample)).unwrap();
+    }
+
     pub fn step_machine(&mut self, index: usize, mut event: Event) -> Result<(), CommandError> {
         if let Event::LogObserved { log, .. } | Event::StateStored { log: Some(log), .. } = &mut event
             && self.nodes[index].has_discarded_copy
@@ -267,8 +335,7 @@ impl Cluster {
             let process = self.nodes[index].process.as_mut().expect("the node runs");
             match action {
                 Action::SendHeartbeat { address, heartbeat } => {
-                    let task = Task::Request { sender: (index, process_id), heartbeat: *heartbeat };
-                    self.send_message(index, address.parse().unwrap(), None, task);
+                    self.send_heartbeat((index, process_id), address.parse().unwrap(), *heartbeat)
                 }
                 Action::StoreState(state) => self.schedule_locally(index, Task::Write(state)),
                 Action::AdoptLog { epoch, tip, sources } => self.schedule_locally(
@@ -285,14 +352,14 @@ impl Cluster {
                     );
                 }
                 Action::Replicate(plan) => process.plan = plan,
-                Action::TransferLeadership { address, .. } => {
+                Action::TransferLeadership { address, cause } => {
                     let mut successors = process.machine.list_successors().into_iter();
                     let successor = successors.find(|successor| {
                         address.as_ref().is_none_or(|address| *address == successor.address)
                     });
                     self.step_machine(
                         index,
-                        Event::StepDown { reason: "", successor_id: Some(successor.unwrap().id) },
+                        Event::LogDrained { cause, successor_id: successor.unwrap().id },
                     )?;
                 }
                 Action::RejectCommand(error) => result = Err(error),
@@ -317,13 +384,17 @@ impl Cluster {
                 self.schedule_task(TICK_MS, index, Some(process_id), Task::Tick);
                 self.observe_directory(index);
                 self.replicate_log(index);
+                self.observe_health(index);
                 Event::Tick
             }
-            Task::Request { sender, heartbeat } => {
+            Task::Probe => Event::ProbeDue,
+            Task::Request { sender, heartbeat, start_time_ms } => {
                 let serial_number = heartbeat.serial_number;
                 self.step_machine(index, Event::HeartbeatReceived(heartbeat)).unwrap();
                 let reply = Ok(self.get_machine(index).create_heartbeat());
-                let event = Event::HeartbeatAnswered { address: index.to_string(), serial_number, reply };
+                let round_trip = Duration::from_millis(self.time_ms - start_time_ms);
+                let event =
+                    Event::HeartbeatAnswered { address: index.to_string(), serial_number, reply, round_trip };
                 return self.send_message(index, sender.0, Some(sender.1), Task::Step(event));
             }
             Task::OpenFollower => {
@@ -412,6 +483,7 @@ impl Cluster {
                     sent_tip: get_tip(&engine.sent_log).unwrap(),
                     plan_version: process.plan.membership.version,
                     log_phase: log_phase.unwrap_or(LogPhase::Waiting),
+                    last_sync_latency: Duration::from_millis(self.nodes[index].degradation.sync_ms),
                     is_checkpoint_overdue: *is_checkpoint_overdue,
                     lacks_space: *lacks_space,
                     active_format: disk.log_format,

@@ -29,6 +29,8 @@ These were decided by argument; the alternatives were not built.
 
 I took rule 1 to cost no liveness. But a former leader with a damaged value in a batch that it had sent to nobody has the latest log. It won every election and could send its log to no follower, where the scrub would have disqualified it before. A test of two voters showed the outage, and rule 6 ends it without waiting for a scrub.
 
+`model/unreplicated.pml` checks rule 6 in Spin, for two, three and five voters and a learner, and refutes six mutations. Those of the evidence lose no record, because a member without a tip is not admitted; they cost a vote for an acknowledged batch. The model has one batch, atomic elections and no restart of another member.
+
 ## Limits
 
 - Two copies of one batch that are damaged in different values both stay as they are. No repair merges values, so the leader's damaged value is unreadable.

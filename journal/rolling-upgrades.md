@@ -60,7 +60,7 @@ The test format has other batch header checksums and file versions. A binary wit
 
 `tests/replication/upgrade.rs` replaces each of three members three times, under bookings and with 5,000 branches in doubt. Each member leads, cleans and writes a checkpoint after its restart. It then finalizes, and returns one machine to its old disk and binary. That takes about 15 s.
 
-The control plane's seeded test has five fixed schedules and 100 random ones with an upgrade; 3,000 further ones passed. Neither the Spin model nor the storage simulation has an upgrade.
+The control plane's seeded test has five fixed schedules and 100 random ones with an upgrade; 3,000 further ones passed. `model/upgrade.pml` checks both steps in Spin, for three voters, three epochs, restarts with either binary and one disk that is rolled back twice (248,276 states). It refutes the removal of each of seven rules. Its elections are atomic, and its voters do not change. The storage simulation has no upgrade.
 
 | Mutation | Caught by |
 |---|---|

@@ -26,7 +26,7 @@ The last also keeps XA's contract. A manager that calls `prepare` may still roll
 | Which XID does a branch start under? | An ordered ID of the fleet. An unmarked vote renames it to the manager's. A branch whose first request is that vote starts under the manager's | The manager's XID throughout needs a unique name, has no ranges to release, and would show two-phase branches to resolvers |
 | Does each store get its own branch qualifier? | No | A manager that recovers store by store must find the XID that it logged |
 | How does a thread avoid the locks of its own undelivered commit? | The decision is queued on each stream before `commit` returns, and a new stream resends the unanswered ones first. A node applies a decision inline and frees the locks before its sync | Remembering each thread's keys and waiting for the acknowledgement costs a second sync whenever a thread reuses a key, and does nothing for one virtual thread for each request. If the order is ever broken, the request only waits for the lock |
-| Which IDs may be released? | Only those that a transaction has reported as finished, through a lock-free queue | With a set of the running ones, a thread that pauses between taking its ID and registering it would have a commit released early, which a resolver reads as a rollback |
+| Which IDs may be released? | Only those that a transaction has reported as finished | With a set of the running ones, a thread that pauses between taking its ID and registering it would have a commit released early, which a resolver reads as a rollback |
 | When must the owner wait for a durable rollback? | After any failed vote, unless the request was never sent, the node rolled the branch back itself, or it would refuse the rollback too: full, denied, expired or a wrong clock | Without the last exception, a full fleet would turn every booking into an unknown outcome. It relies on the client never sending an `Execute` twice, except after `NOT_LEADER` |
 | A transaction without writes loses a vote | It is reported as rolled back, and retried | Read-only votes leave nothing in doubt, so "unknown" would be needless |
 | One store | `COMPLETION_COMMIT`, settled like a marked transaction of one voter | A vote and a commit are two requests |

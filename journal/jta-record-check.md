@@ -26,7 +26,7 @@ These are left to the client's own tests: the Spring starter, the refusals of `x
 
 **Each attempt inserts a row with its ID in every participant.** The final rows say what has committed, so an unknown outcome needs no search. Each write also records the version that it replaced, which makes serializability a cycle search in one graph.
 
-**Partitions use an HTTP proxy for each JVM,** which gRPC takes from `https.proxyHost`. A forwarded port would not do, because the client also connects to the addresses that members report. A blocked link delays its bytes, so a dead JVM's vote can arrive after the takeover.
+**Partitions use a proxy for each JVM,** to which its `jdk.net.hosts.file` maps the members' host name. The runs below used `https.proxyHost`, which the client now ignores. A forwarded port alone would not do, because the client also connects to the addresses that members report. A blocked link delays its bytes, so a dead JVM's vote can arrive after the takeover.
 
 Three first attempts were wrong:
 

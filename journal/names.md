@@ -14,7 +14,26 @@ A model tester put a silent name server before a working one, and killed a leade
 
 `end_to_end/names.rs` runs commands and members with lookups of 4 s, and `test_names.py` the Python client with a silent server.
 
-**Open: Java.** The JVM's own cache keeps an answer for 30 s, and a library cannot change that once the JVM has resolved a name. The candidates are `dnsjava` beside the system's resolver, or a gRPC name resolver with the cache above.
+## Java
+
+`HostLookup` has the same cache. The JVM adds its own, which keeps an answer for 30 s, so Java committed nothing for 16 to 24 s after members had restarted with new addresses.
+
+| Option | Result |
+|---|---|
+| Set `networkaddress.cache.ttl`† | It changes the application's lookups, and has no effect after the JVM's first |
+| `dnsjava`, or JNDI† | Both bypass `nsswitch.conf` |
+| Clear the cache by reflection† | It needs `--add-opens` |
+| **Vary the case of the name** | DNS ignores case, and the cache's keys do not. Seven letters give 127 spellings, and so a fresh answer every 250 ms. A name with three letters gets one every 4.6 s |
+
+A reader of a hosts file may be case-sensitive, and would pass another spelling to DNS, so the client varies a name only after two spellings have agreed. The cache's keys are no documented behaviour; `HostLookupTest` checks them, and a JVM that changed them would only bring the delay back.
+
+An underscore was refused in three places: `java.net.URI`, the JDK's SNI names and its comparison with the certificate. `NodeTrustManager` leaves the chain to the JDK, and compares only such names itself.
+
+### Cold JVMs
+
+JVMs sometimes failed their first request to a group at a load average near 150. With TLS, a request timeout of 30 s and a cgroup's quota of 20, 10 or 5% of a core, all six trials failed. The 1 s timeout of a probe closed its connection while the JVM loaded classes, and the search ended after 3 s. A single node has neither timeout.
+
+A member's oldest probe now stays open beside the newest, a handshake's timeout doubles, and a client's first search counts its 3 s from each member's first result. The trials then succeeded at 20% in 8 and 10 s, and at 10% in 20 s. At 5% they reached the request timeout; a single node took 32 s there.
 
 ## Certificates
 

@@ -1,12 +1,10 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
 import io.xalog.v1.Error;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** The stream to one store, which it replaces when the last one has failed or its node is deposed. */
 final class Connection {
@@ -14,6 +12,7 @@ final class Connection {
 
     private final String endpoint;
     private final MemberSet members;
+    private final ChannelFactory channelFactory;
     private final StreamOpener opener;
     private final PendingDecisions pendingDecisions = new PendingDecisions();
     /** The latest stream whose handshake succeeded. */
@@ -24,8 +23,9 @@ final class Connection {
     private CompletableFuture<MultiplexStream> attempt = CompletableFuture.completedFuture(null);
     private long nextAttemptNanos = System.nanoTime();
 
-    Connection(String endpoint, Function<String, ManagedChannel> channelFactory, ByteString pinnedStoreId) {
+    Connection(String endpoint, ChannelFactory channelFactory, ByteString pinnedStoreId) {
         this.endpoint = endpoint;
+        this.channelFactory = channelFactory;
         members = new MemberSet(endpoint);
         opener = new StreamOpener(members, channelFactory, pinnedStoreId);
     }
@@ -67,7 +67,7 @@ final class Connection {
         }
         if (attempt.isDone() && findOpenStream() == null) {
             CompletableFuture<MultiplexStream> result = new CompletableFuture<>();
-            Thread thread = createThread(() -> runStream(timeout, result));
+            Thread thread = DaemonThreads.createThread("xalog-connection", () -> openStream(timeout, result));
             thread.setUncaughtExceptionHandler((failedThread, failure) -> result.completeExceptionally(failure));
             thread.start();
             attempt = result;
@@ -75,19 +75,13 @@ final class Connection {
         return attempt;
     }
 
-    private static Thread createThread(Runnable task) {
-        Thread thread = new Thread(task, "xalog-connection");
-        thread.setDaemon(true);
-        return thread;
-    }
-
     /** Has its own thread, so that one caller's timeout or interruption fails no other. */
-    private void runStream(Duration timeout, CompletableFuture<MultiplexStream> result) {
+    private void openStream(Duration timeout, CompletableFuture<MultiplexStream> result) {
         try {
             TimeUnit.NANOSECONDS.sleep(nextAttemptNanos - System.nanoTime());
             nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
             MultiplexStream stream = opener.openStream(timeout);
-            FailureDetector detector = new FailureDetector(stream, members, opener);
+            new FailureDetector(stream, members, opener, channelFactory.getEventLoops()).scheduleCheck();
             earlierResponseCount = getResponseCount();
             // A transaction must not meet the locks of one that this client has already reported as finished.
             synchronized (pendingDecisions) {
@@ -95,25 +89,8 @@ final class Connection {
                 currentStream = stream;
             }
             result.complete(stream);
-            if (members.isGroup()) {
-                detector.monitorStream();
-            } else {
-                // A single node has no successor, so no thread monitors it until it reports another voter.
-                stream.getFirstMemberUpdate().thenAccept(update -> {
-                    members.recordMembers(update.getGetStoreInfo().getMemberAddressesList());
-                    createThread(() -> runDetector(detector)).start();
-                });
-            }
         } catch (XalogException | InterruptedException exception) {
             result.completeExceptionally(exception);
-        }
-    }
-
-    private static void runDetector(FailureDetector detector) {
-        try {
-            detector.monitorStream();
-        } catch (InterruptedException interruption) {
-            Thread.currentThread().interrupt();
         }
     }
 

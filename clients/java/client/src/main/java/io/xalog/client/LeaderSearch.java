@@ -9,6 +9,7 @@ import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.GetStoreInfoResponse;
 import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.ResourceManagerGrpc;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,10 +35,18 @@ final class LeaderSearch implements AutoCloseable {
     private static final long STORE_CHECK_TIMEOUT_MILLIS = 250;
 
     /** The requests to one member. They have no known point, so they affect nothing. */
-    private final class Probe implements StreamObserver<GetStoreInfoResponse> {
+    private final class Probe {
         private final String address;
         private ManagedChannel channel;
+        /** The probe on channel has no result yet. */
+        private boolean isPending;
+        /**
+         * Null, or the channel of the oldest probe that has timed out. It stays open, because the delay may be this
+         * JVM's or a name server's, and would then end each of its successors too.
+         */
+        private ManagedChannel slowChannel;
         private long nextSendMillis;
+        private long firstResultMillis = Long.MAX_VALUE;
         // The latest result sets one of these two.
         private GetStoreInfoResponse response;
         private Error error;
@@ -50,21 +59,45 @@ final class LeaderSearch implements AutoCloseable {
             if (nextSendMillis > getElapsedMillis()) {
                 return;
             }
-            nextSendMillis = Long.MAX_VALUE;
+            if (isPending) {
+                response = null;
+                error = null;
+                if (slowChannel == null) {
+                    slowChannel = channel;
+                    channel = null;
+                }
+                closeChannel();
+            }
             try {
-                channel = channel == null ? channelFactory.apply(address) : channel;
-                ResourceManagerGrpc.newStub(channel)
-                        .withDeadlineAfter(PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                        .getStoreInfo(GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId).build(), this);
+                channel = channel == null ? channelFactory.createChannel(address) : channel;
+                ResourceManagerGrpc.newStub(channel).getStoreInfo(
+                        GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId).build(), createObserver(channel));
+                isPending = true;
+                nextSendMillis = getElapsedMillis() + PROBE_TIMEOUT_MILLIS;
             } catch (IllegalArgumentException exception) {
-                onError(exception);
+                recordResult(null, XalogException.decodeFailure(exception));
+            }
+        }
+
+        private void receiveResult(ManagedChannel source, GetStoreInfoResponse newResponse, Error newError) {
+            if (source == slowChannel) {
+                slowChannel = isPending ? channel : null;
+                if (!isPending) {
+                    closeChannel();
+                }
+                channel = source;
+            }
+            if (source == channel) {
+                recordResult(newResponse, newError);
             }
         }
 
         private void recordResult(GetStoreInfoResponse newResponse, Error newError) {
+            isPending = false;
             response = newResponse;
             error = newError;
             long elapsedMillis = getElapsedMillis();
+            firstResultMillis = Math.min(firstResultMillis, elapsedMillis);
             nextSendMillis = elapsedMillis + Math.max(MIN_POLL_INTERVAL_MILLIS, elapsedMillis / POLL_INTERVAL_DIVISOR);
             // A channel that has failed would wait for gRPC's reconnection backoff.
             if (error != null && !members.recordLeaderHint(error)) {
@@ -99,32 +132,55 @@ final class LeaderSearch implements AutoCloseable {
             }
         }
 
-        @Override
-        public void onNext(GetStoreInfoResponse message) {
-            results.add(() -> recordResult(message, null));
+        private void closeChannels() {
+            closeChannel();
+            if (slowChannel != null) {
+                slowChannel.shutdownNow();
+            }
         }
 
-        @Override
-        public void onError(Throwable failure) {
-            results.add(() -> recordResult(null, XalogException.decodeFailure(failure)));
+        /** Passes the channel of the latest result to the caller, who must close it. */
+        private ManagedChannel takeChannel() {
+            ManagedChannel result = channel;
+            channel = null;
+            return result;
         }
 
-        @Override
-        public void onCompleted() {
+        private StreamObserver<GetStoreInfoResponse> createObserver(ManagedChannel source) {
+            return new StreamObserver<>() {
+                @Override
+                public void onNext(GetStoreInfoResponse message) {
+                    results.add(() -> receiveResult(source, message, null));
+                }
+
+                @Override
+                public void onError(Throwable failure) {
+                    results.add(() -> receiveResult(source, null, XalogException.decodeFailure(failure)));
+                }
+
+                @Override
+                public void onCompleted() {
+                }
+            };
         }
     }
 
     private final MemberSet members;
-    private final Function<String, ManagedChannel> channelFactory;
+    private final ChannelFactory channelFactory;
     private final ByteString storeId;
+    private final long firstResultTimeoutMillis;
     private final long startNanos = System.nanoTime();
     private final Map<String, Probe> probes = new LinkedHashMap<>();
     private final BlockingQueue<Runnable> results = new LinkedBlockingQueue<>();
     /** Set by the first answer of a leader, if storeId is empty. */
     private long storeCheckDeadlineMillis = Long.MAX_VALUE;
 
-    /** An empty storeId accepts the store of most configured addresses. */
-    LeaderSearch(MemberSet members, Function<String, ManagedChannel> channelFactory, ByteString storeId) {
+    /**
+     * An empty storeId accepts the store of most configured addresses. Within firstResultTimeout, the search timeout
+     * starts only at each member's first result, because a client's first connection loads classes and looks up names.
+     */
+    LeaderSearch(MemberSet members, ChannelFactory channelFactory, ByteString storeId, Duration firstResultTimeout) {
+        firstResultTimeoutMillis = firstResultTimeout.toMillis();
         this.members = members;
         this.channelFactory = channelFactory;
         this.storeId = storeId;
@@ -138,15 +194,13 @@ final class LeaderSearch implements AutoCloseable {
     ManagedChannel findLeader(Predicate<HistoryPoint> isAcceptable, BooleanSupplier shouldContinue)
             throws InterruptedException {
         sendDueProbes();
-        // A JVM's first channels load gRPC's classes, which is no evidence of a failure.
-        long deadlineMillis = getElapsedMillis() + SEARCH_TIMEOUT_MILLIS;
-        while (getElapsedMillis() < deadlineMillis && shouldContinue.getAsBoolean()) {
-            receiveResult();
+        while (!hasTimedOut() && shouldContinue.getAsBoolean()) {
+            pollResults();
             for (Probe probe : probes.values()) {
                 if (probe.response != null && isAcceptable.test(probe.response.getPoint())
                         && (!storeId.isEmpty() || isEndpointStore(probe))) {
                     members.recordMembers(probe.response.getMemberAddressesList());
-                    return probes.remove(probe.address).channel;
+                    return probe.takeChannel();
                 }
             }
             sendDueProbes();
@@ -161,6 +215,14 @@ final class LeaderSearch implements AutoCloseable {
         throw combineFailures();
     }
 
+    private boolean hasTimedOut() {
+        long elapsedMillis = getElapsedMillis();
+        return elapsedMillis >= SEARCH_TIMEOUT_MILLIS && (elapsedMillis >= firstResultTimeoutMillis
+                || findRefusal() != null
+                || probes.values().stream()
+                        .allMatch(probe -> probe.firstResultMillis <= elapsedMillis - SEARCH_TIMEOUT_MILLIS));
+    }
+
     /** The address in the hint of an earlier search may have passed to another store. */
     private boolean isCurrentHint(Error hint) {
         return probes.values().stream().map(probe -> probe.error).filter(Objects::nonNull).anyMatch(error ->
@@ -172,7 +234,7 @@ final class LeaderSearch implements AutoCloseable {
         members.listAddresses(storeId).forEach(address -> probes.computeIfAbsent(address, Probe::new).sendIfDue());
     }
 
-    private void receiveResult() throws InterruptedException {
+    private void pollResults() throws InterruptedException {
         Runnable result = results.poll(MIN_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         if (result != null) {
             result.run();
@@ -210,13 +272,19 @@ final class LeaderSearch implements AutoCloseable {
         return hasMajority && !isCheckPending;
     }
 
-    private XalogException combineFailures() {
+    /** Returns null unless the store has refused this client for good. */
+    private Error findRefusal() {
         boolean hasFollower = probes.values().stream()
                 .anyMatch(probe -> probe.error != null && probe.error.getCode() == ErrorCode.ERROR_CODE_NOT_LEADER);
         // One refusal may come from another store at a replaced member's address.
         List<Probe> refused = probes.values().stream().filter(Probe::isRefused).toList();
-        if (2 * refused.size() > probes.size() && !hasFollower) {
-            return new XalogException(refused.get(0).error, false, null);
+        return 2 * refused.size() > probes.size() && !hasFollower ? refused.get(0).error : null;
+    }
+
+    private XalogException combineFailures() {
+        Error refusal = findRefusal();
+        if (refusal != null) {
+            return new XalogException(refusal, false, null);
         }
         String reasons = probes.values().stream().map(Probe::describeResult).collect(Collectors.joining("; "));
         return XalogException.createUnavailable("no member leads (" + reasons + ")", false, null);
@@ -228,6 +296,6 @@ final class LeaderSearch implements AutoCloseable {
 
     @Override
     public void close() {
-        probes.values().forEach(Probe::closeChannel);
+        probes.values().forEach(Probe::closeChannels);
     }
 }

@@ -10,9 +10,11 @@ import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.ResourceManagerGrpc;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * One Multiplex call on a channel of its own, shared by all threads. It is never reopened: a new channel for
@@ -29,7 +31,9 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
-    private final CompletableFuture<MultiplexResponse> firstMemberUpdate = new CompletableFuture<>();
+    private Consumer<List<String>> memberListener = addresses -> { };
+    /** Null until the members change. */
+    private List<String> updatedAddresses;
     private volatile Status closeStatus;
     // Written only by the listener methods, which gRPC never calls concurrently.
     private volatile long syncedPosition;
@@ -84,9 +88,15 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         return responseCount;
     }
 
-    /** Completes when the node first repeats the handshake's response because of watch_members. */
-    CompletableFuture<MultiplexResponse> getFirstMemberUpdate() {
-        return firstMemberUpdate;
+    /** Reports the members now, and whenever the node repeats the handshake's response because of watch_members. */
+    synchronized void watchMembers(List<String> handshakeAddresses, Consumer<List<String>> listener) {
+        memberListener = listener;
+        listener.accept(updatedAddresses == null ? handshakeAddresses : updatedAddresses);
+    }
+
+    private synchronized void updateMembers(List<String> addresses) {
+        updatedAddresses = addresses;
+        memberListener.accept(addresses);
     }
 
     void close(Status status) {
@@ -121,7 +131,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         if (response != null) {
             response.complete(message);
         } else if (message.hasGetStoreInfo()) {
-            firstMemberUpdate.complete(message);
+            updateMembers(message.getGetStoreInfo().getMemberAddressesList());
         }
         // gRPC delivers only as many messages as were requested.
         if (responseCount % Integer.MAX_VALUE == 0) {

@@ -345,7 +345,7 @@ final class NodeApi {
 
     /** Repeats the task on a daemon thread until it returns, or the client is closed. No caller starts it again. */
     void retryInBackground(String threadName, Runnable task) {
-        Thread thread = new Thread(() -> {
+        DaemonThreads.createThread(threadName, () -> {
             Level failureLevel = Level.WARNING;
             do {
                 try {
@@ -358,9 +358,7 @@ final class NodeApi {
                     failureLevel = Level.DEBUG;
                 }
             } while (!connection.isClosed() && trySleep(BACKGROUND_RETRY_INTERVAL_MILLIS));
-        }, threadName);
-        thread.setDaemon(true);
-        thread.start();
+        }).start();
     }
 
     /** Returns false, and keeps the interrupt status, if the thread is interrupted. */

@@ -13,9 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,9 +23,6 @@ import java.util.concurrent.TimeUnit;
 final class OutcomeReleaser {
     /** What a store has not acknowledged by then is left to its watermark. */
     private static final long MAX_IDLE_NANOS = TimeUnit.DAYS.toNanos(1);
-
-    private record FinishedTransaction(TransactionId id, XalogClient[] clients) {
-    }
 
     /** The releases of one series on one store. */
     private static final class StoreReleases {
@@ -94,25 +89,11 @@ final class OutcomeReleaser {
         private long lastUseNanos;
     }
 
-    private final Queue<FinishedTransaction> newlyFinished = new ConcurrentLinkedQueue<>();
     private final Map<Series, SeriesReleases> allSeries = new HashMap<>();
-
-    /** Requires that the transaction is rolled back or renamed, or that every branch has acknowledged its commit. */
-    void addFinishedTransaction(TransactionId id, List<Branch> branches) {
-        XalogClient[] clients = new XalogClient[branches.size()];
-        for (int index = 0; index < clients.length; index++) {
-            clients[index] = branches.get(index).getClient();
-        }
-        newlyFinished.add(new FinishedTransaction(id, clients));
-    }
 
     /** The last round also releases the newest outcomes. The future completes when every store has responded. */
     synchronized CompletableFuture<Void> startRound(boolean isLast) {
         long nowNanos = System.nanoTime();
-        // The queue may never be empty under load.
-        for (int remainingCount = newlyFinished.size(); remainingCount > 0; remainingCount--) {
-            recordTransaction(newlyFinished.remove(), nowNanos);
-        }
         allSeries.values().removeIf(releases -> nowNanos - releases.lastUseNanos > MAX_IDLE_NANOS);
         List<CompletableFuture<?>> rounds = new ArrayList<>();
         allSeries.forEach((series, releases) -> {
@@ -127,15 +108,16 @@ final class OutcomeReleaser {
         return CompletableFuture.allOf(rounds.toArray(CompletableFuture<?>[]::new));
     }
 
-    private void recordTransaction(FinishedTransaction transaction, long nowNanos) {
-        Series series = transaction.id().series();
-        long sequence = transaction.id().sequence();
+    /** Requires that the transaction is rolled back or renamed, or that every branch has acknowledged its commit. */
+    synchronized void addFinishedTransaction(TransactionId id, List<Branch> branches) {
+        Series series = id.series();
+        long sequence = id.sequence();
         SeriesReleases releases = allSeries.computeIfAbsent(series, key -> new SeriesReleases());
         releases.finished.add(Range.closedOpen(sequence, sequence + 1));
-        releases.lastUseNanos = nowNanos;
-        for (XalogClient client : transaction.clients()) {
-            StoreReleases store =
-                    releases.stores.computeIfAbsent(client, key -> new StoreReleases(client.getNode(), series));
+        releases.lastUseNanos = System.nanoTime();
+        for (Branch branch : branches) {
+            StoreReleases store = releases.stores.computeIfAbsent(
+                    branch.getClient(), client -> new StoreReleases(client.getNode(), series));
             store.usedEnd = Math.max(store.usedEnd, sequence + 1);
         }
     }

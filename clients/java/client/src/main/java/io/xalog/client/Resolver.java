@@ -30,9 +30,11 @@ final class Resolver {
     private static final int MAX_RESOLUTION_COUNT = 10_000;
     private static final System.Logger LOGGER = System.getLogger(Resolver.class.getName());
 
+    private enum ScanResult { NO_ANSWER, ANSWERED, SKIPPED }
+
     private final List<XalogClient> clients;
-    /** Each has whether the store has answered. Only {@link #startScans} uses the map. */
-    private final Map<XalogClient, CompletableFuture<Boolean>> latestScans = new HashMap<>();
+    /** Only {@link #startScans} uses the map. */
+    private final Map<XalogClient, CompletableFuture<ScanResult>> latestScans = new HashMap<>();
     private final Set<XalogXid> resolvingXids = ConcurrentHashMap.newKeySet();
     private final Cache<String, Boolean> loggedMessages =
             CacheBuilder.newBuilder().maximumSize(MAX_RESOLUTION_COUNT).build();
@@ -49,7 +51,7 @@ final class Resolver {
     /** A store that does not answer delays only the transactions that use it. Calls must not overlap. */
     void startScans() {
         long group = computeGroup(latestScans.entrySet().stream()
-                .filter(scan -> scan.getValue().getNow(false))
+                .filter(scan -> scan.getValue().getNow(ScanResult.NO_ANSWER) != ScanResult.NO_ANSWER)
                 .mapToLong(scan -> scan.getKey().findStoreKey().orElseThrow()));
         BranchFilter.Builder filter = BranchFilter.newBuilder()
                 .setFormatId(TransactionIds.FORMAT_ID)
@@ -58,15 +60,20 @@ final class Resolver {
                 .setResolverGroup(group);
         RecoverRequest request = RecoverRequest.newBuilder().setFilter(filter).build();
         for (XalogClient client : clients) {
-            latestScans.compute(client, (key, scan) -> scan != null && !scan.isDone() ? scan
-                    : scanStore(client, request).exceptionally(failure -> {
-                        logOnce(Level.WARNING, "the scan of " + client + " failed: " + failure);
-                        return false;
-                    }));
+            CompletableFuture<ScanResult> scan = latestScans.get(client);
+            if (scan != null && scan.getNow(null) == ScanResult.SKIPPED) {
+                // The resolver that got the listing keeps the short interval, so the others omit a round.
+                latestScans.put(client, CompletableFuture.completedFuture(ScanResult.ANSWERED));
+            } else if (scan == null || scan.isDone()) {
+                latestScans.put(client, scanStore(client, request).exceptionally(failure -> {
+                    logOnce(Level.WARNING, "the scan of " + client + " failed: " + failure);
+                    return ScanResult.NO_ANSWER;
+                }));
+            }
         }
     }
 
-    private CompletableFuture<Boolean> scanStore(XalogClient client, RecoverRequest request) {
+    private CompletableFuture<ScanResult> scanStore(XalogClient client, RecoverRequest request) {
         Call call = client.getNode().startCall(MultiplexRequest.newBuilder().setRecover(request));
         return call.getResponseAsync().thenCompose(response -> {
             if (response.getError().getCode() == ErrorCode.ERROR_CODE_PERMISSION_DENIED) {
@@ -74,7 +81,9 @@ final class Resolver {
             }
             RecoverResponse page = response.getRecover();
             page.getBranchesList().forEach(this::startResolution);
-            return page.getNextPageToken().isEmpty() ? CompletableFuture.completedFuture(response.hasRecover())
+            ScanResult result = page.getIsSkipped() ? ScanResult.SKIPPED
+                    : response.hasRecover() ? ScanResult.ANSWERED : ScanResult.NO_ANSWER;
+            return page.getNextPageToken().isEmpty() ? CompletableFuture.completedFuture(result)
                     : scanStore(client, request.toBuilder().setPageToken(page.getNextPageToken()).build());
         });
     }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 
 /**
  * Opens streams to a store's leader, one at a time.
@@ -31,7 +30,7 @@ final class StreamOpener {
     private static final Duration GROUP_HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
 
     private final MemberSet members;
-    private final Function<String, ManagedChannel> channelFactory;
+    private final ChannelFactory channelFactory;
     private final boolean isPinned;
     /** Set by the first successful handshake, unless it is pinned. */
     private volatile ByteString storeId;
@@ -47,7 +46,7 @@ final class StreamOpener {
     private volatile MultiplexStream latestStream;
     private volatile boolean isClosed;
 
-    StreamOpener(MemberSet members, Function<String, ManagedChannel> channelFactory, ByteString pinnedStoreId) {
+    StreamOpener(MemberSet members, ChannelFactory channelFactory, ByteString pinnedStoreId) {
         this.members = members;
         this.channelFactory = channelFactory;
         storeId = pinnedStoreId;
@@ -107,27 +106,34 @@ final class StreamOpener {
     }
 
     LeaderSearch startSearch() {
-        return new LeaderSearch(members, channelFactory, storeId);
+        return new LeaderSearch(members, channelFactory, storeId, Duration.ZERO);
     }
 
     MultiplexStream openStream(Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        // The search ends before the request, so that the caller learns what each member has answered.
+        Duration firstResultTimeout = acceptedStream == null ? timeout.minus(timeout.dividedBy(10)) : Duration.ZERO;
+        Duration handshakeTimeout = GROUP_HANDSHAKE_TIMEOUT;
         while (true) {
             boolean isGroup = members.isGroup();
-            MultiplexStream stream =
-                    new MultiplexStream(isGroup ? findLeader() : channelFactory.apply(members.getFirstAddress()));
+            MultiplexStream stream = new MultiplexStream(isGroup ? findLeader(firstResultTimeout)
+                    : channelFactory.createChannel(members.getFirstAddress()));
             latestStream = stream;
             if (isClosed) {
                 close();
             }
             try {
-                runHandshake(stream, isGroup ? GROUP_HANDSHAKE_TIMEOUT : timeout);
+                runHandshake(stream, isGroup ? handshakeTimeout : timeout);
                 return stream;
             } catch (XalogException failure) {
                 stream.close(Status.CANCELLED);
                 members.recordLeaderHint(failure.getError());
                 if (!failure.isRetryable() || !members.isGroup() || isClosed || System.nanoTime() - deadlineNanos > 0) {
                     throw failure;
+                }
+                // This JVM may be the slow one, and would then never finish within a constant timeout.
+                if (failure.getCause() instanceof TimeoutException) {
+                    handshakeTimeout = handshakeTimeout.multipliedBy(2);
                 }
             }
         }
@@ -137,7 +143,7 @@ final class StreamOpener {
      * A deposed leader may answer before it knows, and would lack the known point. If no later one is found, the
      * store may be an old copy, and the next search leaves that to the handshake.
      */
-    private ManagedChannel findLeader() throws InterruptedException {
+    private ManagedChannel findLeader(Duration firstResultTimeout) throws InterruptedException {
         List<HistoryPoint> knownPoints = hasSearchFailed ? List.of() : listKnownPoints();
         hasSearchFailed = true;
         StoreMemory currentMemory = memory;
@@ -145,7 +151,7 @@ final class StreamOpener {
         if (storeId.isEmpty() && currentMemory != null) {
             ByteString rememberedId = currentMemory.getStoreIdOrDefault(ByteString.EMPTY);
             try {
-                return runSearch(rememberedId, knownPoints);
+                return runSearch(rememberedId, knownPoints, firstResultTimeout);
             } catch (XalogException failure) {
                 // The handshake with the store that serves instead refuses it, and names the remedy.
                 if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
@@ -153,12 +159,12 @@ final class StreamOpener {
                 }
             }
         }
-        return runSearch(storeId, knownPoints);
+        return runSearch(storeId, knownPoints, firstResultTimeout);
     }
 
-    private ManagedChannel runSearch(ByteString expectedId, List<HistoryPoint> knownPoints)
+    private ManagedChannel runSearch(ByteString expectedId, List<HistoryPoint> knownPoints, Duration firstResultTimeout)
             throws InterruptedException {
-        try (LeaderSearch search = new LeaderSearch(members, channelFactory, expectedId)) {
+        try (LeaderSearch search = new LeaderSearch(members, channelFactory, expectedId, firstResultTimeout)) {
             ManagedChannel channel = search.findLeader(
                     point -> knownPoints.stream().noneMatch(known -> isSuperseded(point, known)), () -> !isClosed);
             hasSearchFailed = false;
@@ -198,7 +204,7 @@ final class StreamOpener {
         if (currentMemory != checkedMemory) {
             checkMemory(currentMemory, stream, info.getPoint().getStoreId(), timeout);
         }
-        members.recordMembers(info.getMemberAddressesList());
+        stream.watchMembers(info.getMemberAddressesList(), members::recordMembers);
         synchronized (this) {
             handshakePoint = info.getPoint();
             storeId = handshakePoint.getStoreId();

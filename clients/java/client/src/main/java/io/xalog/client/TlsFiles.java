@@ -66,7 +66,7 @@ final class TlsFiles {
         try {
             return GrpcSslContexts.forClient()
                     .keyManager(certificateFile.toFile(), keyFile.toFile())
-                    .trustManager(caFile.toFile())
+                    .trustManager(new NodeTrustManager(caFile))
                     .build();
         } catch (IllegalArgumentException | SSLException exception) {
             throw new IllegalArgumentException(exception.getMessage() + "; expected PEM certificates and an RSA or"

@@ -37,11 +37,8 @@ public final class XalogFleet implements AutoCloseable {
     private final TransactionIds transactionIds = new TransactionIds(System::currentTimeMillis);
     private final OutcomeReleaser releaser = new OutcomeReleaser();
     private final Resolver resolver;
-    private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(1, task -> {
-        Thread thread = new Thread(task, "xalog-fleet");
-        thread.setDaemon(true);
-        return thread;
-    }, new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
+            1, task -> DaemonThreads.createThread("xalog-fleet", task), new ThreadPoolExecutor.DiscardPolicy());
     /** The transactions between their first vote and the last acknowledgement of their decision. */
     private final AtomicLong runningCommitCount = new AtomicLong();
     private final CompletableFuture<Void> lastCommitEnd = new CompletableFuture<>();

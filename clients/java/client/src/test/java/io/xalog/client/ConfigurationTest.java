@@ -19,7 +19,7 @@ class ConfigurationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"localhost:7420", " 127.0.0.1:7420\n", "[::1]:7420"})
+    @ValueSource(strings = {"localhost:7420", " 127.0.0.1:7420\n", "[::1]:7420", "booking_inventory_1:7420"})
     void validEndpointIsAcceptedWithoutConnecting(String endpoint) {
         try (XalogClient client = XalogClient.newBuilder(endpoint).build()) {
             assertEquals("XalogClient[" + endpoint.strip() + "]", client.toString());

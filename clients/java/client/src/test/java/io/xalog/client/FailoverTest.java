@@ -48,11 +48,7 @@ class FailoverTest extends NodeFixture {
         MemberSet members = new MemberSet(group.getEndpoint());
         StreamOpener opener = new StreamOpener(members, new ChannelFactory(null), ByteString.EMPTY);
         closeAfterTest(opener::close);
-        FailureDetector detector = new FailureDetector(opener.openStream(LONG_TIMEOUT), members, opener);
-        runInBackground(() -> {
-            detector.monitorStream();
-            return null;
-        });
+        opener.openStream(LONG_TIMEOUT);
         String newAddress = group.replaceFollower();
         waitUntil("the client knows the new member",
                 () -> members.listAddresses(ByteString.EMPTY).contains(newAddress));

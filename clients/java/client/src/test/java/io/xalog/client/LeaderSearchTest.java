@@ -37,7 +37,8 @@ class LeaderSearchTest extends NodeFixture {
                 .setStoreId(storeId)
                 .setLeaderAddress(node.getEndpoint())
                 .build());
-        LeaderSearch search = closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId));
+        LeaderSearch search =
+                closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId, Duration.ZERO));
         assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> search.findLeader(point -> true, () -> true));
     }
 

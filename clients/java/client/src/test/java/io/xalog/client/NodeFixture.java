@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.protobuf.ByteString;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.nio.file.Path;
@@ -71,6 +72,14 @@ public abstract class NodeFixture {
 
     protected final XalogClient createClient(XalogNode target) {
         return closeAfterTest(configureClient(target.getEndpoint()).build());
+    }
+
+    /** For a test that replaces the system's resolver. */
+    final NodeApi createNodeApi(String endpoint, ChannelFactory channelFactory) {
+        closeAfterTest(channelFactory::close);
+        Connection connection = new Connection(endpoint, channelFactory, ByteString.EMPTY);
+        closeAfterTest(connection::close);
+        return new NodeApi(connection, Duration.ofMinutes(1), null);
     }
 
     /** A first connection on a loaded machine can take longer than a request timeout that is meant for a fault. */

@@ -77,7 +77,7 @@ public final class RequestProxy extends ResourceManagerGrpc.ResourceManagerImplB
 
     @Override
     public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
-        MultiplexStream upstream = new MultiplexStream(new ChannelFactory(null).apply(nodeEndpoint));
+        MultiplexStream upstream = new MultiplexStream(new ChannelFactory(null).createChannel(nodeEndpoint));
         return new StreamObserver<>() {
             @Override
             public void onNext(MultiplexRequest request) {

@@ -8,6 +8,7 @@ import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,7 @@ class TlsTest extends NodeFixture {
         String request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=" + name
                 + " -keyout " + name + ".key -out " + name + ".pem";
         runOpenssl(authority == null ? request : request + " -CA " + authority + ".pem -CAkey " + authority + ".key"
-                + " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1");
+                + " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1,DNS:node_1.test");
     }
 
     private XalogClient.Builder configureTls(String endpoint, String name, String authority) {
@@ -64,6 +65,24 @@ class TlsTest extends NodeFixture {
         assertRejected(configureTls(endpoint, "client", "other-ca"), "valid certification path");
         assertRejected(configureTls(endpoint.replace("127.0.0.1", "localhost"), "client", "ca"), "matching localhost");
         assertRejected(configureTls(node.getEndpoint(), "client", "ca"), "not an SSL/TLS record");
+    }
+
+    @Test
+    void hostNameWithAnUnderscoreMustBeInTheCertificate() throws Exception {
+        createCertificate("other-ca", null);
+        fetchStoreId("node_1.test", "ca");
+        for (List<String> mismatch : List.of(List.of("node_2.test", "ca", "matching node_2.test"),
+                List.of("node_1.test", "other-ca", "valid certification path"))) {
+            String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    () -> fetchStoreId(mismatch.get(0), mismatch.get(1))).getMessage();
+            assertTrue(message.contains(mismatch.get(2)), message);
+        }
+    }
+
+    private void fetchStoreId(String hostName, String authority) {
+        TlsFiles files = new TlsFiles(getFile("client.pem"), getFile("client.key"), getFile(authority + ".pem"));
+        createNodeApi(secureNode.getEndpoint().replace("127.0.0.1", hostName),
+                new ChannelFactory(files, name -> InetAddress.getAllByName("127.0.0.1"))).getStoreId();
     }
 
     @Test

@@ -58,7 +58,7 @@ final class Application implements AutoCloseable {
                 deployment.listEndpoints(), deployment.stores.stream().map(store -> store.id).toList(),
                 deployment.getJdbcUrl(), deployment.options.threadCount, random.nextLong());
         List<String> jvmOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
-        jvmOptions.addAll(proxy.getJvmOptions());
+        jvmOptions.add("-Djdk.net.hosts.file=" + proxy.writeHostsFile(directory));
         process = new ChildProcess(
                 ChildProcess.buildJavaCommand(jvmOptions, BookingProcess.class, List.of(new Gson().toJson(settings))),
                 directory.resolve(getRunName() + ".log"));

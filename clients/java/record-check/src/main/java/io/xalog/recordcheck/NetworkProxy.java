@@ -1,22 +1,28 @@
 package io.xalog.recordcheck;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The network between one JVM and the stores. It is an HTTP proxy, because a client also connects to the addresses
- * that members report, and would bypass a forwarded port. Rare delays reorder the requests of different stores.
+ * The network between one JVM and the stores. A client also connects to the addresses that members report, so the JVM
+ * resolves their host name to a loopback address of this proxy, which forwards every member's port. Rare delays reorder
+ * the requests of different stores.
  */
 final class NetworkProxy implements AutoCloseable {
+    static final String MEMBER_HOST = "localhost";
+    private static final AtomicInteger NEXT_HOST_NUMBER = new AtomicInteger(2);
     private static final int DELAYED_READ_INTERVAL = 200;
     private static final int MAX_DELAY_MILLIS = 200;
 
@@ -28,25 +34,31 @@ final class NetworkProxy implements AutoCloseable {
         }
     }
 
-    private final List<Store> stores;
-    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final String address = "127.0.0." + NEXT_HOST_NUMBER.getAndIncrement();
+    private final List<ServerSocket> listeners = new ArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private volatile Set<Link> blockedLinks = Set.of();
     private volatile long resetNanos = System.nanoTime();
 
     NetworkProxy(List<Store> stores) throws IOException {
-        this.stores = stores;
-        threads.submit(() -> {
-            while (true) {
-                Socket client = listener.accept();
-                threads.submit(() -> serveConnection(client));
+        for (Store store : stores) {
+            for (int port : store.listPorts()) {
+                ServerSocket listener = new ServerSocket(port, 0, InetAddress.getByName(address));
+                listeners.add(listener);
+                threads.submit(() -> {
+                    while (true) {
+                        Socket client = listener.accept();
+                        threads.submit(() -> serveConnection(client, store.index));
+                    }
+                });
             }
-        });
+        }
     }
 
-    List<String> getJvmOptions() {
-        return List.of("-Dhttps.proxyHost=127.0.0.1", "-Dhttps.proxyPort=" + listener.getLocalPort(),
-                "-Dhttp.nonProxyHosts=");
+    /** Returns the value for the JVM's jdk.net.hosts.file. The managers look up the machine's own name. */
+    Path writeHostsFile(Path directory) throws IOException {
+        return Files.writeString(Files.createDirectories(directory).resolve("hosts").toAbsolutePath(),
+                address + " " + MEMBER_HOST + " " + InetAddress.getLocalHost().getHostName() + "\n");
     }
 
     /** A link delivers its bytes once it is unblocked, even if their sender has closed the connection meanwhile. */
@@ -59,31 +71,12 @@ final class NetworkProxy implements AutoCloseable {
         resetNanos = System.nanoTime();
     }
 
-    /** Closes the connection unless it is for a member of one of the stores. */
-    private Void serveConnection(Socket client) throws Exception {
-        try (client) {
-            String address = readConnectAddress(client.getInputStream());
-            int storeIndex = stores.stream().filter(store -> store.hasMember(address)).findFirst().orElseThrow().index;
-            int port = Integer.parseInt(address.split(":")[1]);
-            try (Socket member = new Socket(InetAddress.getLoopbackAddress(), port)) {
-                client.getOutputStream().write(Keys.encodeText("HTTP/1.1 200 OK\r\n\r\n"));
-                Future<Void> responses = threads.submit(() -> copyBytes(member, client, new Link(storeIndex, false)));
-                copyBytes(client, member, new Link(storeIndex, true));
-                return responses.get();
-            }
+    private Void serveConnection(Socket client, int storeIndex) throws Exception {
+        try (client; Socket member = new Socket(InetAddress.getLoopbackAddress(), client.getLocalPort())) {
+            Future<Void> responses = threads.submit(() -> copyBytes(member, client, new Link(storeIndex, false)));
+            copyBytes(client, member, new Link(storeIndex, true));
+            return responses.get();
         }
-    }
-
-    private static String readConnectAddress(InputStream input) throws IOException {
-        StringBuilder header = new StringBuilder();
-        while (header.indexOf("\r\n\r\n") < 0) {
-            int character = input.read();
-            if (character < 0) {
-                throw new IOException("the connection ended inside the header " + header);
-            }
-            header.append((char) character);
-        }
-        return header.toString().split(" ")[1];
     }
 
     private Void copyBytes(Socket source, Socket destination, Link link) throws IOException, InterruptedException {
@@ -110,7 +103,9 @@ final class NetworkProxy implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        listener.close();
+        for (ServerSocket listener : listeners) {
+            listener.close();
+        }
         threads.shutdownNow();
     }
 }

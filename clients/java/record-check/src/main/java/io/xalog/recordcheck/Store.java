@@ -28,7 +28,7 @@ final class Store implements AutoCloseable {
 
     Store(int index, Path directory, List<String> serveOptions) throws Exception {
         this.index = index;
-        group = new XalogGroup(directory, serveOptions);
+        group = new XalogGroup(directory, serveOptions, NetworkProxy.MEMBER_HOST);
         client = XalogClient.newBuilder(group.getEndpoint()).build();
         id = client.getStoreId();
     }
@@ -48,8 +48,8 @@ final class Store implements AutoCloseable {
         volumes.get(member).dropUnsyncedWrites();
     }
 
-    boolean hasMember(String address) {
-        return group.getMembers().stream().anyMatch(member -> member.getEndpoint().equals(address));
+    List<Integer> listPorts() {
+        return group.getMembers().stream().map(member -> Integer.valueOf(member.getEndpoint().split(":")[1])).toList();
     }
 
     /** Throws XalogException while an attempt of the run has an undecided write. */

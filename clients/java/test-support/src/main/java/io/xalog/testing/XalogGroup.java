@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /** Three real members of one store. */
 public final class XalogGroup implements AutoCloseable {
     private static final int MEMBER_COUNT = 3;
+    private static final String LISTEN_HOST = "127.0.0.1";
     private static final int WORKER_COUNT = 8;
 
     private final Path directory;
@@ -27,10 +28,15 @@ public final class XalogGroup implements AutoCloseable {
 
     /** The group's own commands also use the serveOptions of the form --tls-NAME=FILE. */
     public XalogGroup(Path directory, List<String> serveOptions) throws Exception {
+        this(directory, serveOptions, LISTEN_HOST);
+    }
+
+    /** The members advertise hostName, which must resolve to 127.0.0.1. */
+    public XalogGroup(Path directory, List<String> serveOptions, String hostName) throws Exception {
         this.directory = directory;
         this.serveOptions = serveOptions;
         while (addresses.size() < MEMBER_COUNT) {
-            addresses.add(XalogNode.allocateEndpoint());
+            addresses.add(XalogNode.allocateEndpoint().replace(LISTEN_HOST, hostName));
         }
         for (String address : addresses) {
             members.add(startMember(address));
@@ -56,7 +62,9 @@ public final class XalogGroup implements AutoCloseable {
     private XalogNode startMember(String address) throws IOException {
         List<String> options = new ArrayList<>(serveOptions);
         addresses.stream().filter(peer -> !peer.equals(address)).forEach(peer -> options.add("--peer=" + peer));
-        return new XalogNode(directory.resolve(address), address, members.isEmpty(), options);
+        options.add("--advertise=" + address);
+        String listenAddress = LISTEN_HOST + address.substring(address.indexOf(':'));
+        return new XalogNode(directory.resolve(address), listenAddress, members.isEmpty(), options);
     }
 
     private String runCommand(String... arguments) throws IOException {

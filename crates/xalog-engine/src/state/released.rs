@@ -44,7 +44,7 @@ pub fn to_ordered_range(time_unix_ms: u64) -> KeyRange {
 
 /// `bound` is that of a range of ordered IDs.
 pub fn decode_bound_time_ms(bound: &[u8]) -> u64 {
-    bound[PREFIX_LENGTH..].first_chunk().copied().map_or(0, u64::from_be_bytes)
+    bound.get(PREFIX_LENGTH..).and_then(<[u8]>::first_chunk).copied().map_or(0, u64::from_be_bytes)
 }
 
 impl ReleasedRanges {

@@ -11,13 +11,13 @@ use std::{
     ptr,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicPtr, Ordering},
+        atomic::{AtomicPtr, AtomicU8, Ordering},
     },
 };
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::tuning::COLLECTION_INTERVAL;
+use crate::tuning::{COLLECTION_INTERVAL, MAX_SKIPPED_BLOCK_COUNT};
 
 /// Allocation headers, reference counts and the queue entry of one block.
 const RESIDENT_OVERHEAD: usize = 96;
@@ -36,13 +36,16 @@ pub(crate) fn pin_epoch() -> Guard {
 }
 
 pub(crate) trait Cacheable: Send + Sync + 'static {
+    /// For how many turns of the clock a hit keeps the block.
+    const TURN_COUNT: u8 = 1;
+
     fn get_memory_bytes(&self) -> usize;
 }
 
 pub(crate) struct Slot<T> {
     /// Null, or the result of `Arc::into_raw`, whose reference this slot owns.
     pointer: AtomicPtr<T>,
-    is_referenced: AtomicBool,
+    remaining_turn_count: AtomicU8,
     ownership: PhantomData<Arc<T>>,
 }
 
@@ -61,8 +64,11 @@ pub(crate) struct Slots<T>(Arc<[Slot<T>]>);
 
 impl<T: Cacheable> Slots<T> {
     pub fn new(count: usize) -> Self {
-        let create_slot =
-            |_| Slot { pointer: AtomicPtr::default(), is_referenced: false.into(), ownership: PhantomData };
+        let create_slot = |_| Slot {
+            pointer: AtomicPtr::default(),
+            remaining_turn_count: 0.into(),
+            ownership: PhantomData,
+        };
         Self((0..count).map(create_slot).collect())
     }
 
@@ -74,8 +80,8 @@ impl<T: Cacheable> Slots<T> {
     fn load_pointer(&self, index: usize) -> *const T {
         let slot = &self.0[index];
         let pointer = slot.pointer.load(Ordering::Acquire);
-        if !pointer.is_null() && !slot.is_referenced.load(Ordering::Relaxed) {
-            slot.is_referenced.store(true, Ordering::Relaxed);
+        if !pointer.is_null() && slot.remaining_turn_count.load(Ordering::Relaxed) != T::TURN_COUNT {
+            slot.remaining_turn_count.store(T::TURN_COUNT, Ordering::Relaxed);
         }
         pointer
     }
@@ -88,14 +94,16 @@ impl<T: Cacheable> Slots<T> {
 }
 
 trait Resident: Send {
-    /// Evicts the block at `index`, unless it was referenced since the last call.
-    fn try_evict(&self, index: usize, guard: &Guard) -> bool;
+    /// Evicts the block at `index`, if `is_forced` or it has no turn left. Otherwise takes one turn.
+    fn try_evict(&self, index: usize, is_forced: bool, guard: &Guard) -> bool;
 }
 
 impl<T: Cacheable> Resident for Slots<T> {
-    fn try_evict(&self, index: usize, guard: &Guard) -> bool {
+    fn try_evict(&self, index: usize, is_forced: bool, guard: &Guard) -> bool {
         let slot = &self.0[index];
-        if slot.is_referenced.swap(false, Ordering::Relaxed) {
+        let turn_count = if is_forced { 0 } else { slot.remaining_turn_count.load(Ordering::Relaxed) };
+        slot.remaining_turn_count.store(turn_count.saturating_sub(1), Ordering::Relaxed);
+        if turn_count > 0 {
             return false;
         }
         let pointer = slot.pointer.swap(ptr::null_mut(), Ordering::AcqRel);
@@ -210,13 +218,16 @@ impl Cache {
     }
 
     fn evict_blocks(&self, mut clock: MutexGuard<Clock>, guard: &Guard) {
+        let mut skipped_count = 0;
         while clock.size > self.capacity.min(self.block_limit + clock.reserved_size)
             && let Some(entry) = clock.queue.pop_front()
         {
-            if entry.slots.try_evict(entry.index, guard) {
+            if entry.slots.try_evict(entry.index, skipped_count == MAX_SKIPPED_BLOCK_COUNT, guard) {
+                skipped_count = 0;
                 clock.size -= entry.size as usize;
                 clock.eviction_count += 1;
             } else {
+                skipped_count += 1;
                 clock.queue.push_back(entry);
             }
         }

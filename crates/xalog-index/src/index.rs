@@ -272,12 +272,20 @@ impl Index {
         // The cached filters are located first, so that their cache misses overlap.
         let mut candidates = SmallVec::<[_; 16]>::new();
         for file in files {
-            candidates.push((
-                file,
-                file.find_cached_partition(key, &guard).inspect(|partition| partition.prefetch_filter(hash)),
-            ));
+            let partition = if file.has_separate_filters() {
+                file.prefetch_separate_filter(key, hash, &guard);
+                None
+            } else {
+                file.find_cached_partition(key, &guard).inspect(|partition| partition.prefetch_filter(hash))
+            };
+            candidates.push((file, partition));
         }
         for (file, partition) in candidates {
+            if file.has_separate_filters()
+                && !file.passes_separate_filter(&self.storage, key, hash, &guard)?
+            {
+                continue;
+            }
             let partition = match partition {
                 Some(partition) => partition,
                 None => file.find_partition(&self.storage, key, &guard)?.partition,
@@ -388,10 +396,16 @@ impl Index {
     /// Whether replacing `pin` and calling [`Self::delete_obsolete_tables`] may free a file. It is false while only
     /// other pins and views keep the obsolete tables.
     pub fn has_removable_tables(&self, pin: &PinnedState) -> bool {
-        let pinned_tables = pin.trees.values().flat_map(|tree| &tree.runs).flat_map(|run| run.tables.iter());
         let has_unused_file = || self.catalog.lock().files.values().any(|file| Arc::strong_count(file) == 1);
         self.get_statistics().obsolete_bytes > 0
-            && (has_unused_file() || self.sum_obsolete_bytes(pinned_tables) > 0)
+            && (has_unused_file() || self.measure_obsolete_pinned_tables(pin) > 0)
+    }
+
+    /// The bytes of the tables of `pin` that are no longer current.
+    pub fn measure_obsolete_pinned_tables(&self, pin: &PinnedState) -> u64 {
+        self.sum_obsolete_bytes(
+            pin.trees.values().flat_map(|tree| &tree.runs).flat_map(|run| run.tables.iter()),
+        )
     }
 
     /// The bytes of those of `tables` that are no longer current.

@@ -133,6 +133,10 @@ impl Index {
         }
     }
 
+    pub fn get_max_cached_value_length(&self) -> usize {
+        self.lock_shard_at(0).caches.values.get_max_value_length()
+    }
+
     /// Returns the bytes at `location`, if they were cached for `key`.
     pub fn get_cached_value(&self, key: &[u8], location: Value) -> Option<Vec<u8>> {
         let hash = hash_key(key);

@@ -43,6 +43,11 @@ pub const MAX_KEYS_PER_LOCK: usize = 16;
 
 /// Evictions between attempts to release evicted blocks.
 pub const COLLECTION_INTERVAL: usize = 32;
+/// An eviction holds the cache's lock. After this many blocks with turns left, it takes the next one anyway.
+pub const MAX_SKIPPED_BLOCK_COUNT: usize = 2048;
+/// Random XIDs visit each filter of 30 million outcomes once in 22,000 branches, whose cold rows turn the clock
+/// several times; see `journal/outcome-filters.md`.
+pub const FILTER_TURN_COUNT: u8 = 64;
 /// The value cache grows by chunks, each of which is allocated under a shard's lock.
 pub const MAX_VALUE_CHUNK_SIZE: usize = 32 << 10;
 /// A chunk holds at least this many of the largest records.

@@ -147,6 +147,11 @@ impl ValueCache {
         self.find_slot(hash).is_some()
     }
 
+    pub fn get_max_value_length(&self) -> usize {
+        let max_record_size = (1 << self.chunk_bits) / MIN_RECORDS_PER_CHUNK;
+        (max_record_size - max_record_size % HEADER_SIZE).saturating_sub(HEADER_SIZE)
+    }
+
     /// Does nothing if `value` is too large.
     pub fn insert(&mut self, hash: u64, label: Label, value: &[u8]) {
         let mut size = (HEADER_SIZE + value.len()).next_multiple_of(HEADER_SIZE);

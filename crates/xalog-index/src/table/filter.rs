@@ -2,7 +2,10 @@
 
 use xalog_platform::prefetch::prefetch_for_read;
 
-use crate::tuning::FILTER_BITS_PER_KEY;
+use crate::{
+    cache::Cacheable,
+    tuning::{FILTER_BITS_PER_KEY, FILTER_TURN_COUNT},
+};
 
 const LINE_SIZE: usize = 64;
 
@@ -11,6 +14,7 @@ const LINE_SIZE: usize = 64;
 struct Line([u64; 8]);
 
 /// Has at least one line.
+#[derive(Clone)]
 pub(crate) struct Filter(Box<[Line]>);
 
 /// Part of the table format, unlike [`crate::hash_key`]. A collision costs only one read of a block.
@@ -68,8 +72,12 @@ impl Filter {
         let line = &self.0[get_line_index(hash, self.0.len())];
         line.0.iter().zip(get_masks(hash)).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0
     }
+}
 
-    pub fn get_memory_bytes(&self) -> usize {
+impl Cacheable for Filter {
+    const TURN_COUNT: u8 = FILTER_TURN_COUNT;
+
+    fn get_memory_bytes(&self) -> usize {
         size_of_val(&*self.0)
     }
 }

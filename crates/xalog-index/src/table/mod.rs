@@ -50,6 +50,8 @@ struct StoredPartition<'a> {
 pub(crate) struct Root {
     pub fences: Fences,
     pub partitions: Slots<Partition>,
+    /// Empty unless [`TableFile::has_separate_filters`].
+    filters: Slots<Filter>,
     samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
 }
 
@@ -58,7 +60,12 @@ impl Root {
         let StoredRoot { magic: ROOT_MAGIC, fences, samples } = postcard::from_bytes(&bytes).ok()? else {
             return None;
         };
-        Some(Self { partitions: Slots::new(fences.extents.len()), fences: fences.validate()?, samples })
+        Some(Self {
+            partitions: Slots::new(fences.extents.len()),
+            filters: Slots::new(0),
+            fences: fences.validate()?,
+            samples,
+        })
     }
 }
 
@@ -66,7 +73,10 @@ impl Cacheable for Root {
     fn get_memory_bytes(&self) -> usize {
         let sample_bytes: usize =
             self.samples.iter().map(|sample| size_of_val(sample) + sample.0.len()).sum();
-        self.fences.get_memory_bytes() + self.partitions.get_memory_bytes() + sample_bytes
+        self.fences.get_memory_bytes()
+            + self.partitions.get_memory_bytes()
+            + self.filters.get_memory_bytes()
+            + sample_bytes
     }
 }
 
@@ -222,7 +232,11 @@ impl TableFile {
     }
 
     pub fn read_root(&self, storage: &Storage, mode: ReadMode) -> Result<Root, IndexError> {
-        self.read_extent(storage, self.metadata.root, mode, Root::decode)
+        let mut root = self.read_extent(storage, self.metadata.root, mode, Root::decode)?;
+        if self.has_separate_filters() {
+            root.filters = Slots::new(root.fences.extents.len());
+        }
+        Ok(root)
     }
 
     pub fn read_partition(
@@ -264,6 +278,49 @@ impl TableFile {
         storage.cache.get_or_load_shared(&partition.blocks, index, load)
     }
 
+    /// Nearly every lookup of an outcome is for a new XID, and needs only a filter, which is half of a partition. So
+    /// the filters of outcomes are cached alone.
+    #[inline]
+    pub fn has_separate_filters(&self) -> bool {
+        self.metadata.outcome_count > 0
+    }
+
+    #[inline]
+    pub fn prefetch_separate_filter(&self, key: &[u8], hash: FilterHash, guard: &Guard) {
+        if let Some(root) = self.root.get(0, guard)
+            && let Some(filter) = root.filters.get(root.fences.find_child(key), guard)
+        {
+            filter.prefetch_line(hash);
+        }
+    }
+
+    /// Fails with [`IndexError::WouldBlock`] instead of waiting for the device.
+    #[inline]
+    pub fn passes_separate_filter(
+        &self,
+        storage: &Storage,
+        key: &[u8],
+        hash: FilterHash,
+        guard: &Guard,
+    ) -> Result<bool, IndexError> {
+        let root = self.find_root(storage, guard)?;
+        let index = root.fences.find_child(key);
+        let filter = storage.cache.get_or_load(&root.filters, index, guard, || {
+            // A blocking lookup caches the whole partition.
+            match root.partitions.get(index, guard) {
+                Some(partition) => Ok(partition.filter.clone()),
+                None => (self.read_partition(storage, root.fences.extents[index], ReadMode::CachedOnly))
+                    .map(|partition| partition.filter),
+            }
+        })?;
+        Ok(filter.may_contain(hash))
+    }
+
+    #[inline]
+    fn find_root<'a>(&'a self, storage: &Storage, guard: &'a Guard) -> Result<&'a Root, IndexError> {
+        storage.cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, ReadMode::CachedOnly))
+    }
+
     #[inline]
     pub fn find_cached_partition<'a>(&'a self, key: &[u8], guard: &'a Guard) -> Option<&'a Partition> {
         let root = self.root.get(0, guard)?;
@@ -278,11 +335,9 @@ impl TableFile {
         key: &[u8],
         guard: &'a Guard,
     ) -> Result<FoundPartition<'a>, IndexError> {
-        let cache = &storage.cache;
-        let root =
-            cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, ReadMode::CachedOnly))?;
+        let root = self.find_root(storage, guard)?;
         let index = root.fences.find_child(key);
-        let partition = cache.get_or_load(&root.partitions, index, guard, || {
+        let partition = storage.cache.get_or_load(&root.partitions, index, guard, || {
             self.read_partition(storage, root.fences.extents[index], ReadMode::CachedOnly)
         })?;
         Ok(FoundPartition { partition, root, index })

@@ -1,8 +1,9 @@
 //! What reads cost, and when they block.
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{
     Direction::{Ascending, Descending},
-    IndexError, IndexOptions,
+    IndexError, IndexOptions, Key,
 };
 use xalog_platform::{
     file_system::ReadMode::{Blocking, CachedOnly},
@@ -184,4 +185,65 @@ fn queues_and_stacks_skip_their_tombstones_in_each_direction() {
             }
         }
     }
+}
+
+/// Returns the block reads of a branch's new XID, and of its two rows, beside 30 million random XIDs' outcomes and
+/// 19 million rows in the default cache. All three are divided by `divisor`.
+fn count_reads_per_branch(divisor: u64) -> (f64, f64) {
+    let (outcome_count, row_count, flush_interval) =
+        (30_000_000 / divisor, 19_000_000 / divisor, 200_000 / divisor);
+    let cache_size = IndexOptions::default().cache_size / divisor as usize;
+    let (_, index) =
+        create_index(&IndexOptions { cache_size, has_fixed_shares: true, ..IndexOptions::default() });
+    let mut random = SmallRng::seed_from_u64(1);
+    let generate_xid = |random: &mut SmallRng| Key::from_parts(&[b"\x02", &random.random::<[u8; 32]>()]);
+    for number in 0..outcome_count {
+        index.insert(generate_xid(&mut random), create_outcome(number));
+        insert_entries(&index, (number < row_count).then_some(number).into_iter(), create_location);
+        if number % flush_interval == 0 {
+            flush_and_compact(&index);
+        }
+    }
+    let count_reads = |key: &Key, is_present: bool| {
+        let read_count = index.get_statistics().block_read_count;
+        assert_eq!(
+            index.get(key, CachedOnly).or_else(|_| index.get(key, Blocking)).unwrap().is_some(),
+            is_present
+        );
+        (index.get_statistics().block_read_count - read_count) as f64
+    };
+    let branch_count = 10 * flush_interval;
+    let mut run_branches = || {
+        let (mut xid_read_count, mut row_read_count) = (0.0, 0.0);
+        for number in 0..branch_count {
+            let xid = generate_xid(&mut random);
+            xid_read_count += count_reads(&xid, false);
+            for _ in 0..2 {
+                row_read_count += count_reads(&create_key(random.random_range(0..row_count)), true);
+            }
+            index.insert(xid, create_outcome(number));
+            // Not divided, because the seeks for empty ranges cost the same after every flush.
+            if number % 200_000 == 0 {
+                flush_and_compact(&index);
+            }
+        }
+        (xid_read_count / branch_count as f64, row_read_count / branch_count as f64)
+    };
+    // Fills the cache.
+    run_branches();
+    run_branches()
+}
+
+#[test]
+fn reads_of_cold_rows_do_not_evict_the_filters_of_random_xids() {
+    let (xid_read_count, row_read_count) = count_reads_per_branch(100);
+    assert!(xid_read_count < 0.1 && row_read_count < 2.5, "{xid_read_count} and {row_read_count} reads");
+}
+
+#[test]
+#[ignore = "takes minutes and 4 GB of memory"]
+fn full_scale_reads_beside_thirty_million_random_xids() {
+    let (xid_read_count, row_read_count) = count_reads_per_branch(1);
+    println!("a branch reads {xid_read_count:.3} blocks for its XID and {row_read_count:.3} for its rows");
+    assert!(xid_read_count < 0.1);
 }

@@ -54,7 +54,8 @@ pub struct StorePin {
     pub segments: SegmentPin,
     /// Set while a fleet backup chooses the tip up to which it copies these files.
     pub commit_hold: Option<CommitHold>,
-    _tables: Arc<PublishedCheckpoint>,
+    /// `None` once [`Engine::enforce_table_budget`] has released them.
+    tables: Option<Arc<PublishedCheckpoint>>,
 }
 
 impl StoreView<'_> {
@@ -252,7 +253,18 @@ impl Engine {
             has_lost_checkpoint,
             segments,
             commit_hold: None,
-            _tables: published,
+            tables: Some(published),
         }))
+    }
+
+    /// Charges `pin` for the obsolete index tables that it keeps, and releases them once it has expired. Its holder
+    /// must check the expiry after each read.
+    pub fn enforce_table_budget(&self, pin: &mut StorePin) {
+        pin.tables.take_if(|_| pin.segments.check_expiry().is_err());
+        if let Some(tables) = &pin.tables {
+            pin.segments.set_external_bytes(
+                self.get_node().state.index.measure_obsolete_pinned_tables(&tables.index_pin),
+            );
+        }
     }
 }

@@ -22,6 +22,9 @@ use crate::{
     tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
 };
 
+/// How often a backup is charged for its index tables.
+const TABLE_BUDGET_INTERVAL: Duration = Duration::from_millis(500);
+
 /// One incarnation of the store.
 pub struct OpenStore {
     pub engine: Engine,
@@ -163,14 +166,16 @@ impl OpenStore {
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
         let store = Arc::downgrade(self);
         tokio::spawn(async move {
-            let get_expiry = || {
+            let check_lease = || {
                 let store = store.upgrade()?;
                 let mut leases = store.leases.lock();
                 leases.retain(|_, (_, expiry)| *expiry > Instant::now());
-                leases.get(&lease).map(|(_, expiry)| *expiry)
+                let (pin, expiry) = leases.get_mut(&lease)?;
+                store.engine.enforce_table_budget(pin);
+                Some((Instant::now() + TABLE_BUDGET_INTERVAL).min(*expiry))
             };
-            while let Some(expiry) = get_expiry() {
-                sleep_until(expiry).await;
+            while let Some(next_check_time) = check_lease() {
+                sleep_until(next_check_time).await;
             }
         });
         Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
@@ -242,3 +247,6 @@ impl OpenStore {
         Ok((Response::Done, Bytes::new()))
     }
 }
+
+#[cfg(test)]
+mod tests;

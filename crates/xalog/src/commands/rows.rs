@@ -12,8 +12,10 @@ use std::{
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
-use xalog_client::{Branch, ClientError, operation, split_endpoint};
-use xalog_proto::{BranchState, ErrorCode, Get, Operation, Scan, Xid, compute_prefix_end, operation::Kind};
+use xalog_client::{Attempt, Branch, Client, ClientError, operation, split_endpoint};
+use xalog_proto::{
+    BranchState, ErrorCode, Get, Operation, OperationResult, Scan, Xid, compute_prefix_end, operation::Kind,
+};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -282,6 +284,23 @@ pub struct ScanArguments {
     row: RowArguments,
 }
 
+/// The node closes the connection while the output's reader pauses for a minute, so a lost one is replaced.
+async fn read_page(client: &Client, scan: &Scan, row: &RowArguments) -> Result<OperationResult, ClientError> {
+    let (has_connected, mut attempt) =
+        (client.get_history_point().is_some(), Attempt::new(row.connection.timeout));
+    loop {
+        match client
+            .run_read(Operation { kind: Some(Kind::Scan(scan.clone())) }, Some(row.lock_timeout))
+            .await
+        {
+            Err(error @ (ClientError::Unanswered { .. } | ClientError::NotSent { .. })) if has_connected => {
+                tokio::time::sleep(attempt.schedule_retry(None).ok_or(error)?).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let ScanArguments {
         start_key,
@@ -309,9 +328,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let mut has_warned = false;
     while remaining_count > 0 {
         scan.limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
-        let page = client
-            .run_read(Operation { kind: Some(Kind::Scan(scan.clone())) }, Some(row.lock_timeout))
-            .await?;
+        let page = read_page(&client, &scan, &row).await?;
         if page.has_undecided_write && !std::mem::replace(&mut has_warned, true) {
             eprintln!("{UNDECIDED_WRITE_WARNING}");
         }

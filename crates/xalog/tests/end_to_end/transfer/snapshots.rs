@@ -116,3 +116,16 @@ async fn get_and_scan_print_the_last_committed_rows_with_a_warning() {
         assert_eq!(result.parse_json(), json!({ "key": "key", "value": "old", "has_undecided_write": true }));
     }
 }
+
+/// The restart closes the connection at once. The node's keepalive timeout does so after a minute.
+#[tokio::test]
+async fn scan_continues_after_losing_its_connection_while_its_reader_pauses() {
+    let (mut node, (text, expected_rows)) = (TestNode::start(), generate_rows());
+    node.run_command(&["import", &write_input(&node, text)]).assert_success();
+    let mut child = spawn_command(&node, &["scan"]);
+    // The rest of the first page does not fit the pipe.
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    try_get(&node.crash_and_restart(), "row/000000").await.unwrap();
+    let output = CommandResult::from(child.wait_with_output().unwrap()).assert_success();
+    assert!(sort_lines(&format!("{{{output}")) == expected_rows);
+}

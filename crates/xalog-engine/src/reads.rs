@@ -4,12 +4,19 @@
 //! A request's first cold read waits for admission, and its later ones do not. In a single queue, an
 //! overloaded disk would advance every request a little and finish none before its client's timeout.
 
-use std::sync::Arc;
+use std::{future::poll_fn, mem::take, sync::Arc, task::Poll};
 
-use futures::{FutureExt, future::OptionFuture};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join, join_all},
+};
 use tokio::time::Instant;
+use xalog_index::{Entry, Key};
 use xalog_log::LogError;
-use xalog_platform::file_system::ReadMode;
+use xalog_platform::{
+    file_system::{MissedRead, ReadMode, with_loaded_ranges},
+    thread_priority::ThreadPriority,
+};
 use xalog_proto::ErrorCode;
 
 use crate::{
@@ -17,7 +24,7 @@ use crate::{
     error::StoreError,
     node::Node,
     request_error::RequestError,
-    state::values::ReadFailure,
+    state::values::{ReadFailure, get_value_length},
     tuning::{MAX_FAILED_READ_REPAIR_COUNT, MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
 };
 
@@ -29,12 +36,53 @@ pub enum ReadPriority {
     Admitted,
     /// `Commit` or `Rollback`, which also waits for the repair of a table that may have its outcome.
     Decision,
+    /// A snapshot's scan, which has its own admission.
+    Background,
 }
 
 impl ReadPriority {
     pub fn for_new_work(client: &str) -> Self {
         Self::Unadmitted(AdmissionTicket::new(client, None))
     }
+
+    fn to_thread_priority(self) -> ThreadPriority {
+        if matches!(self, Self::Background) { ThreadPriority::Background } else { ThreadPriority::Foreground }
+    }
+}
+
+/// A lookup of one committed row.
+pub struct RowRead {
+    pub key: Key,
+    /// The value is read only if it is shorter than this.
+    pub value_length_limit: usize,
+}
+
+impl RowRead {
+    #[inline]
+    pub fn read_row(
+        &self,
+        node: &Node,
+        mode: ReadMode,
+    ) -> Result<(Option<Entry>, Option<Vec<u8>>), ReadFailure> {
+        match node.state.index.get(&self.key, mode)? {
+            Some(entry) if get_value_length(entry) < self.value_length_limit => {
+                Ok((Some(entry), node.get_value_reader().read_value(&self.key, entry, mode)?))
+            }
+            entry => Ok((entry, None)),
+        }
+    }
+}
+
+/// Returns `Pending` once. Unlike `yield_now`, it does not wait for the runtime to poll its sockets.
+fn end_poll() -> impl Future<Output = ()> {
+    let mut is_first_poll = true;
+    poll_fn(move |context| {
+        if !take(&mut is_first_poll) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
 }
 
 struct RepairAttempt {
@@ -64,7 +112,62 @@ impl Node {
         self.environment.yield_at("read.before_lookup").await;
         match read(self, ReadMode::CachedOnly) {
             Ok(result) => Ok(result),
-            Err(failure) => Box::pin(self.retry_read(priority, byte_count, Arc::new(read), failure)).await,
+            Err(failure) => {
+                let retry = self.retry_read(priority, byte_count, Arc::new(read), self.attach_miss(failure));
+                Box::pin(retry).await
+            }
+        }
+    }
+
+    /// [`Self::run_read`]. If it needs the disk, the rows of `list_later_rows` are read into the caches beside it.
+    pub async fn run_read_with_lookahead<T: Send + 'static>(
+        self: &Arc<Self>,
+        priority: &mut ReadPriority,
+        read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
+        list_later_rows: impl FnOnce() -> Vec<RowRead>,
+    ) -> Result<T, RequestError> {
+        self.environment.yield_at("read.before_lookup").await;
+        let failure = match read(self, ReadMode::CachedOnly) {
+            Ok(result) => return Ok(result),
+            Err(failure) => self.attach_miss(failure),
+        };
+        Box::pin(async {
+            // A busy stream moves the rest of the request to another thread.
+            end_poll().await;
+            let _permit = self.admit_read(priority, &failure.0).await?;
+            let later_rows =
+                if matches!(failure.0, ReadFailure::WouldBlock) { list_later_rows() } else { Vec::new() };
+            let lookahead = join_all(later_rows.into_iter().map(async |row| {
+                // The row's own operation reports any other failure, if it runs.
+                let load_row = move |node: &Self, mode| match row.read_row(node, mode) {
+                    Err(ReadFailure::WouldBlock) => Err(ReadFailure::WouldBlock),
+                    _ => Ok(()),
+                };
+                self.run_read(&mut ReadPriority::Admitted, load_row).await
+            }));
+            join(self.retry_read(priority, 0, Arc::new(read), failure), lookahead).await.0
+        })
+        .await
+    }
+
+    /// Must precede any await, because the miss belongs to this thread's latest read.
+    fn attach_miss(&self, failure: ReadFailure) -> (ReadFailure, Option<MissedRead>) {
+        (failure, self.environment.file_system.take_missed_read())
+    }
+
+    /// Returns a permit for new work, which the caller holds until its read ends.
+    async fn admit_read(
+        &self,
+        priority: &mut ReadPriority,
+        failure: &ReadFailure,
+    ) -> Result<Option<impl Send + use<'_>>, RequestError> {
+        match (*priority, failure) {
+            (ReadPriority::Admitted | ReadPriority::Decision | ReadPriority::Background, _)
+            | (_, ReadFailure::Store(_)) => Ok(None),
+            (ReadPriority::Unadmitted(ticket), _) => {
+                *priority = ReadPriority::Admitted;
+                self.admission_queue.admit_disk_read(ticket).await.map(Some)
+            }
         }
     }
 
@@ -73,20 +176,16 @@ impl Node {
         priority: &mut ReadPriority,
         byte_count: usize,
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
-        mut failure: ReadFailure,
+        (mut failure, mut missed_read): (ReadFailure, Option<MissedRead>),
     ) -> Result<T, RequestError> {
-        let (mut load_count, mut _permit, mut buffer_permit) = (0, None, None);
-        let (mut waiter_permit, mut repair_attempts) = (None, Vec::new());
+        let (mut load_count, mut permit, mut buffer_permit) = (0, None, None);
+        let (mut waiter_permit, mut repair_attempts, mut loaded_ranges) = (None, Vec::new(), Vec::new());
         loop {
-            // Taken before any await, because it belongs to this thread's latest read.
-            let load =
-                self.environment.file_system.take_missed_read().filter(|_| load_count < MAX_LOAD_COUNT);
             let start_time = Instant::now();
-            if !matches!(failure, ReadFailure::Store(_))
-                && let ReadPriority::Unadmitted(ticket) = *priority
-            {
-                *priority = ReadPriority::Admitted;
-                _permit = Some(self.admission_queue.admit_disk_read(ticket).await?);
+            permit = self.admit_read(priority, &failure).await?.or(permit);
+            if !matches!(failure, ReadFailure::WouldBlock) {
+                // A repair may replace their bytes.
+                loaded_ranges.clear();
             }
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
@@ -94,11 +193,17 @@ impl Node {
                     if byte_count >= MIN_LARGE_READ_BYTES && buffer_permit.is_none() {
                         buffer_permit = Some(self.admission_queue.reserve_read_buffer(byte_count).await);
                     }
-                    let result = if OptionFuture::from(load).await == Some(true) {
-                        read(self, ReadMode::CachedOnly)
+                    let load =
+                        missed_read.filter(|_| load_count <= MAX_LOAD_COUNT).map(MissedRead::load_pages);
+                    let result = if let Some(range) = OptionFuture::from(load).await.flatten() {
+                        loaded_ranges.push(range);
+                        with_loaded_ranges(&mut loaded_ranges, || read(self, ReadMode::CachedOnly))
                     } else {
-                        let (node, read) = (self.clone(), read.clone());
-                        let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
+                        let (node, read, mut ranges) = (self.clone(), read.clone(), take(&mut loaded_ranges));
+                        let job =
+                            self.environment.run_with_priority(priority.to_thread_priority(), move || {
+                                with_loaded_ranges(&mut ranges, || read(&node, ReadMode::Blocking))
+                            });
                         job.await.ok_or_else(|| self.lifetime.refuse_stopped())?
                     };
                     self.warm_up.add_cold_read(start_time.elapsed());
@@ -135,7 +240,7 @@ impl Node {
             };
             match result {
                 Ok(result) => return Ok(result),
-                Err(next_failure) => failure = next_failure,
+                Err(next_failure) => (failure, missed_read) = self.attach_miss(next_failure),
             }
         }
     }

@@ -37,6 +37,8 @@ pub const UNRESERVED_READ_BYTES: usize = 4096;
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one
 /// that needs more goes to a blocking thread.
 pub const MAX_LOAD_COUNT: usize = 2;
+/// A cold read starts those of this many following operations, under its own admission.
+pub const LOOKAHEAD_OPERATION_COUNT: usize = 15;
 /// The values that all requests together may be reading from the disk, in reads of at least the smaller size.
 pub const MAX_COLD_READ_BYTES: usize = 32 << 20;
 pub const MIN_LARGE_READ_BYTES: usize = 64 << 10;
@@ -55,6 +57,11 @@ pub const READ_ROW_COUNT: usize = 128;
 pub const MAX_VALUE_GAP_BYTES: usize = 2 << 10;
 /// Keeps the buffer of one read in the processor's cache.
 pub const MAX_ADJACENT_READ_BYTES: usize = 32 << 10;
+/// A cold scan gives the disk this many reads at once, or as many as reach this size. A log sync queues behind them.
+pub const MAX_SCAN_READ_COUNT: usize = 4;
+pub const MAX_SCAN_READ_BYTES: usize = 128 << 10;
+/// A connection's thread encodes and encrypts a page in one step, while its other requests wait.
+pub const MAX_SNAPSHOT_PAGE_BYTES: usize = 256 << 10;
 /// Fewer adjacent values are read one by one, through the value cache.
 pub const MIN_ADJACENT_COUNT: usize = 4;
 

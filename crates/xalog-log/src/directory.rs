@@ -18,7 +18,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use xalog_platform::{
-    file_system::{File, FileSystem, ReadMode},
+    file_system::{DirectRead, File, FileSystem, ReadMode},
     scheduler::Environment,
 };
 
@@ -494,6 +494,17 @@ impl LogDirectory {
         }
     }
 
+    /// See [`File::plan_direct_read`]. Blocks to open the file.
+    pub fn plan_direct_read(&self, segment: SegmentId, range: Range<u32>) -> Option<DirectRead> {
+        self.get_segment_file(segment, ReadMode::Blocking)
+            .ok()?
+            .plan_direct_read(range.start.into(), range.len())
+    }
+
+    fn get_segment_file(&self, segment: SegmentId, mode: ReadMode) -> io::Result<Arc<dyn File>> {
+        self.open_segments.get(&segment).map_or_else(|| self.open_segment(segment, mode), Ok)
+    }
+
     /// [`Self::read_at`] for a segment that must stay listed during the read. Blocks.
     pub fn read_listed_bytes(&self, location: Location, length: usize) -> Result<Vec<u8>, LogError> {
         let mut bytes = vec![0; length];
@@ -519,8 +530,7 @@ impl LogDirectory {
         let segment = location.segment;
         let removal_count = self.removal_count.load(Ordering::SeqCst);
         let result = retry_failed_read(|| {
-            let file = self.open_segments.get(&segment).map_or_else(|| self.open_segment(segment, mode), Ok);
-            file?.read_at(buffer, location.offset.into(), mode)
+            self.get_segment_file(segment, mode)?.read_at(buffer, location.offset.into(), mode)
         });
         let may_be_removed = result.is_err() || self.removal_count.load(Ordering::SeqCst) != removal_count;
         if may_be_removed

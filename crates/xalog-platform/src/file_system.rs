@@ -13,13 +13,13 @@ use std::{
     sync::Arc,
 };
 
-use futures::future::BoxFuture;
 use rustix::{
     fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags},
     io::{Errno, ReadWriteFlags},
     process::{Resource, getrlimit},
 };
 
+pub use crate::random_access_file::{DirectRead, LoadedRange, MissedRead, with_loaded_ranges};
 use crate::{
     descriptor_wait::{open_with_retries, wait_for_descriptor},
     page_loader,
@@ -35,7 +35,8 @@ pub const SMALL_WRITE_SIZE: usize = 128 << 10;
 /// A file system may discard the blocks that it frees, and log syncs wait for each discard; see
 /// `journal/background-cpu.md`.
 const MAX_FREED_SIZE: u64 = 2 << 20;
-/// Segments and index tables each take one in this many file descriptors. Connections take half.
+/// Segments and index tables each take one in this many file descriptors, and their direct reads together half as
+/// many. Connections take half of all.
 const FILE_DESCRIPTOR_DIVISOR: u64 = 8;
 /// The segments of 12 TB. An open file takes about 1.5 KiB of kernel memory, with its inode.
 const MAX_CACHED_FILE_COUNT: usize = 1 << 18;
@@ -68,6 +69,12 @@ pub trait File: Send + Sync {
     fn drop_cache(&self) -> io::Result<()>;
     /// Hints that `length` bytes at `offset` will be read soon. Does not wait for the device.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
+    /// [`Self::prefetch_range`] for bytes that should evict nothing from the page cache. If that is full and
+    /// lacks them, returns the read that loads them instead.
+    fn plan_direct_read(&self, offset: u64, length: usize) -> Option<DirectRead> {
+        self.prefetch_range(offset, length as u64);
+        None
+    }
 }
 
 /// Creations, renames and removals are volatile until their directory is synced.
@@ -132,12 +139,11 @@ pub trait FileSystem: Send + Sync {
     fn get_max_cached_file_count(&self) -> usize {
         MAX_CACHED_FILE_COUNT
     }
-    /// Takes this thread's latest read that failed in [`ReadMode::CachedOnly`]. The future loads its
-    /// range into the cache without blocking a thread, and returns whether it did.
-    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+    /// Takes this thread's latest read that failed in [`ReadMode::CachedOnly`].
+    fn take_missed_read(&self) -> Option<MissedRead> {
         None
     }
-    /// The number of such futures that are waiting for the device.
+    /// The number of such reads whose loads are waiting for the device.
     fn count_pending_reads(&self) -> usize {
         0
     }
@@ -224,12 +230,6 @@ fn convert_free_blocks(block_count: u64, block_size: u64) -> u64 {
     block_count.cast_signed().saturating_mul(block_size.cast_signed()).max(0).cast_unsigned()
 }
 
-fn disable_read_ahead(file: fs::File) -> Arc<dyn File> {
-    // Only a hint, so its failure says nothing about the file.
-    let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-    Arc::new(RandomAccessFile(Arc::new(file)))
-}
-
 fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
     let intermediate_lengths = (length..file.metadata()?.len()).step_by(MAX_FREED_SIZE as usize).skip(1);
     let lengths: Vec<u64> = [length].into_iter().chain(intermediate_lengths).collect();
@@ -253,7 +253,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        fs::File::open(path).map(disable_read_ahead)
+        Ok(Arc::new(RandomAccessFile::new(fs::File::open(path)?)))
     }
 
     fn open_if_cached(&self, path: &Path) -> Option<Arc<dyn File>> {
@@ -265,7 +265,7 @@ impl FileSystem for OsFileSystem {
             Mode::empty(),
             ResolveFlags::CACHED,
         );
-        Some(disable_read_ahead(file.ok()?.into()))
+        Some(Arc::new(RandomAccessFile::new(file.ok()?.into())))
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -362,7 +362,7 @@ impl FileSystem for OsFileSystem {
         MAX_CACHED_FILE_COUNT.min((descriptor_limit / FILE_DESCRIPTOR_DIVISOR) as usize)
     }
 
-    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+    fn take_missed_read(&self) -> Option<MissedRead> {
         random_access_file::take_missed_read()
     }
 

@@ -5,12 +5,15 @@
 
 use std::{
     cell::Cell,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use futures::future::BoxFuture;
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::oneshot,
+};
 
 use crate::{
     file_system::{FileSystem, OsFileSystem},
@@ -24,6 +27,10 @@ pub trait Scheduler: Send + Sync {
     fn set_worker_priority(&self, _priority: ThreadPriority) {}
     /// Runs a short job that may block on I/O.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// [`Self::spawn_blocking`] at [`ThreadPriority::Background`]. The caller bounds the number of such jobs.
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
     /// Marks a point at which a real thread could be preempted. A test returns a future to delay
     /// the caller there.
     fn get_delay(&self, point: &'static str) -> Option<BoxFuture<'static, ()>>;
@@ -61,6 +68,18 @@ impl Scheduler for OsScheduler {
         } else {
             self.0.spawn_blocking(job);
         }
+    }
+
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        // A thread cannot return to the normal priority, so these jobs have their own pool.
+        static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+            let mut builder = Builder::new_current_thread();
+            builder
+                .thread_name("background")
+                .on_thread_start(|| set_thread_priority(ThreadPriority::Background));
+            builder.build().expect("a runtime without drivers needs no resource")
+        });
+        POOL.spawn_blocking(job);
     }
 
     fn get_delay(&self, _point: &'static str) -> Option<BoxFuture<'static, ()>> {
@@ -105,8 +124,21 @@ impl Environment {
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
+        self.run_with_priority(ThreadPriority::Foreground, job).await
+    }
+
+    /// See [`Self::run_blocking`].
+    pub async fn run_with_priority<T: Send + 'static>(
+        &self,
+        priority: ThreadPriority,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
-        self.scheduler.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        let job = Box::new(move || drop(sender.send(job())));
+        match priority {
+            ThreadPriority::Foreground => self.scheduler.spawn_blocking(job),
+            ThreadPriority::Background => self.scheduler.spawn_background(job),
+        }
         receiver.await.ok()
     }
 }

@@ -32,6 +32,18 @@ pub fn insert_json_bytes(object: &mut Value, name: &str, bytes: &[u8]) {
     }
 }
 
+/// Appends the member that [`insert_json_bytes`] would set, without its allocations.
+pub fn append_json_bytes(output: &mut Vec<u8>, name: &'static str, bytes: &[u8]) -> anyhow::Result<()> {
+    if let Ok(text) = str::from_utf8(bytes) {
+        write!(output, "\"{name}\":")?;
+        return Ok(serde_json::to_writer(output, text)?);
+    }
+    write!(output, "\"{name}_hex\":\"")?;
+    let digit_range = output.len()..output.len() + 2 * bytes.len();
+    output.resize(digit_range.end + 1, b'"');
+    Ok(hex::encode_to_slice(bytes, &mut output[digit_range])?)
+}
+
 pub fn format_state(state: BranchState) -> &'static str {
     match state {
         BranchState::Unspecified => "unknown",

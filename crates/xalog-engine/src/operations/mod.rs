@@ -2,6 +2,7 @@
 
 mod increment;
 mod lock_wait;
+mod pending_operations;
 mod restartable_read;
 mod scan;
 mod scan_locks;
@@ -24,7 +25,8 @@ use crate::{
     },
     locks::{LockMode, contention::WaitParameters},
     node::Node,
-    reads::ReadPriority,
+    operations::pending_operations::PendingOperations,
+    reads::{ReadPriority, RowRead},
     request_error::RequestError,
     state::{values::get_value_length, workspace::Workspace},
     tuning::{BRANCH_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MIN_LARGE_READ_BYTES, YIELD_INTERVAL},
@@ -58,6 +60,7 @@ pub struct OperationExecutor<'a> {
     pub read_priority: ReadPriority,
     /// Memory that is charged to the workspace until the request ends.
     request_memory: usize,
+    pending_operations: PendingOperations,
     /// See [`restartable_read`].
     is_restartable: bool,
     stalled_wait: Option<restartable_read::StalledWait>,
@@ -81,6 +84,7 @@ impl<'a> OperationExecutor<'a> {
             response_bytes: 0,
             read_priority,
             request_memory: 0,
+            pending_operations: PendingOperations::default(),
             is_restartable: false,
             stalled_wait: None,
         }
@@ -100,8 +104,9 @@ impl<'a> OperationExecutor<'a> {
             self.charge_memory(&mut workspace, self.request_memory)?;
         }
         let mut results = Vec::with_capacity(operations.len());
-        let mut operations = operations.into_iter();
-        for index in 0..operations.len() {
+        self.pending_operations = PendingOperations::new(operations);
+        for index in 0..self.pending_operations.operations.len() {
+            let operations = &mut self.pending_operations.operations;
             if index > 0 && index % MAX_PREFETCHED_KEY_COUNT == 0 {
                 self.node.prefetch_operations(None, operations.as_slice());
             }
@@ -324,16 +329,16 @@ impl<'a> OperationExecutor<'a> {
         key: &Key,
         needs_value: bool,
     ) -> Result<(Option<Entry>, Option<Vec<u8>>), RequestError> {
-        let owned_key = key.clone();
         let is_large = |entry: &Entry| get_value_length(*entry) >= MIN_LARGE_READ_BYTES;
-        let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-            match node.state.index.get(&owned_key, mode)? {
-                Some(entry) if needs_value && !is_large(&entry) => {
-                    Ok((Some(entry), node.get_value_reader().read_value(&owned_key, entry, mode)?))
-                }
-                entry => Ok((entry, None)),
-            }
-        });
+        let row = RowRead {
+            key: key.clone(),
+            value_length_limit: if needs_value { MIN_LARGE_READ_BYTES } else { 0 },
+        };
+        let read = self.node.run_read_with_lookahead(
+            &mut self.read_priority,
+            move |node, mode| row.read_row(node, mode),
+            || self.pending_operations.list_unread_rows(self.node),
+        );
         let (entry, mut value) = read.await?;
         if let Some(entry) = entry.filter(|entry| needs_value && is_large(entry)) {
             let key = key.clone();

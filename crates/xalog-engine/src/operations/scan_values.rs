@@ -3,17 +3,20 @@
 //! Rows that were loaded or moved together are adjacent in the log, and one read fetches many of them.
 //! They bypass the value cache, which would be no faster, and which a long scan would flush.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
 use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, ReadError, SegmentId};
-use xalog_platform::file_system::ReadMode;
+use xalog_platform::file_system::{DirectRead, ReadMode, with_loaded_ranges};
 use xalog_proto::{Bytes, KeyValue};
 
 use crate::{
     format::{keys::to_user_key, records::VALUE_CHECKSUM_SIZE},
     state::values::{ReadFailure, ValueReader, verify_stored_value},
-    tuning::{MAX_ADJACENT_READ_BYTES, MAX_VALUE_GAP_BYTES, MIN_ADJACENT_COUNT},
+    tuning::{
+        MAX_ADJACENT_READ_BYTES, MAX_SCAN_READ_BYTES, MAX_SCAN_READ_COUNT, MAX_VALUE_GAP_BYTES,
+        MIN_ADJACENT_COUNT,
+    },
 };
 
 /// The entry is `None` for a row that the branch itself wrote.
@@ -56,15 +59,31 @@ impl RowBuffer {
     }
 }
 
-/// The number of leading `values`, which are in log order, that one read should fetch.
-fn count_adjacent_values(values: &[StoredValue]) -> usize {
-    let is_adjacent = |pair: &&[StoredValue]| {
-        pair[1].segment == pair[0].segment
-            && (pair[0].offsets.end..=pair[0].offsets.end + MAX_VALUE_GAP_BYTES)
-                .contains(&pair[1].offsets.start)
-            && pair[1].offsets.end - values[0].offsets.start <= MAX_ADJACENT_READ_BYTES
-    };
-    1 + values.windows(2).take_while(is_adjacent).count()
+/// The values that one read fetches.
+struct ValueGroup<'a> {
+    values: &'a [StoredValue],
+    segment: SegmentId,
+    offsets: Range<u32>,
+}
+
+/// `values` are in log order.
+fn group_adjacent_values(
+    mut values: &[StoredValue],
+    max_bytes: usize,
+) -> impl Iterator<Item = ValueGroup<'_>> {
+    iter::from_fn(move || {
+        let first = values.first()?;
+        let is_adjacent = |pair: &&[StoredValue]| {
+            pair[1].segment == pair[0].segment
+                && (pair[0].offsets.end..=pair[0].offsets.end + MAX_VALUE_GAP_BYTES)
+                    .contains(&pair[1].offsets.start)
+                && pair[1].offsets.end - first.offsets.start <= max_bytes
+        };
+        let group;
+        (group, values) = values.split_at(1 + values.windows(2).take_while(is_adjacent).count());
+        let offsets = first.offsets.start as u32..group.last()?.offsets.end as u32;
+        Some(ValueGroup { values: group, segment: SegmentId(first.segment), offsets })
+    })
 }
 
 impl ValueReader<'_> {
@@ -87,13 +106,17 @@ impl ValueReader<'_> {
             }
         }
         synced_values.sort_by_key(|value| (value.segment, value.offsets.start));
-        if self.is_for_snapshot && mode == ReadMode::Blocking {
-            self.prefetch_values(&synced_values);
-        }
 
         let mut output =
             RowBuffer { bytes: Vec::with_capacity(byte_count), value_ranges: vec![None; rows.len()] };
-        self.read_adjacent_values(rows, &synced_values, mode, &mut output)?;
+        match mode {
+            ReadMode::CachedOnly => {
+                let groups = group_adjacent_values(&synced_values, MAX_ADJACENT_READ_BYTES);
+                let long_groups = groups.filter(|group| group.values.len() >= MIN_ADJACENT_COUNT);
+                self.read_groups(rows, long_groups, mode, &mut output)?;
+            }
+            ReadMode::Blocking => self.read_cold_values(rows, &synced_values, &mut output)?,
+        }
         self.read_remaining_values(rows, mode, &mut output)?;
         let bytes = Bytes::from(output.bytes);
         let slice_row = |((key, _), value_range): (&PlannedRow, Option<Range<usize>>)| {
@@ -105,44 +128,61 @@ impl ValueReader<'_> {
         Ok(rows.iter().zip(output.value_ranges).map(slice_row).collect())
     }
 
-    /// Gives the disk all reads of a page at once. One thread would otherwise wait for each in turn.
-    fn prefetch_values(&self, mut values: &[StoredValue]) {
-        while !values.is_empty() {
-            let group;
-            (group, values) = values.split_at(count_adjacent_values(values));
-            let offsets = group[0].offsets.start as u32..group[group.len() - 1].offsets.end as u32;
-            self.log.prefetch_range(SegmentId(group[0].segment), offsets);
+    /// Gives the disk several reads at once. A snapshot's bypass a full page cache, which a report would flush.
+    fn read_cold_values(
+        &self,
+        rows: &[PlannedRow],
+        values: &[StoredValue],
+        output: &mut RowBuffer,
+    ) -> Result<(), ReadFailure> {
+        let mut groups = group_adjacent_values(values, MAX_SCAN_READ_BYTES).peekable();
+        while let Some(first_group) = groups.next() {
+            let (mut byte_count, mut batch) = (first_group.offsets.len(), vec![first_group]);
+            while batch.len() < MAX_SCAN_READ_COUNT
+                && let Some(group) =
+                    groups.next_if(|group| byte_count + group.offsets.len() <= MAX_SCAN_READ_BYTES)
+            {
+                byte_count += group.offsets.len();
+                batch.push(group);
+            }
+            let ranges = batch.iter().map(|group| (group.segment, group.offsets.clone()));
+            let mut loaded_ranges = if self.is_for_snapshot {
+                DirectRead::load_all(
+                    ranges.filter_map(|(segment, offsets)| self.log.plan_direct_read(segment, offsets)),
+                )
+            } else {
+                ranges.skip(1).for_each(|(segment, offsets)| self.log.prefetch_range(segment, offsets));
+                Vec::new()
+            };
+            with_loaded_ranges(&mut loaded_ranges, || {
+                self.read_groups(rows, batch, ReadMode::Blocking, output)
+            })?;
         }
+        Ok(())
     }
 
     /// Leaves out each value that is moved, unreadable or damaged. Reading it alone finds out which,
     /// and an error then names its key.
-    fn read_adjacent_values(
+    fn read_groups<'a>(
         &self,
         rows: &[PlannedRow],
-        mut values: &[StoredValue],
+        groups: impl IntoIterator<Item = ValueGroup<'a>>,
         mode: ReadMode,
         output: &mut RowBuffer,
     ) -> Result<(), ReadFailure> {
         let mut buffer = Vec::new();
-        while !values.is_empty() {
-            let group;
-            (group, values) = values.split_at(count_adjacent_values(values));
-            if group.len() < MIN_ADJACENT_COUNT {
-                continue;
-            }
-            let start = group[0].offsets.start;
-            let length = group[group.len() - 1].offsets.end - start;
+        for group in groups {
+            let (start, length) = (group.offsets.start as usize, group.offsets.len());
             if buffer.len() < length {
                 buffer = vec![0; length];
             }
-            let location = Location { segment: SegmentId(group[0].segment), offset: start as u32 };
+            let location = Location { segment: group.segment, offset: start as u32 };
             match self.log.read_at(location, &mut buffer[..length], mode) {
                 Ok(()) => {}
                 Err(ReadError::WouldBlock) => return Err(ReadFailure::WouldBlock),
                 Err(ReadError::SegmentRemoved | ReadError::Failed(_)) => continue,
             }
-            for StoredValue { offsets, row_index, .. } in group {
+            for StoredValue { offsets, row_index, .. } in group.values {
                 let (key, stored) =
                     (&rows[*row_index].0, &buffer[offsets.start - start..offsets.end - start]);
                 let location = Location { offset: offsets.start as u32, ..location };

@@ -20,13 +20,14 @@ use crate::{
         OperationExecutor,
         scan_plan::{ScanPlan, ScanQuery},
     },
+    reads::ReadPriority,
     request_error::RequestError,
     snapshots::{
         refuse_expired,
         rows::{Blocker, Observations, Row, Snapshot},
     },
     state::values::{ReadFailure, ValueReader, get_value_length, parse_counter},
-    tuning::MAX_PAGE_ROW_COUNT,
+    tuning::{MAX_PAGE_ROW_COUNT, MAX_SNAPSHOT_PAGE_BYTES},
 };
 
 #[derive(Default)]
@@ -127,12 +128,15 @@ impl OperationExecutor<'_> {
     pub async fn read_snapshot(
         &mut self,
         snapshot_id: u64,
-        query: ScanQuery,
+        mut query: ScanQuery,
         is_get: bool,
     ) -> Result<OperationResult, RequestError> {
         let snapshot = self.node.snapshots.get_snapshot(snapshot_id)?;
         if query.range.start >= query.range.end {
             return Ok(OperationResult::default());
+        }
+        if !is_get {
+            query.byte_limit = query.byte_limit.min(MAX_SNAPSHOT_PAGE_BYTES);
         }
         let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, is_get });
         let SnapshotPlan { scan, increments, observations, .. } = loop {
@@ -170,6 +174,10 @@ impl OperationExecutor<'_> {
         byte_count: usize,
         action: impl Fn(&SnapshotRead, &Node, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
     ) -> Result<T, RequestError> {
+        let (priority, _permit) = match read.is_get {
+            true => (&mut self.read_priority, None),
+            false => (&mut ReadPriority::Background, Some(self.node.snapshots.admit_scan().await?)),
+        };
         let (snapshot_id, read) = (read.snapshot_id, read.clone());
         let run_action = move |node: &Node, mode| {
             if mode == ReadMode::CachedOnly && !read.is_get {
@@ -184,7 +192,7 @@ impl OperationExecutor<'_> {
                 (result, _) => result.map(Ok),
             }
         };
-        let result = self.node.run_value_read(&mut self.read_priority, byte_count, run_action).await?;
+        let result = self.node.run_value_read(priority, byte_count, run_action).await?;
         result.map_err(|reason| refuse_expired(snapshot_id, &reason))
     }
 

@@ -16,7 +16,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout},
+};
 use xalog_index::Index;
 use xalog_proto::ErrorCode;
 
@@ -30,6 +33,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_SNAPSHOT_COUNT: usize = 64;
 /// No snapshot starts while the others take this much memory.
 const MAX_MEMORY_BYTES: usize = 256 << 20;
+/// The pages that all snapshots' scans read at once, which bounds their threads and their share of the disk's queue.
+const MAX_SCAN_COUNT: usize = 4;
+const SCAN_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Lease {
     timeout: Duration,
@@ -79,13 +85,33 @@ pub fn refuse_expired(snapshot_id: u64, reason: &str) -> RequestError {
     RequestError { reveals_state: false, ..RequestError::new(ErrorCode::SnapshotExpired, message) }
 }
 
-#[derive(Default)]
 pub struct SnapshotTable {
     leases: Mutex<Leases>,
     hold_budget: Arc<HoldBudget>,
+    scan_permits: Semaphore,
+}
+
+impl Default for SnapshotTable {
+    fn default() -> Self {
+        Self {
+            leases: Mutex::default(),
+            hold_budget: Arc::default(),
+            scan_permits: Semaphore::new(MAX_SCAN_COUNT),
+        }
+    }
 }
 
 impl SnapshotTable {
+    /// A scan waits here, where it takes none of the threads and disk reads that branches need.
+    pub async fn admit_scan(&self) -> Result<SemaphorePermit<'_>, RequestError> {
+        let permit = timeout(SCAN_ADMISSION_TIMEOUT, self.scan_permits.acquire()).await.map_err(|_| {
+            let message =
+                format!("the scan has waited for {SCAN_ADMISSION_TIMEOUT:?} behind other scans of snapshots");
+            RequestError::new(ErrorCode::Overloaded, message)
+        });
+        Ok(permit?.expect("the semaphore is never closed"))
+    }
+
     fn add_lease(&self, snapshot_id: u64, timeout_ms: u32, memory_bytes: usize) -> Result<(), RequestError> {
         let leases = &mut self.leases.lock().by_id;
         let used_bytes: usize = leases.values().map(|lease| lease.memory_bytes).sum();

@@ -2,9 +2,8 @@
 
 use std::{any::Any, io, ops::Range, path::Path, sync::Arc};
 
-use futures::future::BoxFuture;
 use xalog_log::is_storage_full;
-use xalog_platform::file_system::{File, FileSystem, ReadMode};
+use xalog_platform::file_system::{File, FileSystem, MissedRead, ReadMode};
 
 use super::reserve::{Reserve, ReserveFile};
 use crate::ownership::REPLICA_FILE_NAME;
@@ -124,7 +123,7 @@ impl FileSystem for ReservedFileSystem {
         self.file_system.get_max_cached_file_count()
     }
 
-    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+    fn take_missed_read(&self) -> Option<MissedRead> {
         self.file_system.take_missed_read()
     }
 

@@ -29,7 +29,7 @@ mod execute;
 pub mod known_timelines;
 mod large_record;
 mod lost_decisions;
-mod prefetch;
+pub mod prefetch;
 pub mod queries;
 pub mod read_barrier;
 mod rename;

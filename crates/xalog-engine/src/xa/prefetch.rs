@@ -8,26 +8,30 @@ use xalog_proto::{Operation, operation::Kind};
 use crate::{
     format::{branch_id::BranchId, keys::to_row_key, records::PrepareRecord},
     node::Node,
+    options::Limits,
 };
+
+/// Returns `None` unless `operation` looks up one valid key in the current index.
+#[inline]
+pub fn find_key_use(operation: &Operation, limits: &Limits) -> Option<(Key, KeyUse)> {
+    let (key, key_use) = match operation.kind.as_ref()? {
+        Kind::Get(get) if get.snapshot_id == 0 => (&get.key, KeyUse::GetValue),
+        Kind::Add(add) => (&add.key, KeyUse::GetValue),
+        Kind::Increment(increment) => (&increment.key, KeyUse::GetValue),
+        Kind::Check(check) => (&check.key, KeyUse::GetValue),
+        Kind::Put(put) => (&put.key, KeyUse::GetEntry),
+        Kind::Delete(delete) => (&delete.key, KeyUse::GetEntry),
+        Kind::Get(_) | Kind::Scan(_) => return None,
+    };
+    (key.len() <= limits.max_key_bytes).then(|| (to_row_key(key), key_use))
+}
 
 impl Node {
     /// Covers the leading `operations`, and the outcome of `id`.
     pub fn prefetch_operations(&self, id: Option<&BranchId>, operations: &[Operation]) {
-        let mut keys = SmallVec::<[(Key, KeyUse); MAX_PREFETCHED_KEY_COUNT]>::new();
-        for operation in operations.iter().take(MAX_PREFETCHED_KEY_COUNT) {
-            let (key, key_use) = match &operation.kind {
-                Some(Kind::Get(get)) => (&get.key, KeyUse::GetValue),
-                Some(Kind::Add(add)) => (&add.key, KeyUse::GetValue),
-                Some(Kind::Increment(increment)) => (&increment.key, KeyUse::GetValue),
-                Some(Kind::Check(check)) => (&check.key, KeyUse::GetValue),
-                Some(Kind::Put(put)) => (&put.key, KeyUse::GetEntry),
-                Some(Kind::Delete(delete)) => (&delete.key, KeyUse::GetEntry),
-                Some(Kind::Scan(_)) | None => continue,
-            };
-            if key.len() <= self.options.limits.max_key_bytes {
-                keys.push((to_row_key(key), key_use));
-            }
-        }
+        let operations = operations.iter().take(MAX_PREFETCHED_KEY_COUNT);
+        let keys: SmallVec<[_; MAX_PREFETCHED_KEY_COUNT]> =
+            operations.filter_map(|operation| find_key_use(operation, &self.options.limits)).collect();
         keys.iter().for_each(|(key, _)| self.locks.prefetch_key(key));
         prefetch_for_write(&*self.admission.usage);
         let outcome = id.map(|id| (id.as_key(), KeyUse::GetEntry));

@@ -5,7 +5,10 @@ use std::{cell::Cell, time::Duration};
 use futures::future::join_all;
 use tokio::time::sleep;
 use xalog_platform::{simulated_disk::IoKind, simulated_scheduler::BLOCKING_JOB_POINT};
-use xalog_proto::{Completion::Commit, ErrorCode, ReadRequest, Request, Response};
+use xalog_proto::{
+    Completion::Commit, CreateSnapshotRequest, ErrorCode, Operation, ReadRequest, Request, Response, Scan,
+    operation::Kind,
+};
 
 use crate::support::*;
 
@@ -94,4 +97,63 @@ async fn the_log_is_read_ahead_once_and_only_when_cold_reads_queue_up() {
         counts[1] == counts[0] && counts[2] > counts[0] && counts[3] == counts[0],
         "read counts are {counts:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_miss_of_a_request_reads_its_later_rows_without_locking_them() {
+    let node = TestNode::create(xalog_engine::EngineOptions { cache_size: 64 << 20, ..get_small_options() });
+    let keys = ["a", "b", "c", "d"];
+    node.start("load", keys.map(|key| put(key, key)).into(), Commit).await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    let node = node.lose_power().await;
+    node.start("writer", vec![delete("b")], xalog_proto::Completion::Prepare).await.unwrap();
+    node.disk.set_cache_miss_probability(1.0);
+
+    let request =
+        Request::Read(ReadRequest { operations: keys.map(get).into(), lock_timeout_ms: Some(10_000) });
+    let client = "test".into();
+    let commit_writer = async {
+        sleep(Duration::from_millis(10)).await;
+        let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);
+        node.commit("writer").await.unwrap();
+        hold
+    };
+    let read = tokio::time::timeout(Duration::from_secs(5), node.engine.handle_request(request, &client));
+    let (reply, _hold) = tokio::join!(read, commit_writer);
+    let response = reply.expect("the rows after the locked one were not read ahead").response;
+    let Response::Read(response) = response else { panic!("{response:?}") };
+    assert!(response.results.iter().map(|result| result.value()).eq(["a", "", "c", "d"].map(str::as_bytes)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_of_a_snapshot_run_four_small_pages_at_once_and_take_no_admission_from_a_cold_read() {
+    let node = TestNode::create(get_small_options());
+    let rows = (0..100).map(|index| put(&format!("key{index}"), [1; 5000]));
+    node.start("load", rows.collect(), Commit).await.unwrap();
+    let request = Request::CreateSnapshot(CreateSnapshotRequest::default());
+    let response = node.engine.handle_durably(request, &"test".into()).await.unwrap();
+    let Response::CreateSnapshot(snapshot) = response else { panic!("{response:?}") };
+    let scan =
+        Operation { kind: Some(Kind::Scan(Scan { snapshot_id: snapshot.snapshot_id, ..Scan::default() })) };
+    node.disk.set_cache_miss_probability(1.0);
+
+    let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);
+    let late_read = async {
+        sleep(Duration::from_millis(100)).await;
+        node.read_value("key0").await
+    };
+    let resume_disk = async {
+        sleep(Duration::from_secs(10)).await;
+        drop(hold);
+    };
+    let (pages, value, ()) =
+        tokio::join!(join_all((0..200).map(|_| node.read(scan.clone()))), late_read, resume_disk);
+    assert_eq!(value, Some(vec![1; 5000]));
+    assert!(
+        pages
+            .iter()
+            .all(|page| page.as_ref().err().is_none_or(|error| error.code() == ErrorCode::Overloaded))
+    );
+    let has_next_page = Vec::from_iter(pages.into_iter().flatten().map(|page| page.resume_key.is_some()));
+    assert_eq!(has_next_page, [true; 4]);
 }

@@ -8,13 +8,12 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use xalog_client::Client;
 use xalog_proto::{Operation, Scan, operation::Kind};
 
 use crate::{
     commands::transfer::{Totals, retry_request},
-    output::insert_json_bytes,
+    output::append_json_bytes,
 };
 
 const PAGE_ROW_COUNT: u32 = 4096;
@@ -62,11 +61,11 @@ async fn read_page(client: Client, scan: Scan, retry_timeout: Duration) -> Resul
     let send_request = || client.run_read(Operation { kind: Some(Kind::Scan(scan.clone())) }, None);
     let (result, mut lines) = (retry_request(retry_timeout, send_request).await?, Vec::new());
     for row in &result.rows {
-        let mut object = json!({});
-        insert_json_bytes(&mut object, "key", &row.key);
-        insert_json_bytes(&mut object, "value", &row.value);
-        serde_json::to_writer(&mut lines, &object)?;
-        lines.push(b'\n');
+        lines.push(b'{');
+        append_json_bytes(&mut lines, "key", &row.key)?;
+        lines.push(b',');
+        append_json_bytes(&mut lines, "value", &row.value)?;
+        lines.extend(b"}\n");
     }
     Ok(Page {
         lines,

@@ -26,6 +26,7 @@ mod server;
 mod sessions;
 mod stall_monitor;
 mod status_code;
+mod task_spreader;
 mod transport;
 mod tuning;
 mod unconfirmed_replies;

@@ -45,6 +45,7 @@ use crate::{
     requests::{ReceivedRequest, Refusal, decode_stream},
     sessions::{SessionGate, SessionRegistry},
     status_code::{convert_to_status, create_error, create_stopping_error},
+    task_spreader::TaskSpreader,
     tuning::MAX_HELD_REPLY_COUNT,
     unconfirmed_replies::UnconfirmedReplies,
 };
@@ -139,6 +140,7 @@ struct MultiplexStream {
     pending_budgets: PendingBudgets,
     /// Aborted when the stream is dropped.
     tasks: JoinSet<HeldReply>,
+    task_spreader: TaskSpreader,
     /// Ordered by `durable_at`.
     held_replies: VecDeque<HeldReply>,
     /// These join `held_replies` once their epoch round is confirmed.
@@ -174,6 +176,7 @@ impl MultiplexStream {
             stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
             pending_budgets: PendingBudgets::new(&node.pools),
             tasks: JoinSet::new(),
+            task_spreader: TaskSpreader::new(node.request_threads.get().map_or(&[], Vec::as_slice)),
             held_replies: VecDeque::new(),
             durable_sequence: engine.get_durable_sequence(),
             unconfirmed_replies: UnconfirmedReplies::new(),
@@ -249,7 +252,11 @@ impl MultiplexStream {
         if is_finished && let Poll::Ready(held) = task.poll_unpin(&mut context) {
             return self.hold_reply(held);
         }
-        self.tasks.spawn(task);
+        let count_reads = || self.session.engine.get_environment().file_system.count_pending_reads();
+        match self.task_spreader.choose_thread(self.tasks.len(), count_reads) {
+            Some(thread) => self.tasks.spawn_on(task, thread),
+            None => self.tasks.spawn(task),
+        };
     }
 
     fn hold_reply(&mut self, held: HeldReply) {

@@ -78,6 +78,8 @@ pub(crate) struct ServerState {
     pub log_directory: PathBuf,
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
+    /// Set before the first connection is accepted.
+    pub request_threads: std::sync::OnceLock<Vec<tokio::runtime::Handle>>,
     pub request_limits: RequestLimits,
     pub member: Arc<GroupMember>,
     pub sessions: Arc<SessionRegistry>,
@@ -97,6 +99,7 @@ impl ServerState {
             member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
+            request_threads: Default::default(),
             request_limits,
             sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),

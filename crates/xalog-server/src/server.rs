@@ -224,7 +224,9 @@ pub async fn run_server(
     let acceptor =
         Acceptor { tls: options.tls.clone(), member: member.clone(), reply_pool: node.pools.replies.clone() };
     let transport = start_transport(&router, listener, acceptor, options.thread_count, drain_token.clone());
-    let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
+    let (request_threads, transport) = transport.map_err(|error| ServerError::Listen(address, error))?;
+    node.request_threads.get_or_init(|| request_threads);
+    let transport = tokio::spawn(transport);
 
     let shutdown = async {
         shutdown.await;

@@ -12,7 +12,7 @@ use futures::{
 };
 use tokio::{
     net::TcpListener,
-    runtime::Builder,
+    runtime::{Builder, Handle},
     sync::{mpsc, oneshot},
 };
 use tokio_util::sync::CancellationToken;
@@ -77,7 +77,7 @@ impl ThreadBalancer {
     }
 }
 
-/// Uses the caller's runtime and `thread_count - 1` more threads. The returned future accepts
+/// Uses the caller's runtime and `thread_count - 1` more threads, and returns them. The future accepts
 /// connections until `drain_token` is cancelled, and then waits for them to close.
 pub(crate) fn start_transport(
     router: &Router,
@@ -85,8 +85,8 @@ pub(crate) fn start_transport(
     acceptor: Acceptor,
     thread_count: NonZeroUsize,
     drain_token: CancellationToken,
-) -> io::Result<impl Future<Output = ()> + use<>> {
-    let (mut senders, mut servers) = (Vec::new(), Vec::new());
+) -> io::Result<(Vec<Handle>, impl Future<Output = ()> + use<>)> {
+    let (mut senders, mut servers, mut threads) = (Vec::new(), Vec::new(), vec![Handle::current()]);
     for index in 0..thread_count.get() {
         let (sender, receiver) = mpsc::unbounded_channel();
         senders.push(sender);
@@ -96,6 +96,7 @@ pub(crate) fn start_transport(
             continue;
         }
         let runtime = create_runtime_builder().build()?;
+        threads.push(runtime.handle().clone());
         let (guard, has_ended) = oneshot::channel::<()>();
         thread::Builder::new()
             .name("requests".into())
@@ -116,9 +117,9 @@ pub(crate) fn start_transport(
             }
         }
     };
-    Ok(async move {
+    Ok((threads, async move {
         tokio::join!(drain_token.run_until_cancelled(accept), join_all(servers));
-    })
+    }))
 }
 
 #[cfg(test)]

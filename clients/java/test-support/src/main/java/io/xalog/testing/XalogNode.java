@@ -81,6 +81,11 @@ public final class XalogNode implements AutoCloseable {
         runCommand(decision, "--endpoint", endpoint, "--reason", "test", xid);
     }
 
+    /** Runs the cleaner, and returns the number of segments that it has cleaned. */
+    public int cleanLog() throws IOException {
+        return Integer.parseInt(runCommand("clean", "--endpoint", endpoint).split("segments cleaned: |;")[1]);
+    }
+
     /** Replaces the store by a new backup of it, and accepts the loss of whatever might have followed that. */
     public void restoreWithAcceptedLoss() throws IOException {
         String backup = directory.resolve("backup").toString();

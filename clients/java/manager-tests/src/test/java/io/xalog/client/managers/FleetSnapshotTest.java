@@ -47,6 +47,7 @@ class FleetSnapshotTest extends NodeFixture {
     private final AtomicInteger commitCount = new AtomicInteger();
     private final AtomicInteger snapshotCount = new AtomicInteger();
     private int flaggedCount;
+    private int cleanedSegmentCount;
 
     @Test
     void snapshotsBalanceHaveEveryAcknowledgedBookingAndShowNoRolledBackOne() throws Exception {
@@ -72,6 +73,8 @@ class FleetSnapshotTest extends NodeFixture {
         faults.get();
         System.out.printf("%s snapshots balanced, %d with a flagged booking; failed reads: %s; %d faults, %s commits%n",
                 snapshotCount, flaggedCount, failureCounts, FAULT_COUNT, commitCount);
+        System.out.printf("%d cleaned segments%n", cleanedSegmentCount);
+        assertTrue(cleanedSegmentCount > 0);
         assertFalse(shownRows.isEmpty() || rolledBackRows.isEmpty());
         shownRows.retainAll(rolledBackRows);
         assertEquals(Set.of(), shownRows);
@@ -81,6 +84,9 @@ class FleetSnapshotTest extends NodeFixture {
         ChildProcess jvm = startJvm();
         for (int index = 0; index < FAULT_COUNT; index++) {
             waitForProgress();
+            for (XalogGroup group : groups) {
+                cleanedSegmentCount += group.waitForLeader().cleanLog();
+            }
             if (index % 3 == 0) {
                 jvm.close();
                 jvm = startJvm();

@@ -98,5 +98,5 @@ K77 to K88 are tests and limits that changed after a failure. Their verdicts say
 | K90 | Tests that need root; no upgrade check in CI | Breaks no promise | `scripts/test` says when it skips them. `.ci/run` still omits `scripts/check-upgrade`. | |
 | K91 | Write skew with a late `FirstResource` | Fixed | | [1](bugs/k91-deferred-write-skew.md) |
 | K92 | No retry after `UNKNOWN_XID` | Fixed | By reading: the Rust client counts it as retryable. | |
-| K93 | A stalled disk takes 5 s to depose a leader | Open and listed | | [1](bugs/k93-stalled-allocation-delays-failover.md) |
+| K93 | A stalled disk takes 5 s to depose a leader | Fixed | The allocator counts its steps. | [1](bugs/k93-stalled-allocation-delays-failover.md) |
 | K94 | CI on 2 cores; four unreviewed commits | Breaks no promise | It lists gaps in the tests. CI still has not run whole on 2 cores. Model testers have since read the replication code. | |

@@ -13,6 +13,7 @@ use std::{
     net::IpAddr,
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -74,8 +75,9 @@ pub struct GroupMember {
     directory_action: Watched<Option<Action>>,
     next_plan: Watched<Option<ReplicationPlan>>,
     next_heartbeats: Mutex<BTreeMap<String, Watched<Option<Box<Heartbeat>>>>>,
-    /// These two are for the next [`crate::control::HealthSample`].
+    /// These three are for the next [`crate::control::HealthSample`].
     squared_sync_seconds: Mutex<f64>,
+    max_starvation: Mutex<Duration>,
     client_hosts: Mutex<ClientHosts>,
     transfer_lock: tokio::sync::Mutex<()>,
     /// Those for whose damage this process has transferred its leadership.
@@ -113,6 +115,7 @@ impl GroupMember {
             next_plan: Watched::new(None),
             next_heartbeats: Mutex::default(),
             squared_sync_seconds: Mutex::default(),
+            max_starvation: Mutex::default(),
             client_hosts: Mutex::default(),
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
@@ -197,6 +200,12 @@ impl GroupMember {
 
     fn record_syncs(&self, squared_seconds: f64) {
         *self.squared_sync_seconds.lock() += squared_seconds;
+    }
+
+    /// A request thread has been kept from its CPU for `duration`, in about the time of one tick.
+    pub fn record_starvation(&self, duration: Duration) {
+        let mut max_starvation = self.max_starvation.lock();
+        *max_starvation = duration.max(*max_starvation);
     }
 
     /// A client that keeps sending requests must be recorded at least every second.

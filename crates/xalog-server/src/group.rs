@@ -1,5 +1,7 @@
 //! What clients and operators see of a group's member.
 
+mod starvation;
+
 use std::{net::IpAddr, time::Instant};
 
 use futures::{
@@ -13,6 +15,7 @@ use xalog_replication::{
     group::GroupMember,
 };
 
+pub(crate) use self::starvation::monitor_starvation;
 use crate::{
     metrics::{Metric, list_metrics},
     status_code::create_error,

@@ -44,6 +44,7 @@ async fn serve_connections(
     drain_token: CancellationToken,
 ) {
     set_thread_priority(ThreadPriority::Foreground);
+    tokio::spawn(crate::group::monitor_starvation(acceptor.member.clone()));
     // The listener bounds the concurrent handshakes. The acceptor logs those that it rejects.
     let connections = stream::poll_fn(move |context| connections.poll_recv(context))
         .map(move |(socket, guard)| acceptor.clone().accept_connection(socket, guard))

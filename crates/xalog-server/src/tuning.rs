@@ -91,3 +91,7 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often a busy stream tells the group's member that its client's requests arrive.
 pub const HOST_RECORD_INTERVAL: Duration = Duration::from_millis(200);
+/// As often as the member's ticks.
+pub const STARVATION_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A request thread may wait for a CPU this many times as long as it runs, as it does beside its own node's other threads.
+pub const TOLERATED_WAIT_FACTOR: u32 = 2;

@@ -10,6 +10,7 @@ mod faults;
 mod justification;
 pub mod machine;
 pub mod network;
+mod slow_members;
 
 use std::{
     cell::{Cell, RefCell},
@@ -97,7 +98,7 @@ async fn run_rounds(group: &RefCell<Group>) -> Result<()> {
             wait_for_redundancy(group).await?;
         }
     }
-    Ok(())
+    slow_members::check_flapping(group).await
 }
 
 async fn supervise_machines(group: &RefCell<Group>) -> Result<()> {

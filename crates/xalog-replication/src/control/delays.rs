@@ -22,7 +22,7 @@ pub struct Delay {
     /// Of its heartbeats to the fastest write quorum, beyond the shortest round trip of each link.
     #[prost(uint32, tag = 2)]
     pub network_us: u32,
-    /// Of its ticks.
+    /// Of its ticks and its request threads.
     #[prost(uint32, tag = 3)]
     pub scheduling_us: u32,
 }
@@ -48,6 +48,8 @@ pub struct HealthSample {
     pub elapsed: Duration,
     /// By how much this tick is late.
     pub tick_lateness: Duration,
+    /// The longest that a request thread has been kept from its CPU.
+    pub starvation: Duration,
     /// The sum of the squared seconds of the log's syncs that have ended.
     pub squared_sync_seconds: f64,
     /// See [`super::HealthReport::client_host_count`].
@@ -104,7 +106,7 @@ impl DelayMonitor {
         self.elapsed += sample.elapsed;
         self.remaining_probe_time = self.remaining_probe_time.saturating_sub(sample.elapsed);
         self.squared_sync_seconds += sample.squared_sync_seconds;
-        self.squared_lateness_seconds += sample.tick_lateness.as_secs_f64().powi(2);
+        self.squared_lateness_seconds += sample.tick_lateness.max(sample.starvation).as_secs_f64().powi(2);
         // Otherwise the periods that one sync has outlasted would pass for idle ones.
         let sync_seconds = sample.squared_sync_seconds.sqrt();
         let outlasted_count = (sync_seconds - self.elapsed.as_secs_f64()) / DELAY_PERIOD.as_secs_f64();

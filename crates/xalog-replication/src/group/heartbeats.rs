@@ -33,10 +33,12 @@ impl GroupMember {
             let previous_time = std::mem::replace(&mut tick_time, Instant::now());
             let (elapsed, is_leader) = (tick_time - previous_time, self.machine.lock().is_leader());
             let squared_sync_seconds = std::mem::take(&mut *self.squared_sync_seconds.lock());
+            let starvation = std::mem::take(&mut *self.max_starvation.lock());
             let client_host_count = self.client_hosts.lock().count_hosts(is_leader, tick_time);
             self.report_event(Event::HealthObserved(HealthSample {
                 elapsed,
                 tick_lateness: elapsed.saturating_sub(TICK_INTERVAL),
+                starvation,
                 squared_sync_seconds,
                 client_host_count,
             }));

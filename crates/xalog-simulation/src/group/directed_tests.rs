@@ -3,6 +3,7 @@
 mod availability;
 mod changes;
 mod damage;
+mod degradation;
 mod fixture;
 mod full_volumes;
 mod old_disks;

@@ -78,6 +78,8 @@ pub struct Degradation {
     pub sync_ms: u64,
     /// Added to that while it leads.
     pub leader_sync_ms: u64,
+    /// In each tick.
+    pub starvation_ms: u64,
     /// It runs for only the first 20 ms of each such period.
     pub pause_period_ms: Option<u64>,
     /// Of each of its heartbeats, which then arrives after a retransmission.
@@ -306,6 +308,7 @@ impl Cluster {
         let sample = HealthSample {
             elapsed: Duration::from_millis(elapsed_ms),
             tick_lateness: Duration::from_millis(elapsed_ms.saturating_sub(TICK_MS)),
+            starvation: Duration::from_millis(degradation.starvation_ms),
             squared_sync_seconds: (sync_ms * elapsed_ms) as f64 / 1e6,
             client_host_count: self.client_hosts.iter().filter(is_counted).count() as u32,
         };

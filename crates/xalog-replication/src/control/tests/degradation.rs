@@ -7,13 +7,19 @@ use crate::{control::LogPhase, tuning::PREPARATION_TIMEOUT_TICKS};
 
 const TICKS_PER_SECOND: u32 = 20;
 const TICKS_PER_MINUTE: u32 = 60 * TICKS_PER_SECOND;
-const HEALTHY: Degradation =
-    Degradation { sync_ms: 1, leader_sync_ms: 0, pause_period_ms: None, loss_probability: 0.0 };
+const HEALTHY: Degradation = Degradation {
+    sync_ms: 1,
+    leader_sync_ms: 0,
+    starvation_ms: 0,
+    pause_period_ms: None,
+    loss_probability: 0.0,
+};
 const SLOW_DISK: Degradation = Degradation { sync_ms: 10, ..HEALTHY };
 const SLOW_AS_LEADER: Degradation = Degradation { leader_sync_ms: 50, ..HEALTHY };
 /// Each with the source that its description names.
-const CAUSES: [(Degradation, &str); 3] = [
+const CAUSES: [(Degradation, &str); 4] = [
     (SLOW_DISK, "disk"),
+    (Degradation { starvation_ms: 35, ..HEALTHY }, "CPU"),
     (Degradation { pause_period_ms: Some(270), ..HEALTHY }, "CPU"),
     (Degradation { loss_probability: 0.05, ..HEALTHY }, "network"),
 ];

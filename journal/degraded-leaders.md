@@ -1,0 +1,55 @@
+# A leader that is slow, or that clients cannot reach
+
+## The problem
+
+Only a complete stall started an election. At 4,000 bookings/s, a leader with 100 write IOPS raised the median latency 46 times, and one that was stopped for 250 of every 270 ms raised it 811 times. One that only its peers could reach committed nothing, and passed every health check.
+
+## The rules
+
+`control/delays.rs` and `control/degradation.rs` have them. Both end in an ordinary transfer, so no guarantee depends on them.
+
+1. **One signal.** A member's delay is the sum of its operations' squared durations, divided by the elapsed time. The operations are its log's syncs, its heartbeats to the fastest write quorum, and its waits for a CPU. A follower measures the same, so its delay predicts its leadership.
+2. Heartbeats carry the second lowest (*sustained*) and the second highest (*peak*) delay of five periods of 400 ms. A member is slow if its sustained delay exceeds three times the peak delay of most other voters, plus 5 ms. When all slow down together, the peaks rise first.
+3. After a heartbeat that took as long as a TCP retransmission, a member sends one about every 2 ms for 1 s. At 5% loss, 20 heartbeats a second would show one retransmission in that time, as a healthy link sometimes does.
+4. **Clients** already poll the followers while their leader is silent. A follower counts the hosts that have done so for 1 s, and the leader those whose requests have arrived in the last 2 s. It yields to a follower that has had more for 1 s. No client changed.
+5. Against flapping: a former leader announces the delay that it had, until a successor has been far faster. While it is itself fast again, a successor with a similar delay stays. A member's further transfers need ever longer faults, and suspend its priority ever longer.
+
+## Options
+
+These were decided by argument; the alternatives were not built.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Compare with the other voters | Compare the commit latency with its own past | That rises under overload, or with slow followers, and says nothing about a successor. |
+| Squared durations | A median or a mean | A throttled disk and a lossy link have fast operations between stalls. |
+| Each member measures itself | Followers vote on the leader | It also names a slow follower. A leader that cannot act at all is replaced by the election timeout. |
+| Count the clients' existing probes | A complaint field | It would need three new clients, and ignore the released ones. |
+| Count hosts | Count connections | One process with many connections would outvote the others. The cost: clients behind one proxy are one host. |
+| Move the leadership | Followers forward requests | It would also serve a minority, but sessions, presence and authorization belong to a connection. |
+
+## Wrong guesses
+
+| I assumed | Refuted by | Now |
+|---|---|---|
+| Late ticks show any lack of CPU | Beside 30 busy loops on its core, a leader committed a quarter of the load for 12.9 s, with ticks on time. The kernel favors a thread that mostly sleeps | Each request thread reports its run-queue wait from `schedstat`, less twice its run time |
+| Equal caps on all disks give equal delays | With 100 IOPS on each, the leader had 42 to 68 ms and the followers 4 to 13, probably because they merge appends | Rule 5 ends it after one useless transfer |
+
+## Measurements
+
+Three members shared six cores and a noisy disk, at a load average of 20 to 40, with 4,000 bookings/s and a build without LTO. Most rows are one run of about 15 s after the fault, so they show behavior, and no latency. Every audit passed.
+
+| Fault | Result |
+|---|---|
+| The leader has 100 write IOPS | An election after 2.5 s. With a higher priority, it did not return |
+| It is stopped for 250 of every 270 ms | The full rate from the third second |
+| It loses 5% of the packets that it sends | An election after 2.4 s |
+| All lose 5% | No election |
+| All have 100 write IOPS | One election |
+| The only client cannot reach it | No commit for about 3 s in Rust, 3.3 and 3.7 s in Java, and 3.1 s in Python |
+| The same, beside an idle client on another host | No election in 9 s |
+
+## Tests and limits
+
+`control/tests/degradation.rs` has each cause for a leader, a follower and all members, and overload, bursts and priorities. The simulation's directed tests include the measurements. A fifth of its random group schedules end with 30 s of members that are slow while they lead, and allow three elections.
+
+Slow reads, and loss on only the links to clients, are not measured. A route that becomes longer for good counts as a delay until the members restart. A preferred member that restarts on a lossy link may lead once before its delay is known.

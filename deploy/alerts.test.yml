@@ -54,6 +54,11 @@ tests:
       - {series: 'xalog_mirrors{instance="degraded"}', values: 2x40}
       - {series: 'xalog_following_learners{instance="degraded"}', values: 0x40}
       - {series: 'xalog_counting_mirrors{instance="degraded"}', values: 1x40}
+      - {series: 'xalog_member_slow{instance="healthy"}', values: 0x38 1 1}
+      - {series: 'xalog_member_slow{instance="slow-member"}', values: 1x40}
+      - {series: 'xalog_slow_leader_transfers_total{instance="healthy"}', values: 1x40}
+      - {series: 'xalog_slow_leader_transfers_total{instance="slow-member"}', values: 0x35 1x4}
+      - {series: 'xalog_unreachable_leader_transfers_total{instance="unreachable"}', values: 0x35 1x4}
       - {series: 'xalog_serving{instance="follower"}', values: 0x40}
       - {series: 'xalog_following{instance="follower"}', values: 1x40}
       - {series: 'xalog_mirrors{instance="follower"}', values: 0x40}
@@ -82,6 +87,9 @@ tests:
           - {labels: '{alertname="XalogGroupDegraded",instance="blocked"}', value: 1}
           - {labels: '{alertname="XalogNodeNotServing",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogGroupDegraded",instance="degraded"}', value: 1}
+          - {labels: '{alertname="XalogMemberSlow",instance="slow-member"}', value: 1}
+          - {labels: '{alertname="XalogLeaderDegraded",instance="slow-member"}', value: 1}
+          - {labels: '{alertname="XalogLeaderDegraded",instance="unreachable"}', value: 1}
           - {labels: '{alertname="XalogBranchInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogBranchStuckInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogHeuristicDecision",instance="heuristic"}', value: 1}

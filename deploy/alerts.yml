@@ -36,6 +36,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a peer that is failing or catching up"
           description: The group tolerates fewer failures, or a learner lags. Start the peer, or run xalog replace-member.
+      - alert: XalogMemberSlow
+        expr: avg_over_time(xalog_member_slow[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other voters"
+          description: The loss of another voter would make the store slow. xalog members names the disk, the network or the CPU.
+      - alert: XalogLeaderDegraded
+        expr: >-
+          label_replace(increase(xalog_slow_leader_transfers_total[30m]) > 0, "cause", "slow", "", "") or
+          label_replace(increase(xalog_unreachable_leader_transfers_total[30m]) > 0, "cause", "unreachable", "", "")
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gave up its leadership because it was {{ $labels.cause }} for its clients"
+          description: xalog members has the details. Check that machine, and the clients' routes to it.
       - alert: XalogNoSecondCopy
         expr: xalog_mirrors == 0 and xalog_serving == 1
         for: 15m

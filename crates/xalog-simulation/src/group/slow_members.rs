@@ -32,7 +32,8 @@ pub async fn check_flapping(group: &RefCell<Group>) -> Result<()> {
     sleep(SETTLING_DURATION).await;
     let indexes = group.borrow().list_indexes();
     let list_reports = || indexes.iter().filter_map(|index| group.borrow().get_report(*index));
-    let get_counter = || list_reports().map(|report| get_epoch_counter(report.promised_epoch)).fold(0, u64::max);
+    let get_counter =
+        || list_reports().map(|report| get_epoch_counter(report.promised_epoch)).fold(0, u64::max);
     let count_transfers = || list_reports().map(|report| report.slow_transfer_count).sum::<u64>();
     let choose_host = |index: &usize| {
         let group = &mut *group.borrow_mut();

@@ -42,7 +42,8 @@ Three members shared six cores and a noisy disk, at a load average of 20 to 40, 
 |---|---|
 | The leader has 100 write IOPS | An election after 2.5 s. With a higher priority, it did not return |
 | It is stopped for 250 of every 270 ms | The full rate from the third second |
-| It loses 5% of the packets that it sends | An election after 2.4 s |
+| It loses 5% of the packets that it sends | An election after 2.4 and 3.2 s |
+| It shares one core with 30 busy loops | An election after 1.5 s |
 | All lose 5% | No election |
 | All have 100 write IOPS | One election |
 | The only client cannot reach it | No commit for about 3 s in Rust, 3.3 and 3.7 s in Java, and 3.1 s in Python |

@@ -14,7 +14,13 @@ use crate::{
 impl Log {
     /// Treats the volume as full for spare segments from `end_number` on, because no other copy has room for them.
     pub fn limit_spare_segments(&self, end_number: u64) {
-        self.0.spare_end_number.store(end_number, Ordering::Relaxed);
+        let old_end_number = self.0.spare_end_number.swap(end_number, Ordering::Relaxed);
+        let next_number = self.get_manifest().next_head_number;
+        // The allocator's last refusal is outdated, and must not refuse requests until its next attempt.
+        if old_end_number <= next_number && end_number > next_number + crate::SPARE_SEGMENT_COUNT {
+            self.0.is_out_of_space.store(false, Ordering::Relaxed);
+            self.0.allocator_signal.notify_one();
+        }
     }
 
     /// The segment that takes the next record, if no later one is allocated.

@@ -1,5 +1,6 @@
 //! The leader's side of the protocol with one follower. A session lasts until a call fails.
 
+mod catch_up;
 mod snapshots;
 
 use std::{convert::Infallible, pin::pin, sync::Arc};

@@ -1,10 +1,14 @@
 //! Copies a snapshot from one peer to another: only the files that the destination lacks.
 
+mod rate_limiter;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use self::rate_limiter::RateLimiter;
 use crate::{
     error::{ReplicationError, Result},
     protocol::{Link, Request},
@@ -48,6 +52,7 @@ pub struct Transfer {
     links: Vec<(Link, Link)>,
     min_chunk_size: u32,
     is_urgent: AtomicBool,
+    pub rate_limiter: RateLimiter,
     /// Of the only process that may install the snapshot. See [`Request::Install`].
     pub destination_process_id: Option<u64>,
 }
@@ -59,6 +64,7 @@ impl Transfer {
             links,
             min_chunk_size: pace.min_chunk_size,
             is_urgent: AtomicBool::new(false),
+            rate_limiter: RateLimiter::default(),
             destination_process_id: None,
         })
     }
@@ -79,21 +85,36 @@ impl Transfer {
         self.links[0].1.call(request).await.map(drop)
     }
 
+    pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {
+        self.links[0].1.list_missing_files(snapshot).await
+    }
+
     pub async fn copy_files(&self, snapshot: &Snapshot, progress: &TransferProgress) -> Result<()> {
-        let files = self.links[0].1.list_missing_files(snapshot).await?;
+        let files = self.list_missing_files(snapshot).await?;
+        self.stage_files(snapshot.identity.salt, files, progress, |_| true).await.map(drop)
+    }
+
+    /// Skips a file for which `is_retained` is false after a read, because the source may have deleted or recycled it.
+    /// Returns whether all of `files` are staged.
+    pub async fn stage_files(
+        &self,
+        salt: u64,
+        files: Vec<FileEntry>,
+        progress: &TransferProgress,
+        is_retained: impl Fn(&FileEntry) -> bool + Copy,
+    ) -> Result<bool> {
         progress.completed_bytes.store(0, Ordering::Relaxed);
         progress.total_bytes.store(files.iter().map(|file| file.length).sum(), Ordering::Relaxed);
         let files = Mutex::new(files.into_iter());
         let take_file = || files.lock().next();
-        let salt = snapshot.identity.salt;
-        try_join_all(self.links.iter().map(|links| async move {
+        let results = try_join_all(self.links.iter().map(|links| async move {
+            let mut is_complete = true;
             while let Some(file) = take_file() {
-                self.copy_file(links, salt, &file, progress).await?;
+                is_complete &= self.copy_file(links, salt, &file, progress, is_retained).await?;
             }
-            Ok::<(), ReplicationError>(())
-        }))
-        .await?;
-        Ok(())
+            Ok::<_, ReplicationError>(is_complete)
+        }));
+        Ok(!results.await?.contains(&false))
     }
 
     /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_snapshot`].
@@ -118,7 +139,8 @@ impl Transfer {
         salt: u64,
         file: &FileEntry,
         progress: &TransferProgress,
-    ) -> Result<()> {
+        is_retained: impl Fn(&FileEntry) -> bool + Copy,
+    ) -> Result<bool> {
         let chunk_size = (progress.get_total_bytes() / TARGET_CHUNK_COUNT)
             .next_power_of_two()
             .clamp(self.min_chunk_size.into(), MAX_CHUNK_SIZE.into());
@@ -126,10 +148,12 @@ impl Transfer {
             let max_length =
                 if self.is_urgent.load(Ordering::Relaxed) { MAX_CHUNK_SIZE.into() } else { chunk_size };
             let length = file.length.saturating_sub(offset).min(max_length) as u32;
-            if length == 0 {
-                return Ok(bytes::Bytes::new());
+            if length == 0 || !is_retained(file) {
+                return Ok(Bytes::new());
             }
-            source.call(Request::ReadFile { name: file.name.clone(), offset, length }).await
+            let length = self.rate_limiter.acquire_bytes(length).await;
+            let result = source.call(Request::ReadFile { name: file.name.clone(), offset, length }).await;
+            if is_retained(file) { result } else { Ok(Bytes::new()) }
         };
         let (mut offset, mut chunk) = (0, read_chunk(0).await?);
         while !chunk.is_empty() {
@@ -139,7 +163,7 @@ impl Transfer {
             chunk = futures::try_join!(write, read_chunk(offset))?.1;
             progress.completed_bytes.fetch_add(length, Ordering::Relaxed);
         }
-        Ok(())
+        Ok(offset == file.length)
     }
 }
 
@@ -147,7 +171,6 @@ impl Transfer {
 mod tests {
     use std::sync::Arc;
 
-    use bytes::Bytes;
     use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 
     use super::*;
@@ -172,7 +195,10 @@ mod tests {
             [(true, 1), (false, MAX_CHUNK_SIZE / Pace::BACKGROUND.min_chunk_size)]
         {
             transfer.set_urgent(is_urgent);
-            transfer.copy_file(&transfer.links[0], 0, &file, &TransferProgress::default()).await.unwrap();
+            transfer
+                .copy_file(&transfer.links[0], 0, &file, &TransferProgress::default(), |_| true)
+                .await
+                .unwrap();
             assert_eq!(write_count.swap(0, Ordering::Relaxed), u64::from(expected_count));
         }
     }

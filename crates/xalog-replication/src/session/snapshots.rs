@@ -1,22 +1,36 @@
-//! The snapshots of a session: at full speed before its batches, and in the background beside them.
+//! The snapshots that a session sends beside its batches, and the steps that a catch-up shares.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep, timeout};
-use xalog_log::{LogTip, Manifest, SegmentPin};
+use tokio::time::{Instant, sleep};
+use xalog_log::SegmentPin;
 
 use super::Session;
 use crate::{
     error::{ReplicationError, Result, fail},
     protocol::Link,
-    snapshot::Snapshot,
-    space_policy::{CleaningBudget, SLOW_SNAPSHOT_TIMEOUT},
+    snapshot::FileEntry,
+    space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
-    tuning::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
+    tuning::{CHECKPOINT_INTERVAL, SESSION_RETRY_DELAY},
 };
 
+/// The free space that no pin of a minority takes. With less, the cleaner tolerates no dead data.
+const UNPINNED_SEGMENT_COUNT: u64 = 12;
+/// A follower that the store can spare gets an error, for the operator, once its transfer has taken this long.
+const SLOW_TRANSFER_DURATION: Duration = Duration::from_secs(10);
+pub(super) const SLOW_FOLLOWER_MESSAGE: &str =
+    "it receives snapshots too slowly, and the store does not wait for it";
+
+pub(super) async fn repeat_periodically(action: impl Fn()) -> Infallible {
+    loop {
+        action();
+        sleep(SESSION_RETRY_DELAY).await;
+    }
+}
+
 impl Session<'_> {
-    fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
+    pub(super) fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
         let (transport, epoch) =
             (&self.replicator.member.transport, self.replicator.engine.get_log().get_incarnation());
         let mut transfer = Transfer::new(pace, || {
@@ -29,7 +43,7 @@ impl Session<'_> {
         Ok(transfer)
     }
 
-    fn has_cleaning_budget(&self) -> bool {
+    pub(super) fn has_cleaning_budget(&self) -> bool {
         let manifest = self.replicator.engine.get_log().get_manifest();
         self.inspect(|follower| follower.has_cleaning_budget(&manifest))
     }
@@ -43,14 +57,10 @@ impl Session<'_> {
 
     /// Returns the follower's available bytes.
     async fn reserve_space(&self, link: &Link) -> Result<u64> {
-        let progress = TransferProgress::default();
         let last_report = self.inspect(|follower| follower.space_report.clone());
         let known_digest = last_report.as_ref().map_or(0, |report| report.segments_digest);
-        let mut report = tokio::select! {
-            biased;
-            result = link.reserve_space(self.replicator.engine.get_mirror_reserve(), known_digest) => result?,
-            never = self.watch_progress(&progress) => match never {},
-        };
+        let mut report =
+            link.reserve_space(self.replicator.engine.get_mirror_reserve(), known_digest).await?;
         if let Some(last_report) = last_report.filter(|_| report.segments_digest == known_digest) {
             report.segments = last_report.segments.clone();
         }
@@ -59,54 +69,10 @@ impl Session<'_> {
         Ok(available_bytes)
     }
 
-    async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
-        let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
+    pub(super) async fn renew_cleaning_budget(&self, link: &Link, next_sealed_number: u64) -> Result<()> {
+        let budget = CleaningBudget::new(next_sealed_number, self.reserve_space(link).await?);
         self.update(|follower| (follower.cleaning_budget, follower.checkpoint_error) = (Some(budget), None));
         Ok(())
-    }
-
-    /// For a follower that cannot be sent batches. Returns its new tip, and a pin of the batches after it.
-    pub(super) async fn send_catch_up_snapshots(&self, link: &Link) -> Result<(LogTip, SegmentPin)> {
-        tracing::info!(address = self.address, "sending a snapshot to a follower");
-        let transfer = self.connect_transfer(Pace::CATCH_UP)?;
-        loop {
-            let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
-            tokio::select! {
-                biased;
-                result = self.overwrite_copy(&transfer, &snapshot) => result?,
-                never = self.watch_pin(&pin.segments) => match never {},
-            }
-            self.renew_cleaning_budget(link, &snapshot.manifest).await?;
-            // The store must not come to depend on a new follower whose next snapshot may not fit.
-            if self.inspect(|follower| follower.is_counting) || self.has_cleaning_budget() {
-                return Ok((snapshot.tip, pin.segments));
-            }
-        }
-    }
-
-    /// Returns false if the store depends on the follower's copy. A follower in a catch-up confirms nothing, so two never
-    /// discard their copies in reliance on each other.
-    async fn confirm_discard(&self) -> bool {
-        let (log, address) = (self.replicator.engine.get_log(), self.address.to_owned());
-        let round = log.get_epoch_rounds().get_next_round();
-        log.request_epoch_round(round);
-        timeout(
-            HEARTBEAT_INTERVAL,
-            self.replicator.state.wait_until(move |state| state.permits_discard(&address, round)),
-        )
-        .await
-        .is_ok()
-    }
-
-    async fn overwrite_copy(&self, transfer: &Transfer, snapshot: &Snapshot) -> Result<()> {
-        loop {
-            let result = transfer.copy_snapshot(snapshot.clone(), &self.replicator.member.progress).await;
-            let Err(ReplicationError::DiscardNeeded { token, .. }) = result else { return result };
-            if !self.confirm_discard().await {
-                return result;
-            }
-            transfer.discard_copy(token).await?;
-        }
     }
 
     /// Sends the cleaner's output and the index, which lets the follower remove what the leader has
@@ -123,17 +89,16 @@ impl Session<'_> {
                 // Another process may have taken or freed space.
                 self.refresh_space_report(link).await;
             } else {
-                let progress = TransferProgress::default();
                 let result = tokio::select! {
                     biased;
                     never = self.watch_cleaning_budget(&transfer) => match never {},
-                    result = self.send_checkpoint(link, &transfer, &progress) => result,
-                    never = self.watch_progress(&progress) => match never {},
+                    result = self.send_checkpoint(link, &transfer) => result,
                 };
+                let manifest = engine.get_log().get_manifest();
                 match result {
                     Ok(()) => sent_state = state,
                     Err(ReplicationError::DiscardNeeded { message, .. })
-                        if self.replicator.state.lock().permits_discard(self.address, 0) =>
+                        if self.replicator.state.lock().permits_discard(self.address, &manifest, 0) =>
                     {
                         return Err(ReplicationError::SnapshotNeeded(message));
                     }
@@ -159,86 +124,83 @@ impl Session<'_> {
         }
     }
 
-    /// A lagging minority may retain half of the space that would be free without `pin`. With less free space the
-    /// cleaner copies more for each byte that it frees, and throttles writes long before a full volume expires any pin.
+    pub(super) fn can_spare_follower(&self) -> bool {
+        let manifest = self.replicator.engine.get_log().get_manifest();
+        self.replicator.state.lock().can_spare_follower(self.address, &manifest)
+    }
+
+    /// A follower that the store can spare may retain half of the spare space. With less free
+    /// space the cleaner copies more for each byte that it frees, and throttles writes long before the volume is full.
     pub(super) fn limit_pin(&self, pin: &SegmentPin) {
-        let engine = &self.replicator.engine;
-        let manifest = engine.get_log().get_manifest();
-        if self.replicator.state.lock().is_in_lagging_minority(self.address, &manifest) {
-            pin.enforce_budget(engine.get_available_bytes());
+        if self.can_spare_follower() {
+            let engine = &self.replicator.engine;
+            let margin_bytes = UNPINNED_SEGMENT_COUNT * engine.get_log().get_target_segment_size();
+            pin.enforce_budget(engine.get_available_bytes().saturating_sub(margin_bytes));
         }
     }
 
-    async fn watch_pin(&self, pin: &SegmentPin) -> Infallible {
-        loop {
-            sleep(SESSION_RETRY_DELAY).await;
-            self.limit_pin(pin);
+    pub(super) async fn limit_pin_during<T>(&self, pin: &SegmentPin, step: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            result = step => result,
+            never = repeat_periodically(|| self.limit_pin(pin)) => match never {},
         }
+    }
+
+    /// Skips each segment that the cleaner has removed, unless `pin` still keeps it. Returns whether it skipped none.
+    pub(super) async fn stage_files(
+        &self,
+        transfer: &Transfer,
+        files: Vec<FileEntry>,
+        pin: Option<&SegmentPin>,
+        progress: &TransferProgress,
+    ) -> Result<bool> {
+        let log = self.replicator.engine.get_log();
+        let is_retained = |file: &FileEntry| {
+            pin.is_some_and(|pin| pin.check_expiry().is_ok())
+                || file.get_segment().is_none_or(|segment| log.get_manifest().segments.contains_key(&segment))
+        };
+        transfer.stage_files(log.get_identity().salt, files, progress, is_retained).await
     }
 
     /// Runs beside a background transfer. Speeds it up once the follower has exceeded its budget, and reports it if overdue.
     async fn watch_cleaning_budget(&self, transfer: &Transfer) -> Infallible {
         let start_time = Instant::now();
-        loop {
+        let check_budget = || {
             let manifest = self.replicator.engine.get_log().get_manifest();
             let is_exceeded = self.inspect(|follower| {
                 follower.cleaning_budget.is_some_and(|budget| budget.is_exceeded(&manifest))
             });
             transfer.set_urgent(is_exceeded);
-            if is_exceeded && start_time.elapsed() >= SLOW_SNAPSHOT_TIMEOUT {
-                self.report_overdue_transfer();
+            if start_time.elapsed() >= SLOW_TRANSFER_DURATION && self.can_spare_follower() {
+                self.report_checkpoint_error(&ReplicationError::Refused(SLOW_FOLLOWER_MESSAGE.into()));
             }
-            sleep(SESSION_RETRY_DELAY).await;
-        }
-    }
-
-    /// Runs beside each call that writes to the follower's disk. The store also waits for a follower that has no budget yet,
-    /// or that lacks space until its next snapshot. It then sends no batch, so a stall would not end the session.
-    async fn watch_progress(&self, progress: &TransferProgress) -> Infallible {
-        let (mut completed_bytes, mut progress_time) = (0, Instant::now());
-        loop {
-            sleep(SESSION_RETRY_DELAY).await;
-            if progress.get_completed_bytes() != completed_bytes {
-                (completed_bytes, progress_time) = (progress.get_completed_bytes(), Instant::now());
-            } else if progress_time.elapsed() >= HEARTBEAT_TIMEOUT {
-                self.report_overdue_transfer();
-            }
-        }
-    }
-
-    /// The error makes the follower count as lagging, so the store no longer waits for its space.
-    fn report_overdue_transfer(&self) {
-        let manifest = self.replicator.engine.get_log().get_manifest();
-        if self.replicator.state.lock().does_other_keep_up(self.address, &manifest) {
-            let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
-            self.report_checkpoint_error(&ReplicationError::Refused(reason.into()));
-        }
-    }
-
-    async fn send_checkpoint(
-        &self,
-        link: &Link,
-        transfer: &Transfer,
-        progress: &TransferProgress,
-    ) -> Result<()> {
-        let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
-        if pin.has_lost_checkpoint {
-            // Without one, the snapshot would make every follower delete its index.
-            self.replicator.engine.write_checkpoint().await?;
-            fail!(Refused, "the leader's checkpoint was damaged or missing, and it has written another");
-        }
-        let copy_files = async {
-            self.wait_for_confirmation(snapshot.tip).await;
-            transfer.copy_files(&snapshot, progress).await
         };
-        tokio::select! {
-            biased;
-            result = copy_files => result?,
-            never = self.watch_pin(&pin.segments) => match never {},
+        repeat_periodically(check_budget).await
+    }
+
+    /// Continues with a later snapshot whenever an expired pin has lost a file. The follower keeps what it has staged.
+    async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
+        loop {
+            let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
+            if pin.has_lost_checkpoint {
+                // Without one, the snapshot would make every follower delete its index.
+                self.replicator.engine.write_checkpoint().await?;
+                fail!(Refused, "the leader's checkpoint was damaged or missing, and it has written another");
+            }
+            let stage_files = async {
+                self.wait_for_confirmation(snapshot.tip).await;
+                let files = transfer.list_missing_files(&snapshot).await?;
+                self.stage_files(transfer, files, Some(&pin.segments), &TransferProgress::default()).await
+            };
+            if self.limit_pin_during(&pin.segments, stage_files).await? {
+                let next_sealed_number = snapshot.manifest.next_sealed_number;
+                drop(pin);
+                let _guard = self.replicator.installation_lock.read().await;
+                transfer.install_snapshot(snapshot).await?;
+                return self.renew_cleaning_budget(link, next_sealed_number).await;
+            }
         }
-        let _guard = self.replicator.installation_lock.read().await;
-        transfer.install_snapshot(snapshot).await?;
-        self.renew_cleaning_budget(link, pin.segments.get_manifest()).await
     }
 
     fn report_checkpoint_error(&self, error: &ReplicationError) {

@@ -3,6 +3,7 @@
 mod damage;
 mod fixture;
 mod network;
+mod refill;
 mod repair_requests;
 mod slow_disk;
 mod space;

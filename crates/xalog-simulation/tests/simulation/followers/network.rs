@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use xalog_platform::scheduler::Scheduler;
 use xalog_replication::{
     ReplicationError,
@@ -20,6 +20,11 @@ pub struct NetworkState {
     pub file_delay: Duration,
     /// The follower to which `file_delay` does not apply.
     pub undelayed_index: Option<usize>,
+    /// The rate in bytes a second at which the first follower takes batches and files.
+    pub first_follower_rate: Option<f64>,
+    /// The bytes that it has been sent, and the time at which it has taken them.
+    pub first_follower_bytes: u64,
+    idle_time: Option<Instant>,
     /// Of `GetStatus`, which begins a session.
     pub handshake_delay: Duration,
     pub discard_calls: Vec<Call>,
@@ -61,7 +66,19 @@ impl Connection {
             .map(|process| (process.host.clone(), process.create_peer()))
     }
 
+    /// Returns the time at which a recipient with a limited rate has taken `byte_count` more bytes.
+    fn record_bytes(&self, byte_count: usize) -> Option<Instant> {
+        let mut state = (self.address == "0" && byte_count > 0).then(|| self.network.lock())?;
+        state.first_follower_bytes += byte_count as u64;
+        let duration = Duration::from_secs_f64(byte_count as f64 / state.first_follower_rate?);
+        state.idle_time = state.idle_time.max(Some(Instant::now())).map(|time| time + duration);
+        state.idle_time
+    }
+
     async fn deliver_call(self, listener: Option<Listener>, call: Call) -> Reply {
+        if let Some(time) = self.record_bytes(call.data.len()) {
+            sleep_until(time).await;
+        }
         if let Some((host, peer)) = listener.filter(|(host, _)| host.is_alive() && self.sender.is_alive()) {
             let reply = peer.call(call).await;
             if host.is_alive() {

@@ -25,7 +25,6 @@ fn the_cleaner_leaves_a_slow_follower_behind_when_the_volume_of_the_leader_is_fu
         // Otherwise it would soon refuse batches, and the cleaner does not wait for a follower that has failed.
         setup.follower_disks[0].set_capacity(16 * CAPACITY);
         setup.network.lock().stalled_write_index = Some(0);
-        let mut is_reported = false;
         // The cleaner's output exceeds the budget, and the batches exceed the leader's volume.
         for number in 0..count_rows(800) {
             let key = (number * number % row_count).to_be_bytes();
@@ -42,10 +41,9 @@ fn the_cleaner_leaves_a_slow_follower_behind_when_the_volume_of_the_leader_is_fu
                 }
             };
             setup.wait_for("a commit", commit_row).await;
-            let error = setup.list_followers().remove(0).last_error;
-            is_reported |= error.is_some_and(|error| error.contains("too slowly"));
         }
-        assert!(is_reported);
+        sleep(Duration::from_secs(10)).await;
+        assert!(setup.list_followers()[0].last_error().contains("too slowly"));
         setup.audit_rows(setup.get_engine()).await;
     });
 }

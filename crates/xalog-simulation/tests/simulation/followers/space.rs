@@ -467,36 +467,61 @@ fn late_snapshots_interrupt_neither_of_two_followers() {
 }
 
 #[test]
-fn a_follower_with_slower_snapshots_than_the_other_keeps_its_copy() {
-    for file_delay_ms in [100, 300, 1000] {
-        check_slower_follower_keeps_its_copy(Duration::from_millis(file_delay_ms));
+fn a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write() {
+    for interval_ms in [5, 20] {
+        let measure_writes = |file_delay_ms| {
+            measure_writes_beside_slow_follower(
+                Duration::from_millis(interval_ms),
+                Duration::from_millis(file_delay_ms),
+            )
+        };
+        let usual_duration = measure_writes(0);
+        for file_delay_ms in [100, 300, 1000, 2000] {
+            let ratio = measure_writes(file_delay_ms).div_duration_f64(usual_duration);
+            assert!(
+                ratio <= 1.05,
+                "a file delay of {file_delay_ms} ms makes the writes take {ratio} times as long"
+            );
+        }
     }
 }
 
-/// An open bug: see `journal/bugs/healthy-follower-discards-its-copy.md`.
-#[test]
-#[should_panic(expected = "a follower has discarded its copy")]
-fn a_follower_whose_snapshots_take_over_ten_seconds_keeps_its_copy() {
-    check_slower_follower_keeps_its_copy(Duration::from_secs(2));
-}
-
-fn check_slower_follower_keeps_its_copy(file_delay: Duration) {
+/// Returns the simulated time of the writes. Afterwards the leader fails, and the two followers must go on.
+fn measure_writes_beside_slow_follower(interval: Duration, file_delay: Duration) -> Duration {
     build_runtime().block_on(async {
         let mut setup = Setup::start(2, CAPACITY).await;
         setup.leader_disk.set_capacity(CAPACITY);
         let row_count = count_rows(50);
-        setup.write_rows(0..row_count, Some(1)).await;
+        setup.write_rows(0..row_count, Some(2)).await;
         sleep(Duration::from_secs(60)).await;
         setup.network.lock().file_delay = file_delay;
         setup.network.lock().undelayed_index = Some(1);
+        let start_time = Instant::now();
         for number in 0..3 * row_count {
             let put = build_put(&(number % row_count).to_be_bytes(), &[2; 7000]);
             commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
-            sleep(Duration::from_millis(5)).await;
+            sleep(interval).await;
         }
-        setup.wait_for_follower().await;
-        assert_eq!(setup.count_discards(), 0, "a follower has discarded its copy");
-    });
+        let duration = start_time.elapsed();
+        setup.write_rows([0], None).await;
+        setup.crash_leader();
+        let has_write_quorum = || {
+            let reports = [0, 1].map(|index| setup.get_follower_report(index));
+            reports.iter().any(|report| report.role == MemberRole::Leader)
+                && reports.iter().all(|report| report.has_caught_up)
+                && reports[0].last_sequence == reports[1].last_sequence
+        };
+        while !has_write_quorum() {
+            assert!(
+                start_time.elapsed() < DEADLOCK_TIMEOUT,
+                "{:?}",
+                ["0", "1"].map(|address| setup.get_member(address).list_members())
+            );
+            sleep(Duration::from_millis(50)).await;
+        }
+        setup.audit_follower().await;
+        duration
+    })
 }
 
 #[test]

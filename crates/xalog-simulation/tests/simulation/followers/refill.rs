@@ -1,0 +1,53 @@
+//! An empty follower is filled while the rows are overwritten.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::{Instant, sleep};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_replication::control::MemberPhase;
+
+use super::fixture::{CAPACITY, Setup, count_rows};
+
+async fn overwrite_random_row(setup: &mut Setup, random: &mut SmallRng, row_count: u64) {
+    setup.write_rows([random.random_range(0..row_count)], Some(2)).await;
+    sleep(Duration::from_millis(30)).await;
+}
+
+#[test]
+fn a_refill_ends_on_a_disk_that_is_little_faster_than_the_load_and_retains_few_segments() {
+    build_runtime().block_on(async {
+        let (mut setup, row_count) = (Setup::start(2, 8 * CAPACITY).await, count_rows(200));
+        let mut random = SmallRng::seed_from_u64(1);
+        setup.leader_disk.set_capacity(8 * CAPACITY);
+        setup.write_rows(0..row_count, Some(1)).await;
+        let mut current_rate = 0.0;
+        // The cleaner has reached its steady state in the last pass.
+        for _ in 0..4 {
+            let start_time = Instant::now();
+            setup.network.lock().first_follower_bytes = 0;
+            for _ in 0..row_count {
+                overwrite_random_row(&mut setup, &mut random, row_count).await;
+            }
+            current_rate =
+                setup.network.lock().first_follower_bytes as f64 / start_time.elapsed().as_secs_f64();
+        }
+        setup.network.lock().first_follower_rate = Some(1.3 * current_rate);
+        setup.network.lock().first_follower_bytes = 0;
+        setup.restart_follower_on(0, SimulatedDisk::new(3));
+        sleep(Duration::from_secs(1)).await;
+        let engine = setup.get_engine().clone();
+        let (log, start_time) = (engine.get_log(), Instant::now());
+        let (throttle_count, mut max_retained_bytes) = (engine.get_status().throttle_count, 0);
+        while setup.list_followers()[0].phase() != MemberPhase::Counting {
+            assert!(start_time.elapsed() < Duration::from_secs(300), "{:?}", setup.list_followers());
+            overwrite_random_row(&mut setup, &mut random, row_count).await;
+            max_retained_bytes = max_retained_bytes.max(log.get_retained_bytes());
+        }
+        let log_bytes = log.get_manifest().sum_segment_lengths();
+        assert!(max_retained_bytes < log_bytes / 8, "pins kept {max_retained_bytes} bytes of {log_bytes}");
+        assert_eq!(engine.get_status().throttle_count, throttle_count);
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+    });
+}

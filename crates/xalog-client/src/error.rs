@@ -69,6 +69,11 @@ impl ClientError {
         (delay_us > 0).then(|| Duration::from_micros(delay_us.into()))
     }
 
+    /// Whether the node advises to run fewer transactions at once.
+    pub fn is_congested(&self) -> bool {
+        self.get_node_error().is_some_and(|error| error.is_congested)
+    }
+
     pub fn get_code(&self) -> Option<ErrorCode> {
         self.get_node_error().map(xalog_proto::Error::code)
     }

@@ -1,12 +1,12 @@
 //! Retries with a deadline, at the times that the nodes advise.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use xalog_proto::ExecuteRequest;
 
 use crate::{
-    ClientError, CommitRecord,
+    AdmissionTimeout, ClientError, CommitRecord, ConcurrencyLimit,
     tuning::{MAX_RETRY_BACKOFF, MIN_RETRY_BACKOFF},
 };
 
@@ -32,6 +32,16 @@ impl Attempt {
         self.timeout.saturating_sub(self.start_time.elapsed())
     }
 
+    /// The longest wait in a client's queue: half of the remaining time, so that admitted work can still finish.
+    /// A `timeout` of zero means a single attempt, and sets no bound.
+    pub fn get_max_queue_time(&self) -> Duration {
+        if self.timeout.is_zero() { Duration::MAX } else { self.get_remaining_time() / 2 }
+    }
+
+    pub(crate) fn get_start_time(&self) -> Instant {
+        self.start_time
+    }
+
     /// Tells the node the work's age and its remaining time, and thereby that it may refuse instead of queueing.
     pub fn annotate_request(&self, request: &mut ExecuteRequest) {
         let age = self.start_time.elapsed();
@@ -52,14 +62,21 @@ impl Attempt {
 ///
 /// Each call must use a new XID, pass its argument to [`crate::Branch::with_attempt`], and roll back its other
 /// branches before it returns an error. An error whose outcome is unknown is returned, not retried, and so is
-/// any error of an attempt in whose task a [`crate::Branch`] may have committed.
+/// any error of an attempt in whose task a [`crate::Branch`] may have committed. All calls in a process
+/// share one [`ConcurrencyLimit`].
 pub async fn run_with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     timeout: Duration,
     mut run_attempt: impl FnMut(Attempt) -> F,
 ) -> Result<T, ClientError> {
+    static CONCURRENCY_LIMIT: LazyLock<ConcurrencyLimit> = LazyLock::new(ConcurrencyLimit::default);
     let mut attempt = Attempt::new(timeout);
     loop {
-        match CommitRecord::observe_attempt(async { run_attempt(attempt).await }).await {
+        let permit =
+            CONCURRENCY_LIMIT.acquire_permit(&attempt).await.map_err(AdmissionTimeout::into_client_error)?;
+        let (result, may_have_committed) =
+            CommitRecord::observe_attempt(async { run_attempt(attempt).await }).await;
+        permit.finish_attempt(result.as_ref().is_err_and(ClientError::is_congested));
+        match (result, may_have_committed) {
             (Err(error), false) if error.is_transaction_retryable() && !error.is_outcome_unknown() => {
                 sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
             }

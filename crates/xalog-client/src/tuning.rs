@@ -71,3 +71,17 @@ pub const STORE_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 /// For an error without `retry_after_us`.
 pub const MIN_RETRY_BACKOFF: Duration = Duration::from_millis(1);
 pub const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(100);
+
+// The concurrency limit; see `journal/congestion.md`
+
+pub const MIN_CONCURRENCY_LIMIT: f64 = 4.0;
+/// An attempt with congestion subtracts 1 and any other adds about this, so it is the ratio of the two at the limit.
+pub static LIMIT_INCREMENT: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| std::env::var("XALOG_INCREMENT").map_or(0.1, |text| text.parse().unwrap()));
+/// Above this share of congested attempts, the limit falls to the number in flight.
+pub static CONGESTION_THRESHOLD: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| 2.0 * *LIMIT_INCREMENT);
+/// That share is a moving average over about this many attempts.
+pub const CONGESTION_SAMPLE_COUNT: f64 = 64.0;
+/// The limit doubles after each such interval without congestion.
+pub const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(100);

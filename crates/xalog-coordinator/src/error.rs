@@ -65,6 +65,10 @@ pub enum TransactionError {
         "waited in the coordinator for other transactions of this process for the whole lock timeout of {0:?}"
     )]
     KeyTimeout(Duration),
+    /// Under `run_with_retries`, the transaction has waited for admission for half of its remaining time, and is
+    /// not repeated. Nothing was sent. The code is `OVERLOADED`, as if a node had refused.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
     /// The transaction is rolled back.
     #[error("{0}")]
     InvalidUse(String),
@@ -87,7 +91,7 @@ impl TransactionError {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Node { source, .. } => source.is_transaction_retryable(),
-            Self::Unavailable { .. } | Self::KeyTimeout(_) => true,
+            Self::Unavailable { .. } | Self::KeyTimeout(_) | Self::Overloaded(_) => true,
             _ => false,
         }
     }
@@ -109,6 +113,7 @@ impl TransactionError {
         match self {
             Self::Node { source, .. } => source.get_code(),
             Self::KeyTimeout(_) => Some(ErrorCode::LockConflict),
+            Self::Overloaded(_) => Some(ErrorCode::Overloaded),
             _ => None,
         }
     }

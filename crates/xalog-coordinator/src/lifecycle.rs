@@ -172,6 +172,7 @@ impl Coordinator {
             id,
             epochs,
             pins,
+            concurrency_limit: Default::default(),
             key_queues: options.key_queues.clone().unwrap_or_default(),
             options,
             durable: Watermark::new(log.get_durable_sequence()),

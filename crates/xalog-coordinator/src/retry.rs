@@ -27,23 +27,40 @@ impl Coordinator {
         &self,
         mut attempt: impl FnMut(Transaction) -> F,
     ) -> Retried<T> {
-        let options = &self.get_shared().options;
-        let mut next_attempt = Attempt::new(options.retry_timeout);
+        let shared = self.get_shared();
+        let mut next_attempt = Attempt::new(shared.options.retry_timeout);
         let (mut priority, mut failure_policy) = (None, FailurePolicy::Abort);
         loop {
+            let retry_count = next_attempt.get_retry_count();
+            let permit = match shared.concurrency_limit.acquire_permit(&next_attempt).await {
+                Ok(permit) => permit,
+                Err(timeout) => {
+                    return Retried {
+                        result: Err(TransactionError::Overloaded(timeout.to_string())),
+                        retry_count,
+                    };
+                }
+            };
             let run_attempt = async {
                 let mut transaction = Transaction::begin(self, failure_policy);
                 transaction.options.attempt = Some(next_attempt);
                 transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
                 attempt(transaction).await
             };
-            let retry_count = next_attempt.get_retry_count();
-            let error = match CommitRecord::observe_attempt(run_attempt).await {
+            let (result, may_have_committed) = CommitRecord::observe_attempt(run_attempt).await;
+            permit.finish_attempt(
+                matches!(&result, Err(TransactionError::Node { source, .. }) if source.is_congested()),
+            );
+            let error = match (result, may_have_committed) {
                 (Err(error), true) if error.is_rolled_back() => {
                     let message = format!("the attempt may have committed before it failed with: {error}");
                     return Retried { result: Err(TransactionError::OutcomeUnknown(message)), retry_count };
                 }
-                (Err(error), false) if error.is_retryable() => error,
+                (Err(error), false)
+                    if error.is_retryable() && !matches!(error, TransactionError::Overloaded(_)) =>
+                {
+                    error
+                }
                 (result, _) => return Retried { result, retry_count },
             };
             if matches!(error, TransactionError::Unavailable { .. }) {

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use tokio::{sync::mpsc, task::JoinSet};
+use xalog_client::ConcurrencyLimit;
 use xalog_log::{Log, Watermark};
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub durable: Watermark,
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
+    pub concurrency_limit: ConcurrencyLimit,
     pub nodes: Vec<ConfiguredEndpoint>,
     pub stores: StoreSet,
     pub recovery_results: RecoveryResults,

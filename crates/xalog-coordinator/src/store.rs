@@ -21,7 +21,7 @@ use crate::{
     decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
     messages::send_probe,
-    scheduling::{slow_start::SlowStart, window::Window},
+    scheduling::{latency::StoreLatency, slow_start::SlowStart, window::Window},
 };
 
 /// Two handles to one `Multiplex` stream, which differ in their timeouts.
@@ -56,6 +56,7 @@ pub(crate) struct Store {
     /// Signals every waiter that [`Self::is_available`] may have changed.
     pub availability_signal: Notify,
     pub slow_start: SlowStart,
+    pub latency: StoreLatency,
 }
 
 impl Store {
@@ -80,6 +81,7 @@ impl Store {
             work_signal: Notify::new(),
             connection_signal: Notify::new(),
             availability_signal: Notify::new(),
+            latency: StoreLatency::default(),
             slow_start: SlowStart::new(logged_point.incarnation),
         })
     }

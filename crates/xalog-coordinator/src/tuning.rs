@@ -29,13 +29,15 @@ pub const INITIAL_SLOW_START_WINDOW: usize = 2;
 pub const SLOW_START_DOUBLING_TIME: Duration = Duration::from_millis(400);
 /// After this there is no limit.
 pub const SLOW_START_WINDOW_DURATION: Duration = Duration::from_secs(3);
-/// Latencies are compared over periods of this length.
-pub const COMPARISON_PERIOD: Duration = Duration::from_secs(3);
-/// The slow start ends after a period in which the node took at most this multiple of the others' time.
-pub const MAX_LATENCY_RATIO: u32 = 2;
-/// A node that is still slower after this is slow for another reason.
-pub const MAX_SLOW_START_DURATION: Duration = Duration::from_secs(60);
-/// Coordinators end a slow start at different times, and so may disagree on the order of two nodes.
+
+// Slow stores
+
+/// A store's latency is a moving average over about this many responses.
+pub const LATENCY_SAMPLE_COUNT: u64 = 16;
+/// A branch waits for a sibling whose store has this multiple of its own store's latency, and at least the minimum.
+pub const SLOW_LATENCY_RATIO: u32 = 4;
+pub const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
+/// Coordinators measure different latencies, and so may disagree on the order of two nodes.
 /// This ends such a deadlock.
 pub const MAX_SECOND_STAGE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 

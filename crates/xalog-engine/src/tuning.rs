@@ -139,6 +139,8 @@ pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
 pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
 /// Keys with equal hashes share a schedule.
 pub const RETRY_SCHEDULE_COUNT: usize = 4096;
+/// A key is hot if it has two of this many consecutive refusals of its node.
+pub const HOT_KEY_REFUSAL_INTERVAL: u32 = 16;
 /// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
 /// oldest holder has had its lock for this long, they pass that request instead.
 pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);

@@ -51,6 +51,8 @@ class XalogError(Exception):
     """The holder of a conflicting lock, or the transaction whose outcome is unknown."""
     retry_time: float | None = None
     """The `time.monotonic()` at which the node advises the next attempt, if it does."""
+    is_congested: bool = False
+    """The node advises to run fewer transactions at once."""
 
     def __post_init__(self) -> None:
         # pickle rebuilds an exception from args, as when it leaves a worker process.
@@ -137,4 +139,5 @@ def decode_error(error: proto.Error, endpoint: str) -> XalogError:
     blocking_xid = decode_xid(error.blocking_xid) if error.HasField("blocking_xid") else None
     message = f"node {endpoint}: {error.message}"
     retry_time = time.monotonic() + error.retry_after_us / 1e6 if error.retry_after_us else None
-    return error_class(code, message, error.retryable, BranchState(error.state), blocking_xid, retry_time)
+    state = BranchState(error.state)
+    return error_class(code, message, error.retryable, state, blocking_xid, retry_time, error.is_congested)

@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import os
 import random
 import time
 from collections.abc import Callable
 from contextvars import ContextVar
+from functools import cache, partial
 from typing import TypeVar
 
 from xalog._channel import convert_timeout
+from xalog._concurrency_limit import ConcurrencyLimit
 from xalog._errors import UndeliveredDecisionError, XalogError
 from xalog._xid import Xid
 
@@ -24,13 +27,13 @@ class RetryState:
 
     def __init__(self, timeout: float) -> None:
         self._timeout_ms = convert_timeout("timeout", timeout)
-        self._start_time = time.monotonic()
-        self.deadline = self._start_time + timeout
+        self.start_time = time.monotonic()
+        self.deadline = self.start_time + timeout
         self.commit_xids: set[Xid] = set()
         """The commits that were sent, and are not proven to have failed."""
 
     def get_age_ms(self) -> int:
-        return min(int((time.monotonic() - self._start_time) * 1000), _MAX_AGE_MS)
+        return min(int((time.monotonic() - self.start_time) * 1000), _MAX_AGE_MS)
 
     def get_remaining_time_ms(self) -> int:
         return max(self._timeout_ms - self.get_age_ms(), 0)
@@ -57,8 +60,13 @@ def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.
     Each call must use new XIDs, and roll back its prepared branches before it raises. Its requests on this
     thread tell the node the work's age and remaining time. No attempt follows one that may have committed
     anything on this thread, or that raised UndeliveredDecisionError or OutcomeUnknownError.
+
+    While the nodes report congestion, an attempt first waits for others of this process. After half of the
+    remaining time, it raises OVERLOADED instead.
     """
     state = RetryState(timeout)
+    if current_retry_state.get() is None:
+        run_attempt = partial(_run_with_permit, run_attempt, state)
     token = current_retry_state.set(state)
     try:
         return _run_attempts(run_attempt, state)
@@ -67,6 +75,25 @@ def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.
         # An enclosing call must not repeat the commits either.
         for xid in state.commit_xids:
             record_commit(xid)
+
+
+@cache
+def _get_concurrency_limit(_process_id: int) -> ConcurrencyLimit:
+    """A forked process must not inherit the lock and the permits of its parent's other threads."""
+    return ConcurrencyLimit()
+
+
+def _run_with_permit(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
+    limit = _get_concurrency_limit(os.getpid())
+    limit.acquire_permit(state.start_time, state.deadline)
+    is_congested = False
+    try:
+        return run_attempt()
+    except XalogError as error:
+        is_congested = error.is_congested
+        raise
+    finally:
+        limit.release_permit(is_congested=is_congested)
 
 
 def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:

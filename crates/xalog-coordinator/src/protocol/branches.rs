@@ -1,6 +1,10 @@
 //! Phase one: runs a transaction's branches on their nodes and collects the votes.
 
-use std::{future::poll_fn, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    task::Poll,
+    time::{Duration, Instant},
+};
 
 use smallvec::SmallVec;
 use xalog_client::{Attempt, ClientError, CommitRecord, ResponseSet};
@@ -224,11 +228,8 @@ impl BranchSet {
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses =
             shared.key_queues.list_key_uses(stores.zip(branches.iter().map(|branch| &branch.operations[..])));
-        let lock_timeout = shared.options.lock_timeout;
-        let get_key_timeout =
-            || options.attempt.map_or(lock_timeout, |attempt| attempt.get_remaining_time().min(lock_timeout));
         self.admission
-            .wait_for_admission(shared, &self.handles, key_uses, options.priority, get_key_timeout)
+            .wait_for_admission(shared, &self.handles, key_uses, options.priority, options.attempt)
             .await
     }
 
@@ -373,7 +374,7 @@ impl BranchSet {
         mut requests: PendingRequests,
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
-        let mut is_committed = false;
+        let (send_time, mut is_committed) = (Instant::now(), false);
         while !requests.is_empty() {
             let next_response = poll_fn(|context| {
                 prefetch_for_write(self);
@@ -405,6 +406,9 @@ impl BranchSet {
             };
             let request_index = requests.iter().position(|request| request.handle_index == tag as usize);
             let request = requests.swap_remove(request_index.expect("the tag is that of a request"));
+            if response.is_ok() {
+                self.get_store(request.handle_index).latency.record_latency(send_time.elapsed());
+            }
             let handle = &mut self.handles[request.handle_index];
             match response {
                 Ok(Response::Execute(response)) => {

@@ -1,4 +1,8 @@
-//! Runs a transaction's branches on restarted nodes before its others; see [`crate::scheduling::slow_start`].
+//! Runs a transaction's branches on slow or restarted nodes before its others.
+//!
+//! Their siblings would otherwise hold their locks for as long as the slowest branch takes, and delay transactions
+//! that never use that node. The second stage bypasses the key queues, so this applies only to transactions that
+//! are retried. See `journal/slow-store.md`.
 
 use std::time::Instant;
 
@@ -8,20 +12,24 @@ use xalog_proto::Completion;
 use crate::{
     Branch, BranchResults, TransactionError,
     protocol::branches::{BranchSet, ExecuteOptions},
+    scheduling::latency::is_much_faster,
     tuning::MAX_SECOND_STAGE_LOCK_TIMEOUT,
 };
 
-/// Handle indexes of the restarted nodes, and of the others.
+/// Handle indexes of the slow nodes, and of the others.
 pub(crate) type Stages = [SmallVec<[usize; 4]>; 2];
 
 impl BranchSet {
     /// Returns `None` unless the transaction has both kinds of node.
     pub fn plan_stages(&self) -> Option<Stages> {
-        let is_restarted = |index: &usize| self.get_store(*index).slow_start.is_active(Instant::now);
-        if !(0..self.handles.len()).any(|index| is_restarted(&index)) {
-            return None;
-        }
-        let stages: Stages = (0..self.handles.len()).partition::<SmallVec<_>, _>(is_restarted).into();
+        let get_latency = |index: usize| self.get_store(index).latency.get_latency();
+        let max_latency = (0..self.handles.len()).map(get_latency).max()?;
+        self.partition_handles(|&index| self.get_store(index).slow_start.is_active(Instant::now))
+            .or_else(|| self.partition_handles(|&index| !is_much_faster(get_latency(index), max_latency)))
+    }
+
+    fn partition_handles(&self, is_slow: impl Fn(&usize) -> bool) -> Option<Stages> {
+        let stages: Stages = (0..self.handles.len()).partition::<SmallVec<_>, _>(is_slow).into();
         stages.iter().all(|stage| !stage.is_empty()).then_some(stages)
     }
 
@@ -48,18 +56,11 @@ impl BranchSet {
         let (is_ordered, lock_timeout) = self.choose_lock_policy(options, self.handles.len());
         let second_policy = (is_ordered, lock_timeout.min(MAX_SECOND_STAGE_LOCK_TIMEOUT));
 
-        let start_time = Instant::now();
         let first_results =
             self.send_branches(first_branches, &stages[0], completion, false, first_policy, options).await?;
-        let middle_time = Instant::now();
         let second_results = self
             .send_branches(second_branches, &stages[1], completion, false, second_policy, options)
             .await?;
-        let end_time = Instant::now();
-        for &index in &stages[0] {
-            let latencies = [middle_time - start_time, end_time - middle_time];
-            self.get_store(index).slow_start.record_latencies(latencies, end_time);
-        }
 
         let mut results = vec![Vec::new(); branches.len()];
         for (&index, result) in stages.iter().flatten().zip(first_results.into_iter().chain(second_results)) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use xalog_client::MAX_REQUEST_TIMEOUT;
+use xalog_client::{Attempt, MAX_REQUEST_TIMEOUT};
 
 use crate::{
     TransactionError,
@@ -109,15 +109,16 @@ impl Admission {
         handles: &[BranchHandle],
         key_uses: KeyUses,
         priority: u64,
-        get_key_timeout: impl FnOnce() -> Duration,
+        attempt: Option<Attempt>,
     ) -> Result<(), TransactionError> {
-        if self.wait_for_windows(shared, handles, priority).await? {
+        if self.wait_for_windows(shared, handles, priority, attempt).await? {
             self.check_nodes(shared, handles)?;
         }
         let completion;
         (self.key_claims, completion) = shared.key_queues.claim_keys(key_uses, priority);
         let Some(completion) = completion else { return Ok(()) };
-        let key_timeout = get_key_timeout();
+        let remaining_time = attempt.map_or(Duration::MAX, |attempt| attempt.get_remaining_time());
+        let key_timeout = remaining_time.min(shared.options.lock_timeout);
         let result = Box::pin(timeout(key_timeout, completion)).await;
         result.ok().and_then(Result::ok).ok_or(TransactionError::KeyTimeout(key_timeout))
     }
@@ -128,6 +129,7 @@ impl Admission {
         shared: &Shared,
         handles: &[BranchHandle],
         priority: u64,
+        attempt: Option<Attempt>,
     ) -> Result<bool, TransactionError> {
         let mut deadline = None;
         loop {
@@ -143,8 +145,11 @@ impl Admission {
                 return Ok(deadline.is_some());
             };
             let request_timeout = shared.options.request_timeout;
-            let deadline =
-                *deadline.get_or_insert_with(|| Instant::now() + request_timeout.min(MAX_REQUEST_TIMEOUT));
+            let (max_wait, deadline) = *deadline.get_or_insert_with(|| {
+                let max_queue_time = attempt.map_or(Duration::MAX, |attempt| attempt.get_max_queue_time());
+                let max_wait = request_timeout.min(max_queue_time);
+                (max_wait, Instant::now() + max_wait.min(MAX_REQUEST_TIMEOUT))
+            });
             let grant = window.enqueue_waiter((priority, self.id), handles.len() as u64, deadline);
             // After the enqueuing, so that a node which stops responding meanwhile interrupts the wait.
             self.avoid_unresponsive_nodes(shared, handles)?;
@@ -152,6 +157,12 @@ impl Admission {
             if shared.is_closed() {
                 return Err(TransactionError::Closed);
             } else if !is_granted && Instant::now() >= deadline {
+                if max_wait < request_timeout {
+                    let reason = format!(
+                        "the window of node {node_index} did not admit the transaction within {max_wait:.0?}"
+                    );
+                    return Err(TransactionError::Overloaded(reason));
+                }
                 let reason = format!("its backlog outlasted the request_timeout of {request_timeout:?}");
                 return Err(TransactionError::Unavailable { node_index, reason });
             }

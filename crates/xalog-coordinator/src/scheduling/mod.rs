@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod key_queue;
+pub mod latency;
 pub mod slow_start;
 pub mod stream_checks;
 pub mod window;

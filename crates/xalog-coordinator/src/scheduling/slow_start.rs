@@ -1,18 +1,15 @@
-//! Keeps a restarted node's latency away from the locks on other nodes.
+//! Limits the transactions that a restarted node gets at first.
 //!
-//! Its caches are empty and every retried transaction reaches it at once, so a branch takes tens of
-//! times longer there. Its siblings would hold their locks for as long, and delay transactions that
-//! never use that node. Such branches therefore run first, while their transaction holds nothing
-//! else. Their number is limited at first, so that the retries queue here and not behind locks.
-//! The second stage bypasses the key queues, so this applies only to transactions that are retried.
-//! See `journal/storm.md`.
+//! Its caches are empty and every retried transaction reaches it at once. With the limit, the retries queue here
+//! and not behind locks. Meanwhile its branches run first, as [`crate::protocol::stages`] describes, before any
+//! latency has shown that it is slow. See `journal/storm.md`.
 
 use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -21,18 +18,12 @@ use tokio::{
     time::timeout_at,
 };
 
-use crate::tuning::{
-    COMPARISON_PERIOD, INITIAL_SLOW_START_WINDOW, MAX_LATENCY_RATIO, MAX_SLOW_START_DURATION,
-    SLOW_START_DOUBLING_TIME, SLOW_START_WINDOW_DURATION,
-};
+use crate::tuning::{INITIAL_SLOW_START_WINDOW, SLOW_START_DOUBLING_TIME, SLOW_START_WINDOW_DURATION};
 
 struct Restart {
     time: Instant,
     window: Arc<Semaphore>,
     window_size: usize,
-    period_start_time: Instant,
-    /// Sums over the period's transactions, for the restarted nodes and for the others.
-    stage_latencies: [Duration; 2],
 }
 
 /// The state of one store.
@@ -52,13 +43,7 @@ impl SlowStart {
     /// Begins a slow start if the node has restarted since the previous connection.
     pub fn record_connection(&self, incarnation: u64, now: Instant) {
         if ![0, incarnation].contains(&self.incarnation.swap(incarnation, Ordering::Relaxed)) {
-            let new_restart = Restart {
-                time: now,
-                window: Arc::new(Semaphore::new(0)),
-                window_size: 0,
-                period_start_time: now,
-                stage_latencies: Default::default(),
-            };
+            let new_restart = Restart { time: now, window: Arc::new(Semaphore::new(0)), window_size: 0 };
             self.update_restart(|restart| *restart = Some(new_restart));
         }
     }
@@ -74,7 +59,7 @@ impl SlowStart {
     pub fn is_active(&self, get_time: impl FnOnce() -> Instant) -> bool {
         self.is_active.load(Ordering::Relaxed)
             && self.update_restart(|restart| {
-                restart.take_if(|restart| get_time() - restart.time >= MAX_SLOW_START_DURATION);
+                restart.take_if(|restart| get_time() - restart.time >= SLOW_START_WINDOW_DURATION);
             })
     }
 
@@ -95,24 +80,12 @@ impl SlowStart {
         self.grow_window(Instant::now());
         permit
     }
-
-    pub fn record_latencies(&self, latencies: [Duration; 2], now: Instant) {
-        self.update_restart(|restart| {
-            restart.take_if(|Restart { period_start_time, stage_latencies, .. }| {
-                *stage_latencies = [0, 1].map(|stage| stage_latencies[stage] + latencies[stage]);
-                if now - *period_start_time < COMPARISON_PERIOD {
-                    return false;
-                }
-                *period_start_time = now;
-                let [restarted_latency, other_latency] = std::mem::take(stage_latencies);
-                restarted_latency <= MAX_LATENCY_RATIO * other_latency
-            });
-        });
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
@@ -122,7 +95,7 @@ mod tests {
             slow_start.record_connection(incarnation, now);
             assert_eq!(slow_start.is_active(|| now), is_active);
         }
-        assert!(!slow_start.is_active(|| now + MAX_SLOW_START_DURATION));
+        assert!(!slow_start.is_active(|| now + SLOW_START_WINDOW_DURATION));
     }
 
     #[test]
@@ -133,16 +106,5 @@ mod tests {
             slow_start.grow_window(start_time + age).map(|(window, _)| window.available_permits())
         });
         assert_eq!(sizes, [Some(INITIAL_SLOW_START_WINDOW), Some(4 * INITIAL_SLOW_START_WINDOW), None]);
-    }
-
-    #[test]
-    fn slow_start_ends_after_a_whole_period_of_normal_latency() {
-        let (slow_start, start_time) = (SlowStart::new(1), Instant::now());
-        slow_start.record_connection(2, start_time);
-        for (second, latency_ms, is_active) in [(1, 90, true), (3, 1, true), (4, 1, true), (6, 3, false)] {
-            let now = start_time + Duration::from_secs(second);
-            slow_start.record_latencies([latency_ms, 1].map(Duration::from_millis), now);
-            assert_eq!(slow_start.is_active(|| now), is_active, "at second {second}");
-        }
     }
 }

@@ -160,10 +160,12 @@ impl Window {
         let free_count = self.update_size(progress, now).saturating_sub(count_queued_requests(progress));
         let mut state = self.state.lock();
         while self.reservations.request_count.load(Relaxed) < free_count
-            && let Some((_, Waiter { sender, request_count, .. })) = state.waiters.pop_first()
+            && let Some((_, Waiter { sender, request_count, deadline })) = state.waiters.pop_first()
         {
-            self.reservations.request_count.fetch_add(request_count, Relaxed);
-            let _ = sender.send(Grant { reservations: self.reservations.clone(), request_count });
+            if deadline > now {
+                self.reservations.request_count.fetch_add(request_count, Relaxed);
+                let _ = sender.send(Grant { reservations: self.reservations.clone(), request_count });
+            }
         }
         if now >= state.expiry_time {
             state.expiry_time = now + WAITER_EXPIRY_INTERVAL;

@@ -17,9 +17,10 @@ use xalog_proto::ExecuteRequest;
 use crate::{
     locks::{LockMode, WaitLimit},
     tuning::{
-        DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT,
-        MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
-        OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, TURN_LENGTH_PERCENT,
+        DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, HOT_KEY_REFUSAL_INTERVAL, INITIAL_HOLD_TIME_US,
+        MAX_EXPECTED_LOCK_WAIT, MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT,
+        MIN_LOCK_WAIT_TIMEOUT, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME,
+        TURN_LENGTH_PERCENT,
     },
 };
 
@@ -67,6 +68,11 @@ pub struct ContentionPolicy {
     hold_time_us: AtomicU32,
     /// For each key, the last time at which a refused request was told to return, since `start_time`.
     last_turns_us: Box<[AtomicU64]>,
+    refusal_count: AtomicU32,
+    /// For each key, `refusal_count` at its last refusal.
+    last_refusal_numbers: Box<[AtomicU32]>,
+    /// With `XALOG_SHED`: the share of new branches that the node admits.
+    admitted_share: parking_lot::Mutex<f64>,
 }
 
 impl Default for ContentionPolicy {
@@ -74,12 +80,60 @@ impl Default for ContentionPolicy {
         Self {
             start_time: Instant::now(),
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
+            refusal_count: AtomicU32::new(0),
+            admitted_share: 1.0.into(),
+            last_refusal_numbers: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU32::new(0)).collect(),
             last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 }
 
+fn compute_key_index(key: &[u8]) -> usize {
+    FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT
+}
+
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("XALOG_", $name)).map_or($default, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 impl ContentionPolicy {
+    /// With `XALOG_SHED`, the target share of branches that meet congestion. Every node refuses by the same hash of
+    /// the global transaction ID, so that the siblings of a refused branch are mostly refused too.
+    pub fn shed_branch(&self, request: &ExecuteRequest) -> Option<Duration> {
+        let target_ratio = Some(switch!("SHED", 0.0)).filter(|ratio| *ratio > 0.0)?;
+        request.remaining_time_ms?;
+        let hash = foldhash::quality::FixedState::default()
+            .hash_one(&request.xid.as_ref()?.global_transaction_id[..]);
+        let share = &mut *self.admitted_share.lock();
+        if f64::from(hash as u16) / 65536.0 < *share {
+            *share = (*share * (1.0 + target_ratio / 32.0)).min(1.2);
+            return None;
+        }
+        let delay =
+            Duration::from_millis(20 + u64::from(request.transaction_age_ms) / 2).min(MAX_STALL_DELAY);
+        Some(delay.mul_f64(0.5 + f64::from((hash >> 16) as u16) / 65536.0))
+    }
+
+    /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would not prevent the
+    /// conflicts of a hot key, which has a large share of the refusals, or those of a stalled holder.
+    pub fn record_refusal(&self, key: &[u8], hold_age: Duration) -> bool {
+        let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
+        let last_number = self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed);
+        let is_congested = number.wrapping_sub(last_number)
+            > switch!("DISTANCE", HOT_KEY_REFUSAL_INTERVAL.into()) as u32
+            && hold_age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time());
+        if is_congested {
+            let share = &mut *self.admitted_share.lock();
+            *share = (*share * (1.0 - 1.0 / 32.0)).max(0.01);
+        }
+        is_congested
+    }
+
     /// The median would include waits for locks, so longer timeouts would lengthen it without bound.
     pub fn record_commit(&self, branch_start_time: Instant, sequence: u64) {
         if sequence.is_multiple_of(HOLD_SAMPLE_INTERVAL) {
@@ -115,7 +169,8 @@ impl ContentionPolicy {
     ) -> Duration {
         let Some((start_time, _)) = parameters.retry_period else { return parameters.lock_timeout };
         let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
+        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT)
+            * if is_older { OLDER_WAIT_HOLD_COUNT } else { switch!("YOUNG", 1.0) as u32 }
     }
 
     /// Returns the retry delay of a refused request. Refused writers get successive turns, about as
@@ -127,8 +182,7 @@ impl ContentionPolicy {
         parameters: &WaitParameters,
         hold_age: Duration,
     ) -> Duration {
-        let last_turn_us =
-            &self.last_turns_us[FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT];
+        let last_turn_us = &self.last_turns_us[compute_key_index(key)];
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
         let turn_length =
             (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)) * TURN_LENGTH_PERCENT / 100;
@@ -140,7 +194,9 @@ impl ContentionPolicy {
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;
-        if has_turn {
+        if has_turn
+            && (mode == LockMode::Exclusive || turn - now < hold_time.mul_f64(switch!("READER_TURNS", 1e6)))
+        {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
         match mode {

@@ -166,6 +166,7 @@ impl OperationExecutor<'_> {
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
+        refusal.error.is_congested = node.contention.record_refusal(key, hold_age);
         refusal
     }
 }

@@ -520,7 +520,7 @@ class ReleaseSnapshotResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -534,6 +534,7 @@ class Error(_message.Message):
     STORE_ID_FIELD_NUMBER: _ClassVar[int]
     HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     IS_LOSS_ACCEPTED_FIELD_NUMBER: _ClassVar[int]
+    IS_CONGESTED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -547,7 +548,8 @@ class Error(_message.Message):
     store_id: bytes
     has_unproven_rollback: bool
     is_loss_accepted: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ...) -> None: ...
+    is_congested: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot")

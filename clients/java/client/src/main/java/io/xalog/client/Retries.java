@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class Retries {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
 
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
@@ -40,6 +41,9 @@ public final class Retries {
      * Calls work until it returns. Its exception is rethrown unless a node's retryable failure preceded it, all of
      * its transactions have rolled back, and the next attempt would start within timeout. Its requests tell the nodes
      * the work's age and remaining time. A nested call leaves the retry to the outer one, until that has committed.
+     *
+     * <p>While the nodes report congestion, an attempt first waits for others of this JVM. After half of the remaining
+     * time, it fails instead with a {@link XalogException} whose code is {@code ERROR_CODE_OVERLOADED}.
      */
     public static <T, E extends Throwable> T callTransaction(Duration timeout, Work<T, E> work) throws E {
         long startNanos = System.nanoTime();
@@ -51,18 +55,27 @@ public final class Retries {
         long backoffNanos = FIRST_BACKOFF_NANOS;
         while (true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
+            CONCURRENCY_LIMIT.acquirePermit(startNanos, deadlineNanos);
             try {
-                return attempt.callWork(work);
+                return callWithPermit(attempt, work);
             } catch (Exception exception) {
-                if (exception instanceof XalogException failure) {
-                    attempt.recordFailure(failure);
-                }
                 XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
                     throw exception;
                 }
             }
             backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    private static <T, E extends Throwable> T callWithPermit(TransactionAttempt attempt, Work<T, E> work) throws E {
+        try {
+            return attempt.callWork(work);
+        } catch (XalogException failure) {
+            attempt.recordFailure(failure);
+            throw failure;
+        } finally {
+            CONCURRENCY_LIMIT.releasePermit(attempt.isCongested());
         }
     }
 

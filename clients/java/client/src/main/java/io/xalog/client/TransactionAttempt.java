@@ -129,6 +129,11 @@ final class TransactionAttempt {
         }
     }
 
+    /** Whether a node has advised to run fewer transactions at once. */
+    synchronized boolean isCongested() {
+        return failure != null && failure.getError().getIsCongested();
+    }
+
     /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
     synchronized XalogException findRetryableFailure(Exception workFailure) {
         boolean canRetry = failure != null && failure.isRetryable()

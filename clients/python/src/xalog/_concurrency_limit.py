@@ -1,0 +1,99 @@
+"""Limits the attempts in flight while the nodes report congestion.
+
+Conflicts grow with the square of the transactions in flight, so a backlog waits here, before its transactions
+begin. The rules and constants are those of the Rust client's concurrency_limit.rs; see journal/congestion.md.
+"""
+
+from __future__ import annotations
+
+import bisect
+import math
+import threading
+import time
+from dataclasses import dataclass, field
+
+from xalog._errors import ErrorCode, XalogError
+
+_MIN_LIMIT = 4
+_LIMIT_INCREMENT = 0.1
+_CONGESTION_THRESHOLD = 2 * _LIMIT_INCREMENT
+_CONGESTION_SAMPLE_COUNT = 64
+_DOUBLING_INTERVAL = 0.1
+
+
+@dataclass(eq=False)
+class _Waiter:
+    start_time: float
+    """Of the first attempt."""
+    grant: threading.Event = field(default_factory=threading.Event)
+
+
+class ConcurrencyLimit:
+    """Without congestion there is no limit."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._waiters: list[_Waiter] = []
+        """Oldest work first."""
+        self._limit = math.inf
+        self._running_count = 0
+        self._congested_ratio = 0.0
+        self._doubling_time = 0.0
+        """When the limit doubles, unless an attempt reports congestion first."""
+
+    def acquire_permit(self, start_time: float, deadline: float) -> None:
+        """Raises OVERLOADED after half of the time until deadline. Otherwise release_permit must follow."""
+        with self._lock:
+            self._admit_waiters()
+            if self._running_count < self._limit:
+                self._running_count += 1
+                return
+            waiter = _Waiter(start_time)
+            bisect.insort(self._waiters, waiter, key=lambda other: other.start_time)
+        try:
+            self._wait_for_grant(waiter, (deadline - time.monotonic()) / 2)
+        except BaseException:
+            with self._lock:
+                if waiter.grant.is_set():
+                    self._running_count -= 1
+                    self._admit_waiters()
+                else:
+                    self._waiters.remove(waiter)
+            raise
+
+    def _wait_for_grant(self, waiter: _Waiter, max_wait: float) -> None:
+        arrival_time = time.monotonic()
+        elapsed = 0.0
+        # The wake-ups apply the doublings. Their intervals grow, so that a long queue costs few.
+        while not waiter.grant.wait(min(max(elapsed / 2, _DOUBLING_INTERVAL), max_wait - elapsed)):
+            with self._lock:
+                self._admit_waiters()
+                elapsed = time.monotonic() - arrival_time
+                if elapsed >= max_wait and not waiter.grant.is_set():
+                    message = (
+                        "lock conflicts have reduced this client's concurrency limit to "
+                        f"{math.ceil(self._limit)}, and the attempt was not admitted within {elapsed:.3f} s"
+                    )
+                    raise XalogError(ErrorCode.OVERLOADED, message, retryable=True)
+
+    def release_permit(self, *, is_congested: bool) -> None:
+        with self._lock:
+            self._congested_ratio += (is_congested - self._congested_ratio) / _CONGESTION_SAMPLE_COUNT
+            if is_congested:
+                if self._congested_ratio > _CONGESTION_THRESHOLD:
+                    self._limit = min(self._limit, self._running_count)
+                self._limit = max(self._limit - 1, _MIN_LIMIT)
+                self._doubling_time = time.monotonic() + _DOUBLING_INTERVAL
+            else:
+                self._limit += _LIMIT_INCREMENT * (1 + _MIN_LIMIT / self._limit)
+            self._running_count -= 1
+            self._admit_waiters()
+
+    def _admit_waiters(self) -> None:
+        # Attempts that wait for a stalled node report nothing, and must not keep the others out.
+        while math.isfinite(self._limit) and self._doubling_time <= time.monotonic():
+            self._limit *= 2.0
+            self._doubling_time += _DOUBLING_INTERVAL
+        while self._waiters and self._running_count < self._limit:
+            self._running_count += 1
+            self._waiters.pop(0).grant.set()

@@ -30,6 +30,8 @@ tests:
       - {series: 'xalog_sync_duration_seconds_bucket{instance="slow",le="+Inf"}', values: 0+1000x40}
       - {series: 'xalog_lock_conflicts_total{instance="healthy"}', values: 0+100x40}
       - {series: 'xalog_lock_conflicts_total{instance="contended"}', values: 0+20000x40}
+      - {series: 'xalog_congestion_conflicts_total{instance="healthy"}', values: 0+100x40}
+      - {series: 'xalog_congestion_conflicts_total{instance="contended"}', values: 0+4000x40}
       - {series: 'xalog_committed_branches_total{instance="healthy"}', values: 0+100000x40}
       - {series: 'xalog_committed_branches_total{instance="contended"}', values: 0+100000x40}
       - {series: 'xalog_throttled{instance="healthy"}', values: 0x40}
@@ -98,6 +100,7 @@ tests:
           - {labels: '{alertname="XalogCorruption",instance="damaged"}', value: 1}
           - {labels: '{alertname="XalogSlowSyncs",instance="slow"}', value: 1}
           - {labels: '{alertname="XalogLockConflicts",instance="contended"}', value: 1}
+          - {labels: '{alertname="XalogCongested",instance="contended"}', value: 1}
           - {labels: '{alertname="XalogThrottled",instance="throttled"}', value: 1}
           - {labels: '{alertname="XalogOverloaded",instance="overloaded"}', value: 1}
           - {labels: '{alertname="XalogCorruption",instance="misread"}', value: 1}

@@ -132,6 +132,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses many lock requests"
           description: xalog branches shows which keys have waiters.
+      - alert: XalogCongested
+        expr: rate(xalog_congestion_conflicts_total[5m]) > 1 + 0.025 * rate(xalog_committed_branches_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} makes its clients limit their transactions in flight"
+          description: Lock conflicts are spread over many keys. Add capacity, or shorten the transactions.
       - alert: XalogThrottled
         expr: avg_over_time(xalog_throttled[10m]) > 0.25
         for: 5m

@@ -16,10 +16,13 @@ use xalog_proto::ErrorCode;
 use crate::{
     Attempt, ClientError,
     tuning::{
-        CONGESTION_SAMPLE_COUNT, CONGESTION_THRESHOLD, LIMIT_DOUBLING_INTERVAL, LIMIT_INCREMENT,
-        MIN_CONCURRENCY_LIMIT,
+        CONGESTION_SAMPLE_COUNT, CONGESTION_THRESHOLD, INITIAL_ATTEMPT_TIME, LIMIT_DOUBLING_INTERVAL,
+        LIMIT_INCREMENT, MIN_CONCURRENCY_LIMIT, SLOW_ATTEMPT_RATIO,
     },
 };
+
+#[cfg(test)]
+mod tests;
 
 /// The start of the first attempt, and a unique number. The oldest work goes first.
 type Ticket = (Instant, u64);
@@ -49,6 +52,8 @@ struct State {
     running_count: usize,
     /// A moving average of the share of attempts that ended with `Error.is_congested`.
     congested_ratio: f64,
+    /// A running 33rd percentile of the attempts' durations.
+    typical_time: Duration,
     /// When `limit` doubles, unless an attempt reports congestion first.
     doubling_time: Instant,
     waiters: BTreeMap<Ticket, oneshot::Sender<()>>,
@@ -76,14 +81,22 @@ impl State {
         (self.running_count as f64) < self.limit
     }
 
-    fn record_attempt(&mut self, is_congested: bool) {
+    fn record_attempt(&mut self, is_congested: bool, attempt_time: Duration) {
+        // A slow store that a minority of the attempts use must not limit the others.
+        let is_congested = is_congested && attempt_time <= SLOW_ATTEMPT_RATIO * self.typical_time;
+        // Two steps up balance one step down.
+        if attempt_time > self.typical_time {
+            self.typical_time += self.typical_time / 32 + Duration::from_micros(1);
+        } else {
+            self.typical_time -= self.typical_time / 16;
+        }
         self.congested_ratio += (f64::from(is_congested) - self.congested_ratio) / CONGESTION_SAMPLE_COUNT;
         if !is_congested {
             // The second term is the same for every limit in one round trip, so processes converge to equal limits.
-            self.limit += *LIMIT_INCREMENT * (1.0 + MIN_CONCURRENCY_LIMIT / self.limit);
+            self.limit += LIMIT_INCREMENT * (1.0 + MIN_CONCURRENCY_LIMIT / self.limit);
             return;
         }
-        if self.congested_ratio > *CONGESTION_THRESHOLD {
+        if self.congested_ratio > CONGESTION_THRESHOLD {
             self.limit = self.limit.min(self.running_count as f64);
         }
         self.limit = (self.limit - 1.0).max(MIN_CONCURRENCY_LIMIT);
@@ -98,6 +111,7 @@ pub struct ConcurrencyLimit(Mutex<State>);
 pub struct Permit<'a> {
     limit: &'a ConcurrencyLimit,
     ticket: Option<Ticket>,
+    start_time: Instant,
     is_congested: Option<bool>,
 }
 
@@ -112,7 +126,8 @@ impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut state = self.limit.0.lock();
         if self.ticket.and_then(|ticket| state.waiters.remove(&ticket)).is_none() {
-            self.is_congested.inspect(|is_congested| state.record_attempt(*is_congested));
+            self.is_congested
+                .inspect(|is_congested| state.record_attempt(*is_congested, self.start_time.elapsed()));
             state.running_count -= 1;
             state.admit_waiters();
         }
@@ -125,6 +140,7 @@ impl Default for ConcurrencyLimit {
             limit: f64::INFINITY,
             running_count: 0,
             congested_ratio: 0.0,
+            typical_time: INITIAL_ATTEMPT_TIME,
             doubling_time: Instant::now(),
             waiters: BTreeMap::new(),
             ticket_count: 0,
@@ -135,12 +151,14 @@ impl Default for ConcurrencyLimit {
 impl ConcurrencyLimit {
     /// Waits for at most [`Attempt::get_max_queue_time`].
     pub async fn acquire_permit(&self, attempt: &Attempt) -> Result<Permit<'_>, AdmissionTimeout> {
+        let create_permit =
+            |ticket| Permit { limit: self, ticket, start_time: Instant::now(), is_congested: None };
         let (ticket, grant) = {
             let mut state = self.0.lock();
             state.admit_waiters();
             if state.has_capacity() {
                 state.running_count += 1;
-                return Ok(Permit { limit: self, ticket: None, is_congested: None });
+                return Ok(create_permit(None));
             }
             state.ticket_count += 1;
             let (ticket, (sender, grant)) =
@@ -148,9 +166,11 @@ impl ConcurrencyLimit {
             state.waiters.insert(ticket, sender);
             (ticket, grant)
         };
-        let permit = Permit { limit: self, ticket: Some(ticket), is_congested: None };
+        let mut permit = create_permit(Some(ticket));
         // Boxed because it is rare, and would enlarge every transaction's future.
-        Box::pin(self.wait_for_grant(grant, attempt.get_max_queue_time())).await.map(|()| permit)
+        Box::pin(self.wait_for_grant(grant, attempt.get_max_queue_time())).await?;
+        permit.start_time = Instant::now();
+        Ok(permit)
     }
 
     /// Applies the doublings, because no attempt may start or end meanwhile. The intervals grow, so that a long

@@ -76,12 +76,13 @@ pub const MAX_RETRY_BACKOFF: Duration = Duration::from_millis(100);
 
 pub const MIN_CONCURRENCY_LIMIT: f64 = 4.0;
 /// An attempt with congestion subtracts 1 and any other adds about this, so it is the ratio of the two at the limit.
-pub static LIMIT_INCREMENT: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| std::env::var("XALOG_INCREMENT").map_or(0.1, |text| text.parse().unwrap()));
+pub const LIMIT_INCREMENT: f64 = 0.1;
 /// Above this share of congested attempts, the limit falls to the number in flight.
-pub static CONGESTION_THRESHOLD: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| 2.0 * *LIMIT_INCREMENT);
+pub const CONGESTION_THRESHOLD: f64 = 2.0 * LIMIT_INCREMENT;
 /// That share is a moving average over about this many attempts.
 pub const CONGESTION_SAMPLE_COUNT: f64 = 64.0;
+/// The congestion of an attempt is ignored if it took more than this multiple of the typical attempt's time.
+pub const SLOW_ATTEMPT_RATIO: u32 = 4;
+pub const INITIAL_ATTEMPT_TIME: Duration = Duration::from_millis(100);
 /// The limit doubles after each such interval without congestion.
 pub const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(100);

@@ -113,6 +113,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         lock_waits_total = status.lock_wait_count, "Lock requests that had to wait";
         escrow_waits_total = status.escrow_wait_count, "Waits of increments for the decisions of other increments";
         lock_conflicts_total = status.lock_conflict_count, "Lock requests that were refused";
+        congestion_conflicts_total = status.congestion_conflict_count, "Lock conflicts that told the client to reduce its concurrency limit";
         log_bytes = status.log_bytes, "Size of all segment files";
         live_bytes = status.live_bytes, "Estimated values, in-doubt prepare records and outcomes in the log";
         retained_outcome_bytes = status.retained_outcome_bytes, "Outcomes that the cleaner has copied, and that are neither released nor expired";

@@ -18,6 +18,7 @@ _MIN_LIMIT = 4
 _LIMIT_INCREMENT = 0.1
 _CONGESTION_THRESHOLD = 2 * _LIMIT_INCREMENT
 _CONGESTION_SAMPLE_COUNT = 64
+_SLOW_ATTEMPT_RATIO = 4
 _DOUBLING_INTERVAL = 0.1
 
 
@@ -38,6 +39,8 @@ class ConcurrencyLimit:
         self._limit = math.inf
         self._running_count = 0
         self._congested_ratio = 0.0
+        self._typical_time = 0.1
+        """A running 33rd percentile of the attempts' durations."""
         self._doubling_time = 0.0
         """When the limit doubles, unless an attempt reports congestion first."""
 
@@ -76,8 +79,12 @@ class ConcurrencyLimit:
                     )
                     raise XalogError(ErrorCode.OVERLOADED, message, retryable=True)
 
-    def release_permit(self, *, is_congested: bool) -> None:
+    def release_permit(self, attempt_time: float, *, is_congested: bool) -> None:
         with self._lock:
+            # A slow store that a minority of the attempts use must not limit the others.
+            is_congested &= attempt_time <= _SLOW_ATTEMPT_RATIO * self._typical_time
+            is_longer = attempt_time > self._typical_time
+            self._typical_time += self._typical_time / 32 + 1e-6 if is_longer else -self._typical_time / 16
             self._congested_ratio += (is_congested - self._congested_ratio) / _CONGESTION_SAMPLE_COUNT
             if is_congested:
                 if self._congested_ratio > _CONGESTION_THRESHOLD:

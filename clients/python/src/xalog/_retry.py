@@ -86,14 +86,14 @@ def _get_concurrency_limit(_process_id: int) -> ConcurrencyLimit:
 def _run_with_permit(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
     limit = _get_concurrency_limit(os.getpid())
     limit.acquire_permit(state.start_time, state.deadline)
-    is_congested = False
+    start_time, is_congested = time.monotonic(), False
     try:
         return run_attempt()
     except XalogError as error:
         is_congested = error.is_congested
         raise
     finally:
-        limit.release_permit(is_congested=is_congested)
+        limit.release_permit(time.monotonic() - start_time, is_congested=is_congested)
 
 
 def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:

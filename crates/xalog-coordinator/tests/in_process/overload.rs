@@ -6,8 +6,9 @@ use std::{
 };
 
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, join_all, try_join_all},
+    stream::FuturesUnordered,
 };
 use xalog_client::operation;
 use xalog_coordinator::*;
@@ -129,4 +130,58 @@ async fn retried_transactions_in_the_backlog_of_a_silent_node_end_at_their_retry
         let error = booking.result.unwrap_err();
         assert!(error.to_string().contains("has sent no response"), "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retried_transaction_leaves_a_full_window_after_half_of_its_time() {
+    let cluster = Cluster::start(1).await;
+    let coordinator =
+        cluster.open_with(CoordinatorOptions { retry_timeout: 10 * SHORT_WAIT, ..build_options() }).await;
+    cluster.nodes[0].proxy.set_flow(Flow::RequestsHeld);
+    let run_booking = |index| {
+        let branches = build_puts([0], &format!("backlog/{index}"));
+        coordinator.run_with_retries(move |transaction| transaction.execute_and_commit(branches.clone()))
+    };
+    let mut bookings = FuturesUnordered::from_iter((0..BACKLOG_COUNT).map(run_booking));
+    for _ in MAX_STARTED_COUNT..BACKLOG_COUNT {
+        let booking = bookings.next().await.unwrap();
+        assert!(
+            matches!(booking, Retried { result: Err(TransactionError::Overloaded(_)), retry_count: 0 }),
+            "{booking:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn congestion_reduces_the_attempts_in_flight() {
+    let cluster = Cluster::start(1).await;
+    let coordinator =
+        cluster.open_with(CoordinatorOptions { retry_timeout: TIMEOUT, ..build_options() }).await;
+    let (barrier, retry_count) = (tokio::sync::Barrier::new(BACKLOG_COUNT), Cell::new(0));
+    let run_booking = |_| {
+        let (barrier, retry_count, mut is_retry) = (&barrier, &retry_count, false);
+        coordinator.run_with_retries::<(), _>(move |_| {
+            let is_retry = std::mem::replace(&mut is_retry, true);
+            async move {
+                if is_retry {
+                    retry_count.set(retry_count.get() + 1);
+                    return std::future::pending().await;
+                }
+                barrier.wait().await;
+                let error = xalog_proto::Error { retryable: true, is_congested: true, ..Default::default() };
+                Err(TransactionError::Node {
+                    node_index: 0,
+                    source: xalog_client::ClientError::Node(error.into()),
+                })
+            }
+        })
+    };
+    // A paused clock keeps the limit from doubling.
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let bookings = async {
+        tokio::time::timeout(Duration::from_millis(50), join_all((0..BACKLOG_COUNT).map(run_booking))).await
+    };
+    tokio::task::block_in_place(move || runtime.block_on(bookings).unwrap_err());
+    assert_eq!(retry_count.get(), 4);
 }

@@ -12,11 +12,26 @@ async fn transaction_that_waits_for_a_restarted_node_holds_no_key_of_another_nod
     cluster.nodes[1].stop().await;
     cluster.nodes[1].start().await;
     assert!(coordinator.recover(TIMEOUT).await.is_complete());
+    assert_middle_node_runs_first(&cluster, &coordinator).await;
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_that_waits_for_a_slow_node_holds_no_key_of_another_node() {
+    let cluster = Cluster::start(3).await;
+    let coordinator = cluster.open_coordinator().await;
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    tokio::join!(biased; commit_puts(&coordinator, [1], "old"), async {
+        tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+    });
+    assert_middle_node_runs_first(&cluster, &coordinator).await;
+}
+
+async fn assert_middle_node_runs_first(cluster: &Cluster, coordinator: &Coordinator) {
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
     let mut branches = build_puts(0..3, "key");
     branches.iter_mut().for_each(|branch| branch.operations.push(operation::get("old")));
-    let transaction = begin_retried(&coordinator).await;
+    let transaction = begin_retried(coordinator).await;
     let xid = transaction.get_xid();
     let use_other_nodes = async {
         wait_until(async || cluster.nodes[1].get_state(&xid).await == Some(BranchState::Prepared)).await;

@@ -34,12 +34,6 @@ impl Node {
             }
             return Ok(ReadPriority::Admitted);
         }
-        if let Some(delay) = self.contention.shed_branch(request) {
-            let mut refusal =
-                RequestError::new(xalog_proto::ErrorCode::Overloaded, "too many lock conflicts");
-            refusal.error.retry_after_us = delay.as_micros() as u32;
-            return Err(refusal);
-        }
         let remaining_time = request.remaining_time_ms.map(|time_ms| Duration::from_millis(time_ms.into()));
         let mut ticket = AdmissionTicket::new(client, remaining_time);
         if self.is_throttled() {

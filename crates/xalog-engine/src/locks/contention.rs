@@ -71,8 +71,6 @@ pub struct ContentionPolicy {
     refusal_count: AtomicU32,
     /// For each key, `refusal_count` at its last refusal.
     last_refusal_numbers: Box<[AtomicU32]>,
-    /// With `XALOG_SHED`: the share of new branches that the node admits.
-    admitted_share: parking_lot::Mutex<f64>,
 }
 
 impl Default for ContentionPolicy {
@@ -81,7 +79,6 @@ impl Default for ContentionPolicy {
             start_time: Instant::now(),
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
             refusal_count: AtomicU32::new(0),
-            admitted_share: 1.0.into(),
             last_refusal_numbers: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU32::new(0)).collect(),
             last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
@@ -92,46 +89,16 @@ fn compute_key_index(key: &[u8]) -> usize {
     FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT
 }
 
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("XALOG_", $name)).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 impl ContentionPolicy {
-    /// With `XALOG_SHED`, the target share of branches that meet congestion. Every node refuses by the same hash of
-    /// the global transaction ID, so that the siblings of a refused branch are mostly refused too.
-    pub fn shed_branch(&self, request: &ExecuteRequest) -> Option<Duration> {
-        let target_ratio = Some(switch!("SHED", 0.0)).filter(|ratio| *ratio > 0.0)?;
-        request.remaining_time_ms?;
-        let hash = foldhash::quality::FixedState::default()
-            .hash_one(&request.xid.as_ref()?.global_transaction_id[..]);
-        let share = &mut *self.admitted_share.lock();
-        if f64::from(hash as u16) / 65536.0 < *share {
-            *share = (*share * (1.0 + target_ratio / 32.0)).min(1.2);
-            return None;
-        }
-        let delay =
-            Duration::from_millis(20 + u64::from(request.transaction_age_ms) / 2).min(MAX_STALL_DELAY);
-        Some(delay.mul_f64(0.5 + f64::from((hash >> 16) as u16) / 65536.0))
-    }
-
     /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would not prevent the
-    /// conflicts of a hot key, which has a large share of the refusals, or those of a stalled holder.
-    pub fn record_refusal(&self, key: &[u8], hold_age: Duration) -> bool {
+    /// conflicts of a hot key, which has a large share of the refusals, or those of a stalled holder. Without a
+    /// `hold_age`, the holder is a range lock, which may have stalled.
+    pub fn record_refusal(&self, key: &[u8], hold_age: Option<Duration>) -> bool {
         let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
         let last_number = self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed);
-        let is_congested = number.wrapping_sub(last_number)
-            > switch!("DISTANCE", HOT_KEY_REFUSAL_INTERVAL.into()) as u32
-            && hold_age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time());
-        if is_congested {
-            let share = &mut *self.admitted_share.lock();
-            *share = (*share * (1.0 - 1.0 / 32.0)).max(0.01);
-        }
-        is_congested
+        number.wrapping_sub(last_number) > HOT_KEY_REFUSAL_INTERVAL
+            && hold_age
+                .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()))
     }
 
     /// The median would include waits for locks, so longer timeouts would lengthen it without bound.
@@ -169,8 +136,7 @@ impl ContentionPolicy {
     ) -> Duration {
         let Some((start_time, _)) = parameters.retry_period else { return parameters.lock_timeout };
         let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT)
-            * if is_older { OLDER_WAIT_HOLD_COUNT } else { switch!("YOUNG", 1.0) as u32 }
+        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
     /// Returns the retry delay of a refused request. Refused writers get successive turns, about as
@@ -194,9 +160,7 @@ impl ContentionPolicy {
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;
-        if has_turn
-            && (mode == LockMode::Exclusive || turn - now < hold_time.mul_f64(switch!("READER_TURNS", 1e6)))
-        {
+        if has_turn {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
         match mode {

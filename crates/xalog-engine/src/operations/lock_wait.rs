@@ -160,13 +160,16 @@ impl OperationExecutor<'_> {
             describe_key(key),
             self.wait_parameters.lock_timeout.as_millis()
         );
-        let hold_age =
-            node.locks.get_oldest_hold(key).map_or(Duration::ZERO, |hold| hold.grant_time.elapsed());
-        let delay = node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age);
+        let hold_age = node.locks.get_oldest_hold(key).map(|hold| hold.grant_time.elapsed());
+        let delay =
+            node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age.unwrap_or_default());
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
         refusal.error.is_congested = node.contention.record_refusal(key, hold_age);
+        if refusal.error.is_congested {
+            node.counters.add_congestion_conflict();
+        }
         refusal
     }
 }

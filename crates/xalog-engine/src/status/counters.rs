@@ -18,6 +18,7 @@ pub struct RecoveryReport {
 pub(crate) struct Counters {
     pub(super) lock_wait_count: AtomicU64,
     pub(super) lock_conflict_count: AtomicU64,
+    pub(super) congestion_conflict_count: AtomicU64,
     pub(super) escrow_wait_count: AtomicU64,
     pub(super) damaged_read_count: AtomicU64,
     pub(super) scan_skipped_key_count: AtomicU64,
@@ -37,6 +38,10 @@ impl Counters {
 
     pub fn add_lock_conflict(&self) {
         self.lock_conflict_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_congestion_conflict(&self) {
+        self.congestion_conflict_count.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn add_escrow_wait(&self) {

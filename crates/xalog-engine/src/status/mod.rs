@@ -45,6 +45,8 @@ pub struct EngineStatus {
     pub branch_memory_bytes: u64,
     pub lock_wait_count: u64,
     pub lock_conflict_count: u64,
+    /// The lock conflicts with `Error.is_congested`.
+    pub congestion_conflict_count: u64,
     /// Waits of increments whose bounds depended on undecided branches.
     pub escrow_wait_count: u64,
 
@@ -141,6 +143,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         lock_wait_count: load(&counters.lock_wait_count),
         escrow_wait_count: load(&counters.escrow_wait_count),
         lock_conflict_count: load(&counters.lock_conflict_count),
+        congestion_conflict_count: load(&counters.congestion_conflict_count),
         log_bytes: manifest.sum_segment_lengths() + node.log.get_recyclable_bytes(),
         live_bytes: space.live_bytes,
         retained_outcome_bytes: space.outcome_bytes,

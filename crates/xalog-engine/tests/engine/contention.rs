@@ -105,6 +105,31 @@ async fn a_lock_that_is_restored_from_a_checkpoint_ages_by_the_clock_of_the_runt
     assert!(get_retry_delay_us(&node, "late").await >= 500_000);
 }
 
+#[tokio::test(start_paused = true)]
+async fn conflicts_are_congestion_unless_their_key_is_hot_or_their_holder_has_stalled() {
+    let node = create_holder().await;
+    let keys: Vec<String> = (0..100).map(|index| format!("key {index}")).collect();
+    let operations = keys.iter().map(|key| put(key, "held")).collect();
+    node.execute(ExecuteRequest { operations, ..build_write("wide holder") }).await.unwrap();
+    let is_congested = async |name: String, key: &str| {
+        let request = ExecuteRequest {
+            operations: vec![put(key, "new")],
+            lock_timeout_ms: Some(0),
+            ..build_write(&name)
+        };
+        node.execute(request).await.unwrap_err().is_congested
+    };
+    for (round, expected_counts) in [80..101, 0..1].into_iter().enumerate() {
+        let request_keys = keys.iter().flat_map(|key| ["hot", key]).enumerate();
+        let flags =
+            join_all(request_keys.map(|(index, key)| is_congested(format!("{round}/{index}"), key))).await;
+        assert!(!flags.iter().step_by(2).any(|flag| *flag), "the hot key is congested");
+        let congested_count = flags.into_iter().filter(|flag| *flag).count();
+        assert!(expected_counts.contains(&congested_count), "{congested_count} in round {round}");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
 /// An open bug: see `journal/bugs/k44-hot-key-writers-starve.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the writer starves")]

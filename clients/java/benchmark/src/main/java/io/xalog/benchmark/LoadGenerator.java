@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.arjuna.ats.internal.arjuna.objectstore.ShadowNoFileLockStore;
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
 import io.xalog.client.Retries;
+import io.xalog.client.XalogException;
 import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.Certificates;
+import io.xalog.v1.ErrorCode;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
@@ -165,7 +167,7 @@ final class LoadGenerator {
             if (nowNanos < measurementStartNanos) {
                 schedule.skipBacklog(nowNanos);
             }
-            long startNanos = schedule.takeStartNanos();
+            long startNanos = applyBurst(schedule.takeStartNanos());
             if (startNanos - durationNanos >= measurementStartNanos) {
                 return;
             }
@@ -185,15 +187,35 @@ final class LoadGenerator {
         }
     }
 
+    /** Moves a start time of the evenly spaced schedule forward by the time that the burst has gained until then. */
+    private long applyBurst(long startNanos) {
+        if (startNanos < measurementStartNanos) {
+            return startNanos;
+        }
+        long burstWorkNanos = Math.min(startNanos - measurementStartNanos,
+                TimeUnit.SECONDS.toNanos(settings.burstSeconds) * settings.burstFactor);
+        return startNanos - burstWorkNanos + burstWorkNanos / settings.burstFactor;
+    }
+
     /** Returns whether it committed. */
     private boolean runBooking(BookingRunner runner, List<BranchWork> booking, long startNanos) {
         BranchWork lastWork = booking.get(booking.size() - 1);
+        Duration timeout = BOOKING_TIMEOUT;
+        if (settings.deadlineMillis > 0) {
+            timeout = Duration.ofMillis(settings.deadlineMillis).minusNanos(readClockNanos() - startNanos);
+            if (timeout.toMillis() <= settings.deadlineMillis / 2) {
+                totals.abortCount.increment();
+                return false;
+            }
+        }
         try {
-            Retries.runTransaction(BOOKING_TIMEOUT, () -> runAttempt(runner, booking));
-        } catch (RollbackException exception) {
-            totals.abortCount.increment();
-            return false;
+            Retries.runTransaction(timeout, () -> runAttempt(runner, booking));
         } catch (Exception exception) {
+            if (exception instanceof RollbackException || exception instanceof XalogException failure
+                    && failure.getCode() == ErrorCode.ERROR_CODE_OVERLOADED) {
+                totals.abortCount.increment();
+                return false;
+            }
             throw new IllegalStateException("booking " + lastWork.bookingId() + " failed", exception);
         }
         long endNanos = readClockNanos();

@@ -63,6 +63,14 @@ final class Settings {
     @Option(names = "--rate", description = "bookings that all JVMs together start in a second, with latency from"
             + " the intended start; 0 is a closed loop")
     int targetRate;
+    @Option(names = "--burst-seconds", description = "seconds at the start of the measurement in which --rate is"
+            + " multiplied by --burst-factor")
+    int burstSeconds;
+    @Option(names = "--burst-factor", description = "see --burst-seconds")
+    int burstFactor = 4;
+    @Option(names = "--deadline", description = "milliseconds from a booking's intended start until it is given up."
+            + " One that has waited for a thread for half of that is aborted. With 0, only its retries have a timeout")
+    int deadlineMillis;
     @Option(names = "--jvms", description = "JVMs, each with its own Narayana; 1 for JE, which is embedded")
     int jvmCount = 1;
     @Option(names = "--threads", description = "threads in each JVM, which limit its running bookings")
@@ -131,8 +139,10 @@ final class Settings {
         if (settings.isEmbedded() && (settings.usesGroups || settings.usesTls || settings.serverMemoryMebibytes != 0)) {
             throw new ParameterException(commandLine, "--groups, --tls and --server-memory need xalog or PostgreSQL");
         }
-        if (settings.targetRate < 0) {
-            throw new ParameterException(commandLine, "--rate must not be negative");
+        if (settings.targetRate < 0 || settings.burstSeconds < 0 || settings.deadlineMillis < 0
+                || settings.burstFactor < 1) {
+            throw new ParameterException(commandLine,
+                    "--burst-factor must be positive, and --burst-seconds, --deadline and --rate must not be negative");
         }
         if (settings.isXalog()) {
             settings.managerLog = ManagerLog.XALOG;

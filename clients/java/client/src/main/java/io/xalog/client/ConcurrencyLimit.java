@@ -2,9 +2,12 @@ package io.xalog.client;
 
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -15,14 +18,14 @@ import java.util.function.LongSupplier;
  */
 final class ConcurrencyLimit {
     private static final double MIN_LIMIT = 4;
-    private static final double LIMIT_INCREMENT = Double.parseDouble(System.getenv().getOrDefault("XALOG_INCREMENT",
-            "0.1"));
+    private static final double LIMIT_INCREMENT = 0.1;
     private static final double CONGESTION_THRESHOLD = 2 * LIMIT_INCREMENT;
     private static final double CONGESTION_SAMPLE_COUNT = 64;
+    private static final long SLOW_ATTEMPT_RATIO = 4;
     private static final long DOUBLING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** startNanos is that of the first attempt. */
-    private record Waiter(long startNanos, long number, Thread thread) {
+    private record Waiter(long startNanos, long number, Thread thread, AtomicBoolean isAdmitted) {
     }
 
     private final LongSupplier clock;
@@ -34,6 +37,8 @@ final class ConcurrencyLimit {
     private int runningCount;
     /** A moving average of the share of attempts that ended with Error.is_congested. */
     private double congestedRatio;
+    /** A running 33rd percentile of the attempts' durations. */
+    private long typicalNanos = TimeUnit.MILLISECONDS.toNanos(100);
     /** When the limit doubles, unless an attempt reports congestion first. */
     private long doublingNanos;
 
@@ -54,42 +59,53 @@ final class ConcurrencyLimit {
         long arrivalNanos = clock.getAsLong();
         long maxWaitNanos = (deadlineNanos - arrivalNanos) / 2;
         long elapsedNanos = 0;
-        do {
+        while (!checkAdmission(waiter, elapsedNanos, maxWaitNanos)) {
             // The wake-ups apply the doublings. Their intervals grow, so that a long queue costs few.
             LockSupport.parkNanos(
                     this, Math.min(Math.max(elapsedNanos / 2, DOUBLING_INTERVAL_NANOS), maxWaitNanos - elapsedNanos));
             elapsedNanos = clock.getAsLong() - arrivalNanos;
-        } while (!checkAdmission(waiter, elapsedNanos, maxWaitNanos));
+        }
     }
 
     /** Returns null if the caller has a permit. */
     private synchronized Waiter acquireOrEnqueue(long startNanos) {
-        admitWaiters();
-        if (runningCount < limit) {
+        if (waiters.isEmpty() && runningCount < limit) {
             runningCount++;
             return null;
         }
-        Waiter waiter = new Waiter(startNanos, waiterCount++, Thread.currentThread());
+        Waiter waiter = new Waiter(startNanos, waiterCount++, Thread.currentThread(), new AtomicBoolean());
         waiters.add(waiter);
         return waiter;
     }
 
-    private synchronized boolean checkAdmission(Waiter waiter, long elapsedNanos, long maxWaitNanos) {
-        admitWaiters();
-        if (!waiters.contains(waiter)) {
-            return true;
+    private boolean checkAdmission(Waiter waiter, long elapsedNanos, long maxWaitNanos) {
+        if (!waiter.isAdmitted().get()) {
+            admitWaiters().forEach(LockSupport::unpark);
+            if (elapsedNanos >= maxWaitNanos || Thread.currentThread().isInterrupted()) {
+                refuseUnlessAdmitted(waiter, elapsedNanos);
+            }
         }
-        if (elapsedNanos < maxWaitNanos && !Thread.currentThread().isInterrupted()) {
-            return false;
+        return waiter.isAdmitted().get();
+    }
+
+    private synchronized void refuseUnlessAdmitted(Waiter waiter, long elapsedNanos) {
+        if (!waiters.remove(waiter)) {
+            return;
         }
-        waiters.remove(waiter);
         String message = "lock conflicts have reduced this client's concurrency limit to " + (long) Math.ceil(limit)
                 + ", and the attempt was not admitted within " + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + " ms";
         Error.Builder error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_OVERLOADED).setRetryable(true);
         throw new XalogException(error.setMessage(message).build(), false, null);
     }
 
-    synchronized void releasePermit(boolean isCongested) {
+    void releasePermit(boolean hasCongestionError, long attemptNanos) {
+        finishAttempt(hasCongestionError, attemptNanos).forEach(LockSupport::unpark);
+    }
+
+    private synchronized List<Thread> finishAttempt(boolean hasCongestionError, long attemptNanos) {
+        // A slow store that a minority of the attempts use must not limit the others.
+        boolean isCongested = hasCongestionError && attemptNanos <= SLOW_ATTEMPT_RATIO * typicalNanos;
+        typicalNanos += attemptNanos > typicalNanos ? typicalNanos / 32 + 1000 : -typicalNanos / 16;
         congestedRatio += ((isCongested ? 1 : 0) - congestedRatio) / CONGESTION_SAMPLE_COUNT;
         if (isCongested) {
             if (congestedRatio > CONGESTION_THRESHOLD) {
@@ -101,18 +117,23 @@ final class ConcurrencyLimit {
             limit += LIMIT_INCREMENT * (1 + MIN_LIMIT / limit);
         }
         runningCount--;
-        admitWaiters();
+        return admitWaiters();
     }
 
-    private void admitWaiters() {
+    /** The caller wakes the returned threads outside the monitor, because one of them may preempt it. */
+    private synchronized List<Thread> admitWaiters() {
         // Attempts that wait for a stalled node report nothing, and must not keep the others out.
         while (Double.isFinite(limit) && clock.getAsLong() - doublingNanos >= 0) {
             limit *= 2;
             doublingNanos += DOUBLING_INTERVAL_NANOS;
         }
+        List<Thread> threads = new ArrayList<>(0);
         while (runningCount < limit && !waiters.isEmpty()) {
             runningCount++;
-            LockSupport.unpark(waiters.pollFirst().thread());
+            Waiter waiter = waiters.pollFirst();
+            waiter.isAdmitted().set(true);
+            threads.add(waiter.thread());
         }
+        return threads;
     }
 }

@@ -46,6 +46,11 @@ public final class Retries {
      * time, it fails instead with a {@link XalogException} whose code is {@code ERROR_CODE_OVERLOADED}.
      */
     public static <T, E extends Throwable> T callTransaction(Duration timeout, Work<T, E> work) throws E {
+        return callTransaction(CONCURRENCY_LIMIT, timeout, work);
+    }
+
+    static <T, E extends Throwable> T callTransaction(ConcurrencyLimit limit, Duration timeout, Work<T, E> work)
+            throws E {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + XalogClient.Builder.checkTimeout("timeout", timeout, 1).toNanos();
         TransactionAttempt outer = TransactionAttempt.findCurrent();
@@ -55,9 +60,9 @@ public final class Retries {
         long backoffNanos = FIRST_BACKOFF_NANOS;
         while (true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
-            CONCURRENCY_LIMIT.acquirePermit(startNanos, deadlineNanos);
+            limit.acquirePermit(startNanos, deadlineNanos);
             try {
-                return callWithPermit(attempt, work);
+                return callWithPermit(limit, attempt, work);
             } catch (Exception exception) {
                 XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
@@ -68,14 +73,16 @@ public final class Retries {
         }
     }
 
-    private static <T, E extends Throwable> T callWithPermit(TransactionAttempt attempt, Work<T, E> work) throws E {
+    private static <T, E extends Throwable> T callWithPermit(
+            ConcurrencyLimit limit, TransactionAttempt attempt, Work<T, E> work) throws E {
+        long startNanos = System.nanoTime();
         try {
             return attempt.callWork(work);
         } catch (XalogException failure) {
             attempt.recordFailure(failure);
             throw failure;
         } finally {
-            CONCURRENCY_LIMIT.releasePermit(attempt.isCongested());
+            limit.releasePermit(attempt.isCongested(), System.nanoTime() - startNanos);
         }
     }
 

@@ -139,6 +139,13 @@ pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
 pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
 /// Keys with equal hashes share a schedule.
 pub const RETRY_SCHEDULE_COUNT: usize = 4096;
+/// A refused reader takes no turn that is further ahead than this many hold times.
+pub const MAX_READER_TURN_HOLD_COUNT: u32 = 32;
+/// A writer of at least this age may wait for readers for half of its age, up to the maximum.
+pub const MIN_STARVING_AGE: Duration = Duration::from_millis(200);
+pub const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(1);
+/// The next such wait of a node starts this many times the length of the last one after its start.
+pub const EXTENSION_PERIOD_RATIO: u32 = 8;
 /// A key is hot if it has two of this many consecutive refusals of its node.
 pub const HOT_KEY_REFUSAL_INTERVAL: u32 = 16;
 /// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the

@@ -11,15 +11,17 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use xalog_proto::ExecuteRequest;
 
 use crate::{
     locks::{LockMode, WaitLimit},
     tuning::{
-        DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, HOT_KEY_REFUSAL_INTERVAL, INITIAL_HOLD_TIME_US,
-        MAX_EXPECTED_LOCK_WAIT, MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT,
-        MIN_LOCK_WAIT_TIMEOUT, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME,
+        DEFAULT_LOCK_TIMEOUT_MS, EXTENSION_PERIOD_RATIO, HOLD_SAMPLE_INTERVAL, HOT_KEY_REFUSAL_INTERVAL,
+        INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_READER_TURN_HOLD_COUNT,
+        MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
+        MIN_STARVING_AGE, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME,
         TURN_LENGTH_PERCENT,
     },
 };
@@ -71,6 +73,8 @@ pub struct ContentionPolicy {
     refusal_count: AtomicU32,
     /// For each key, `refusal_count` at its last refusal.
     last_refusal_numbers: Box<[AtomicU32]>,
+    /// No [`ExtendedWait`] starts before this.
+    next_extension_time: Mutex<Instant>,
 }
 
 impl Default for ContentionPolicy {
@@ -78,10 +82,26 @@ impl Default for ContentionPolicy {
         Self {
             start_time: Instant::now(),
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
+            next_extension_time: Instant::now().into(),
             refusal_count: AtomicU32::new(0),
             last_refusal_numbers: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU32::new(0)).collect(),
             last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
+    }
+}
+
+/// A writer's wait beyond its timeout, for the readers that held its key when it was queued. It stops every later
+/// reader, so a node has one at a time, for a bounded share of the time.
+pub struct ExtendedWait<'a> {
+    policy: &'a ContentionPolicy,
+    start_time: Instant,
+    pub timeout: Duration,
+}
+
+impl Drop for ExtendedWait<'_> {
+    fn drop(&mut self) {
+        *self.policy.next_extension_time.lock() =
+            self.start_time + EXTENSION_PERIOD_RATIO * self.start_time.elapsed();
     }
 }
 
@@ -139,6 +159,16 @@ impl ContentionPolicy {
         self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
+    /// Readers that overlap, and that each hold a key for longer than a wait lasts, would otherwise starve its writers.
+    pub fn try_extend_wait(&self, parameters: &WaitParameters) -> Option<ExtendedWait<'_>> {
+        let now = Instant::now();
+        let age = Some(now - parameters.retry_period?.0).filter(|age| *age >= MIN_STARVING_AGE)?;
+        let mut next_time = Some(self.next_extension_time.lock()).filter(|next_time| **next_time <= now)?;
+        let timeout = (age / 2).min(MAX_EXTENDED_WAIT);
+        *next_time = now + EXTENSION_PERIOD_RATIO * timeout;
+        Some(ExtendedWait { policy: self, start_time: now, timeout })
+    }
+
     /// Returns the retry delay of a refused request. Refused writers get successive turns, about as
     /// far apart as the key can serve them. `hold_age` is the age of the key's oldest lock.
     pub fn schedule_retry(
@@ -160,7 +190,8 @@ impl ContentionPolicy {
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;
-        if has_turn {
+        // Readers must not fill the schedule up to the writers' deadlines.
+        if has_turn && (mode == LockMode::Exclusive || turn - now < MAX_READER_TURN_HOLD_COUNT * hold_time) {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
         match mode {

@@ -62,7 +62,7 @@ impl KeyLock {
         self.oldest_holder.is_none() && self.waiters.is_empty()
     }
 
-    fn is_held_for_writing(&self) -> bool {
+    pub fn is_held_for_writing(&self) -> bool {
         self.mode.is_write() && self.oldest_holder.is_some()
     }
 

@@ -221,6 +221,11 @@ impl LockTable {
         self.lock_bucket(hash).locks.find_lock(hash, key)?.get_oldest_hold()
     }
 
+    pub fn is_held_for_writing(&self, key: &Key) -> bool {
+        let hash = KeyHash::from_key(key);
+        self.lock_bucket(hash).locks.find_lock(hash, key).is_some_and(|lock| lock.is_held_for_writing())
+    }
+
     /// The caller has an escrow lock on `key`.
     pub fn get_counter(&self, key: &Key) -> SharedCounter {
         let hash = KeyHash::from_key(key);

@@ -12,6 +12,7 @@ use xalog_proto::ErrorCode;
 use crate::{
     format::keys::describe_key,
     locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit},
+    node::Node,
     operations::{OperationExecutor, restartable_read::StalledWait},
     request_error::RequestError,
     tuning::STALLED_HOLD_TIME,
@@ -99,10 +100,10 @@ impl OperationExecutor<'_> {
         mut grant: Grant,
     ) -> Option<ReleaseSequence> {
         self.node.counters.add_lock_wait();
-        let locks = &self.node.locks;
+        let Node { locks, contention, .. } = &**self.node;
         let wait = async {
             if mode != LockMode::Escrow {
-                return grant.await;
+                return (&mut grant).await;
             }
             loop {
                 match timeout(STALLED_HOLD_TIME, &mut grant).await {
@@ -111,14 +112,29 @@ impl OperationExecutor<'_> {
                 }
             }
         };
-        self.wait_for_holders(key, wait).await?.ok()
+        if let Some(result) = self.wait_for_holders(key, wait).await {
+            return result.ok();
+        } else if !mode.is_write() || locks.is_held_for_writing(key) {
+            return None;
+        }
+        let extension = contention.try_extend_wait(&self.wait_parameters)?;
+        self.wait_with_timeout(key, grant, extension.timeout).await?.ok()
     }
 
     /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
-        let locks = &self.node.locks;
-        let holder_start_time = locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
+        let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
         let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
+        self.wait_with_timeout(key, future, wait_timeout).await
+    }
+
+    async fn wait_with_timeout<T>(
+        &mut self,
+        key: &Key,
+        future: impl Future<Output = T>,
+        wait_timeout: Duration,
+    ) -> Option<T> {
+        let locks = &self.node.locks;
         let deadline = self.start_lock_timeout().min(Instant::now() + wait_timeout);
         let (release_signal, release) = oneshot::channel();
         let (may_restart, takes_lock) = {

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xalog_proto::{Completion::Prepare, ErrorCode::LockConflict, ExecuteRequest};
+use xalog_proto::{
+    Completion::{Commit, Prepare},
+    ErrorCode::LockConflict,
+    ExecuteRequest,
+};
 
 use crate::support::*;
 
@@ -130,9 +134,7 @@ async fn conflicts_are_congestion_unless_their_key_is_hot_or_their_holder_has_st
     }
 }
 
-/// An open bug: see `journal/bugs/k44-hot-key-writers-starve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the writer starves")]
 async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
     for hold_time in [40, 300].map(Duration::from_millis) {
         let (node, start_time) = (TestNode::create(get_small_options()), Instant::now());
@@ -164,9 +166,7 @@ async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
     }
 }
 
-/// An open bug: see `journal/bugs/k44-hot-key-writers-starve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only refused writer")]
 async fn refused_readers_leave_the_turns_to_the_writers() {
     let node = create_holder().await;
     let reads = (0..1000).map(|index| {
@@ -176,4 +176,26 @@ async fn refused_readers_leave_the_turns_to_the_writers() {
     assert!(join_all(reads).await.iter().all(Result::is_err));
     let delay_us = node.execute(build_attempt("writer", 100, 900)).await.unwrap_err().retry_after_us;
     assert!(delay_us < 100_000, "the only refused writer must return after {delay_us} µs");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_behind_a_stalled_reader_stop_later_readers_for_a_bounded_share_of_the_time() {
+    let node = TestNode::create(get_small_options());
+    node.start_waiting("stalled", vec![get("hot"), put("row", "")], Prepare, 0).await.unwrap();
+    let run_writers = async {
+        for index in 0.. {
+            let error =
+                node.execute(build_attempt(&format!("writer {index}"), 400, 60_000)).await.unwrap_err();
+            sleep(Duration::from_micros(error.retry_after_us.into())).await;
+        }
+    };
+    let try_read = async |index: u32| {
+        sleep(Duration::from_millis(50) * index).await;
+        node.start_waiting(&format!("reader {index}"), vec![get("hot")], Commit, 0).await.is_ok()
+    };
+    let read_count = tokio::select! {
+        () = run_writers => unreachable!(),
+        results = join_all((0..200).map(try_read)) => results.into_iter().filter(|is_ok| *is_ok).count(),
+    };
+    assert!((160..195).contains(&read_count), "read_count is {read_count}");
 }

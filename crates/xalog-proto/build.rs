@@ -4,7 +4,10 @@ use prost::Message;
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=../../proto");
-    let descriptors = protox::compile(["xalog/v1/xalog.proto", "xalog/v1/admin.proto"], ["../../proto"])?;
+    let descriptors = protox::compile(
+        ["xalog/v1/xalog.proto", "xalog/v1/admin.proto", "xalog/v1/feed.proto"],
+        ["../../proto"],
+    )?;
     let output_directory = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let has_grpc = env::var_os("CARGO_FEATURE_GRPC").is_some();

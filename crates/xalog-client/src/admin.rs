@@ -9,6 +9,16 @@ use crate::{
     members::MemberSet,
 };
 
+/// A call that any store other than `store_id` refuses.
+pub(crate) fn create_store_call<T>(message: T, store_id: Option<&[u8]>) -> tonic::Request<T> {
+    let mut call = tonic::Request::new(message);
+    if let Some(store_id) = store_id {
+        let value = hex::encode(store_id).parse().expect("hexadecimal digits are valid metadata");
+        call.metadata_mut().insert(STORE_ID_METADATA, value);
+    }
+    call
+}
+
 /// A client for the `Admin` service of `admin.proto`. Every call is safe to repeat.
 ///
 /// With one address, calls go to that node, even if it is a follower. With several, they go to the leader.
@@ -91,13 +101,9 @@ impl AdminClient {
     }
 
     fn create_call<T>(&self, message: T, timeout: Option<Duration>) -> tonic::Request<T> {
-        let mut call = tonic::Request::new(message);
+        let mut call = create_store_call(message, self.expected_store_id.as_deref());
         if let Some(timeout) = timeout {
             call.set_timeout(timeout);
-        }
-        if let Some(store_id) = &self.expected_store_id {
-            let value = hex::encode(store_id).parse().expect("hexadecimal digits are valid metadata");
-            call.metadata_mut().insert(STORE_ID_METADATA, value);
         }
         call
     }

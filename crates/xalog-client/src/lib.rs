@@ -14,6 +14,7 @@
 
 mod admin;
 mod branch;
+mod change_feed;
 mod client;
 mod commit_record;
 mod commit_time;
@@ -37,6 +38,7 @@ mod tuning;
 
 pub use admin::AdminClient;
 pub use branch::Branch;
+pub use change_feed::ChangeFeed;
 pub use client::{Client, MAX_REQUEST_TIMEOUT, ResponseFuture, StreamProgress};
 pub use commit_record::CommitRecord;
 pub use commit_time::CommitTime;

@@ -16,13 +16,13 @@ use xalog_proto::{
 
 use crate::{Attempt, Client, ClientError, response_codec::create_malformed_response_error};
 
-/// Makes one attempt to create a snapshot of `request.store_count` stores, and returns its ID on each.
+/// Makes one attempt to create a snapshot of `request.store_count` stores, and returns its ID and position on each.
 ///
 /// `send_request` takes a store's index. Its request must be sent even if its future is dropped.
 pub async fn create_snapshot_ids<F: Future<Output = Result<Response, ClientError>>>(
     request: CreateSnapshotRequest,
     send_request: impl Fn(usize, Request) -> F,
-) -> Result<Vec<u64>, ClientError> {
+) -> Result<Vec<(u64, String)>, ClientError> {
     let (store_count, send_request) = (request.store_count as usize, &send_request);
     let send_to_all =
         |request: Request| (0..store_count).map(move |index| send_request(index, request.clone()));
@@ -31,13 +31,14 @@ pub async fn create_snapshot_ids<F: Future<Output = Result<Response, ClientError
     let mut guard = ReleaseGuard(Vec::new(), |index, snapshot_id| {
         drop(send_request(index, Request::ReleaseSnapshot(ReleaseSnapshotRequest { snapshot_id })));
     });
-    let (mut messages, mut first_error) = (Vec::new(), None);
+    let (mut messages, mut positions, mut first_error) = (Vec::new(), Vec::new(), None);
     for (index, result) in
         join_all(send_to_all(Request::CreateSnapshot(request))).await.into_iter().enumerate()
     {
         if let Ok(Response::CreateSnapshot(response)) = result {
             guard.0.push((index, response.snapshot_id));
             messages.push(response.message);
+            positions.push(response.position);
         } else {
             first_error.get_or_insert_with(|| result.err().unwrap_or_else(refuse_response));
         }
@@ -48,12 +49,12 @@ pub async fn create_snapshot_ids<F: Future<Output = Result<Response, ClientError
         let responses =
             try_join_all(send_to_all(Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages }))).await?;
         let get_message = |response| match response {
-            Response::AdvanceSnapshot(response) => Ok(response.message),
+            Response::AdvanceSnapshot(response) => Ok((response.message, response.position)),
             _ => Err(refuse_response()),
         };
-        messages = responses.into_iter().map(get_message).collect::<Result<_, _>>()?;
+        (messages, positions) = responses.into_iter().map(get_message).collect::<Result<_, _>>()?;
     }
-    Ok(guard.0.drain(..).map(|(_, snapshot_id)| snapshot_id).collect())
+    Ok(guard.0.drain(..).map(|(_, snapshot_id)| snapshot_id).zip(positions).collect())
 }
 
 /// Calls its function for each store index and snapshot ID that it still has.
@@ -104,6 +105,7 @@ impl Drop for Leases {
 pub struct Snapshot {
     leases: Arc<Leases>,
     store_index: usize,
+    position: String,
 }
 
 impl Snapshot {
@@ -121,14 +123,14 @@ impl Snapshot {
         let request =
             CreateSnapshotRequest { store_count: clients.len() as u32, timeout_ms, exact_prefix: None };
         let mut attempt = Attempt::new(first_client.get_request_timeout());
-        let snapshot_ids = loop {
+        let (snapshot_ids, positions): (Vec<_>, Vec<_>) = loop {
             match create_snapshot_ids(request.clone(), |index, request| clients[index].send_request(request))
                 .await
             {
                 Err(error) if error.is_retryable() => {
                     sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
                 }
-                result => break result?,
+                result => break result?.into_iter().unzip(),
             }
         };
         let leases = Arc::new(Leases {
@@ -137,7 +139,16 @@ impl Snapshot {
             renewal_time: Mutex::new(Instant::now()),
             runtime: tokio::runtime::Handle::current(),
         });
-        Ok((0..clients.len()).map(|store_index| Self { leases: leases.clone(), store_index }).collect())
+        Ok(positions
+            .into_iter()
+            .enumerate()
+            .map(|(store_index, position)| Self { leases: leases.clone(), store_index, position })
+            .collect())
+    }
+
+    /// From here, a [`crate::ChangeFeed`] has the store's later commits.
+    pub fn get_position(&self) -> &str {
+        &self.position
     }
 
     /// The result has `value` and `has_undecided_write`.

@@ -69,6 +69,8 @@ pub struct EngineOptions {
     /// A longer gap between two ticks of the monitor does not count towards `outcome_retention`, because the
     /// process was suspended. Only a test that skips simulated time needs another value.
     pub max_uptime_step: Duration,
+    /// What the change feed and an archive can still read after the cleaner. `xalog serve` sets it.
+    pub history_retention: xalog_log::HistoryRetention,
     pub limits: Limits,
     /// Log bytes between checkpoints, and so the most that a restart normally replays. At most
     /// four segments' worth is used.
@@ -115,6 +117,7 @@ impl Default for EngineOptions {
             outcome_retention: None,
             ordered_id_retention: Duration::from_secs(30 * 24 * 3600),
             max_uptime_step: Duration::from_secs(1),
+            history_retention: Default::default(),
             limits: Limits::default(),
             checkpoint_log_bytes: 48 << 20,
             checkpoint_memtable_bytes: 24 << 20,

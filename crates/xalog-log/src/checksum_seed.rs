@@ -14,6 +14,7 @@ use crate::{
     batch::{BATCH_HEADER_SIZE, BatchHeader, SegmentTag},
     directory::{LogDirectory, ReadError},
     error::LogError,
+    history::RELOCATED_PROPERTY_PREFIX,
     manifest::Manifest,
     reader::ValueDamageCheck,
     record::{CHECKSUM_SIZE, Record, read_u32},
@@ -65,7 +66,9 @@ fn format_seed_property(segment: SegmentId) -> String {
 impl Manifest {
     /// Takes the properties of `source`, which lacks the seeds of the batches that have arrived since.
     pub(crate) fn adopt_properties(&mut self, source: &Self) {
-        self.properties.retain(|name, _| name.starts_with(SEED_PROPERTY_PREFIX));
+        self.properties.retain(|name, _| {
+            name.starts_with(SEED_PROPERTY_PREFIX) || name.starts_with(RELOCATED_PROPERTY_PREFIX)
+        });
         self.properties.extend(source.properties.clone());
     }
 

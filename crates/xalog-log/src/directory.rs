@@ -28,6 +28,7 @@ use crate::{
     exchanged_file::replace_by_exchange,
     format::MIN_ACTIVE_FORMAT,
     hard_links::COPY_SEGMENT,
+    history::History,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
     pin::{Pins, UnpinnedFile},
@@ -114,6 +115,9 @@ pub struct LogDirectory {
     /// Segment files that the manifest did not list at startup.
     unlisted_files: Mutex<Vec<SegmentId>>,
     pub(crate) pins: Mutex<Pins>,
+    pub(crate) history: Mutex<History>,
+    /// Held while a file enters or leaves the history. Unlike `history`, also during the I/O.
+    pub(crate) history_files_lock: Mutex<()>,
 }
 
 impl LogDirectory {
@@ -156,7 +160,9 @@ impl LogDirectory {
         }
         let unlisted_files =
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
+        let history = History::from_file_names(&names, &manifest);
         let mut directory = Self::new(environment, path, identity, manifest);
+        *directory.history.get_mut() = history;
         *directory.stored_format.get_mut() = metadata_file::peek_version(&manifest_bytes).unwrap_or(0);
         (*directory.lock.write(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
         Ok(directory)
@@ -171,6 +177,7 @@ impl LogDirectory {
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
         successor.pins.lock().files = std::mem::take(&mut self.pins.lock().files);
+        *successor.history.get_mut() = self.history.lock().clone();
         successor
     }
 
@@ -196,6 +203,8 @@ impl LogDirectory {
             unrecyclable_segments: Mutex::default(),
             unlisted_files: Mutex::default(),
             pins: Mutex::default(),
+            history: Mutex::default(),
+            history_files_lock: Mutex::default(),
         }
     }
 
@@ -258,6 +267,7 @@ impl LogDirectory {
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
         change(&mut manifest);
         manifest.remove_unused_seeds();
+        self.history.lock().remove_unused_properties(&mut manifest);
         // A snapshot may be older than the batches that follow it here.
         manifest.raise_active_format(self.get_active_format());
         let format = manifest.get_active_format();
@@ -374,10 +384,16 @@ impl LogDirectory {
     }
 
     /// Lists a sealed segment whose file is complete and synced.
-    pub(crate) fn add_sealed_segment(&self, segment: SegmentId, length: u32) -> Result<(), LogError> {
+    pub(crate) fn add_sealed_segment(
+        &self,
+        segment: SegmentId,
+        length: u32,
+        relocated_sequences: Option<(u64, u64)>,
+    ) -> Result<(), LogError> {
         self.environment.file_system.sync_directory(&self.path).with_path(IoAction::Sync, &self.path)?;
         self.update_manifest(|manifest| {
             manifest.segments.insert(segment, length);
+            relocated_sequences.inspect(|sequences| manifest.set_relocated_sequences(segment, *sequences));
             manifest.next_sealed_number = manifest.next_sealed_number.max(segment.get_number() + 1);
         })
     }
@@ -392,6 +408,7 @@ impl LogDirectory {
         self.update_manifest(|manifest| {
             removed_files
                 .extend(segments.iter().filter_map(|segment| manifest.segments.remove_entry(segment)));
+            self.add_pending_segments(manifest, &removed_files);
         })?;
         self.release_files(removed_files)
     }
@@ -407,13 +424,18 @@ impl LogDirectory {
             self.open_segments.remove(&segment);
             self.first_seeds.write().remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
-            if self.unrecyclable_segments.lock().remove(&segment) || !is_recyclable {
+            let is_recyclable = !self.unrecyclable_segments.lock().remove(&segment) && is_recyclable;
+            if self.add_to_history(segment, Some(length), is_recyclable) {
+                continue;
+            }
+            if !is_recyclable {
                 // A failure must not abandon the remaining files, and the next start deletes this one.
                 self.discard_file(segment);
             } else {
                 self.recyclable_files.lock().add_file((segment, length));
             }
         }
+        self.trim_history()?;
         self.delete_excess_files()
     }
 
@@ -427,6 +449,7 @@ impl LogDirectory {
     /// Deletes the files that wait to be recycled, and those that a crash left unlisted.
     pub fn delete_unused_files(&self) -> Result<(), LogError> {
         let mut segments = std::mem::take(&mut *self.unlisted_files.lock());
+        segments.retain(|segment| !self.add_to_history(*segment, None, false));
         segments
             .extend(self.recyclable_files.lock().take_all_files().into_iter().map(|(segment, _)| segment));
         segments.into_iter().try_for_each(|segment| self.delete_file(segment))

@@ -295,6 +295,7 @@ impl LogDirectory {
                     || (segment.is_head() && segment.get_number() >= source.next_head_number)
             };
             removed_files.extend(manifest.segments.extract_if(.., |segment, _| !is_kept(segment)));
+            self.add_pending_segments(manifest, &removed_files);
             manifest.segments.extend(lengths);
             manifest.next_sealed_number = manifest.next_sealed_number.max(source.next_sealed_number);
             manifest

@@ -11,6 +11,7 @@ pub mod format;
 mod free_space;
 mod hard_links;
 mod head_allocation;
+mod history;
 mod inline_sync;
 mod large_payload;
 mod log;
@@ -39,6 +40,10 @@ pub use directory::{LogDirectory, ReadError, create_log};
 pub use epoch_rounds::EpochRounds;
 pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full, retry_failed_read};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
+pub use history::{
+    ConfirmedLog, HistoryCursor, HistoryError, HistoryPosition, HistoryRetention, ParsePositionError,
+    RecordFinder, is_history_file_name,
+};
 pub use large_payload::LargePayload;
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
 pub use manifest::{

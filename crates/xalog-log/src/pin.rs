@@ -2,6 +2,7 @@
 //!
 //! Each pin has a holder, which sets its priority and its budget. A pin that costs too much expires alone. Its files
 //! are then deleted and never recycled, so a read that succeeds has the right bytes even after the expiry.
+//! A file that no pin keeps passes to the [`crate::history`], the only holder that survives a restart.
 
 use std::{
     cmp::Reverse,
@@ -236,9 +237,12 @@ impl LogDirectory {
         self.pins.lock().sum_lengths(|_| true)
     }
 
-    /// Frees space: among the holders up to `max_holder` that take any, the lowest one's pins expire. A caller that
-    /// still lacks space repeats the call.
+    /// Frees space: the history expires, or else the pins of the lowest holder up to `max_holder` that takes any. A
+    /// caller that still lacks space repeats the call.
     pub fn expire_lowest_holder(&self, max_holder: PinHolder) -> Result<(), LogError> {
+        if self.delete_history()? {
+            return Ok(());
+        }
         let has_expired = self.pins.lock().expire_lowest_holder(max_holder);
         if has_expired { self.release_files(Vec::new()) } else { Ok(()) }
     }

@@ -21,6 +21,8 @@ pub struct SealedWriter {
     batch: BatchBuilder,
     synced_length: u32,
     may_be_listed: bool,
+    /// Bounds for the records of [`Self::append_copy`].
+    relocated_sequences: Option<(u64, u64)>,
 }
 
 impl SealedWriter {
@@ -43,7 +45,15 @@ impl SealedWriter {
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch =
             BatchBuilder::new(directory.identity.salt, Location { segment, offset: 0 }, 0, Vec::new());
-        Ok(Self { directory: directory.clone(), file, path, batch, synced_length: 0, may_be_listed: false })
+        Ok(Self {
+            directory: directory.clone(),
+            file,
+            path,
+            batch,
+            synced_length: 0,
+            may_be_listed: false,
+            relocated_sequences: None,
+        })
     }
 
     pub fn get_segment(&self) -> SegmentId {
@@ -77,6 +87,8 @@ impl SealedWriter {
         record: &Record<'_>,
         checksum_offsets: &[u32],
     ) -> Result<Location, LogError> {
+        let (first, last) = self.relocated_sequences.unwrap_or((u64::MAX, 0));
+        self.relocated_sequences = Some((first.min(record.sequence), last.max(record.sequence)));
         let location = self.batch.push_copy(record, checksum_offsets);
         self.write_full_batch().map(|()| location)
     }
@@ -116,7 +128,7 @@ impl SealedWriter {
             file_system.truncate_file(&self.path, length.into()).with_path(IoAction::Truncate, &self.path)?;
         }
         self.write_batch()?;
-        let result = self.directory.add_sealed_segment(self.get_segment(), length);
+        let result = self.directory.add_sealed_segment(self.get_segment(), length, self.relocated_sequences);
         self.may_be_listed = !result.as_ref().is_err_and(LogError::is_storage_full);
         result.map(|()| length)
     }

@@ -177,7 +177,7 @@ mod tests {
         batch.push_record(&record, 1);
         let bytes = batch.finish(1, directory.get_active_format());
         disk.write_file(directory.get_segment_path(start.segment), &bytes);
-        directory.add_sealed_segment(start.segment, bytes.len() as u32).unwrap();
+        directory.add_sealed_segment(start.segment, bytes.len() as u32, None).unwrap();
 
         let (location, barrier) =
             (start.advance_by((BLOCK_COUNT * BLOCK_SIZE) as u32), Barrier::new(THREAD_COUNT));

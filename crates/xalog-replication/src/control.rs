@@ -416,6 +416,7 @@ impl Machine {
         let silent_members =
             self.list_other_members().filter(|member| self.peers.find_responsive(member).is_none());
         Heartbeat {
+            confirmed_record: None,
             stored: self.stored.clone(),
             process_id: self.config.process_id,
             serial_number: self.serial_number,

@@ -3,6 +3,7 @@
 mod adoption;
 mod client_hosts;
 mod commands;
+mod confirmation;
 mod heartbeats;
 mod lifecycle;
 mod startup;
@@ -71,6 +72,7 @@ pub struct GroupMember {
     /// Separate from `machine`, so that the cost of an event does not grow with the number of watching clients.
     voter_addresses: watch::Sender<Vec<String>>,
     directory: Watched<Directory>,
+    confirmation: Watched<confirmation::Confirmation>,
     /// The actions that no task has taken yet.
     directory_action: Watched<Option<Action>>,
     next_plan: Watched<Option<ReplicationPlan>>,
@@ -111,6 +113,7 @@ impl GroupMember {
             machine: Watched::new(Machine::new(config)),
             voter_addresses: watch::Sender::default(),
             directory: Watched::new(Directory::Closed),
+            confirmation: Watched::new(Default::default()),
             directory_action: Watched::new(None),
             next_plan: Watched::new(None),
             next_heartbeats: Mutex::default(),
@@ -270,6 +273,9 @@ impl GroupMember {
     }
 
     async fn handle_call(self: &Arc<Self>, call: Call) -> Reply {
+        if let Request::Control(ControlRequest::Heartbeat(heartbeat)) = &call.request {
+            self.record_confirmation(heartbeat);
+        }
         let response = match call.request {
             Request::Control(ControlRequest::Heartbeat(heartbeat)) => self.machine.modify(|machine| {
                 self.run_step(machine, Event::HeartbeatReceived(*heartbeat))?;

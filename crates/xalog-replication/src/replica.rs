@@ -61,7 +61,11 @@ pub struct Replica {
 fn open_log(files: &StoreFiles) -> Result<Content, LogError> {
     let checkpoint = files.read_checkpoint()?.map(|(_, header)| header.position);
     match FollowerLog::open(&files.environment, &files.log_directory, checkpoint) {
-        Ok(log) => Ok(Content::Intact(log)),
+        Ok(log) => {
+            log.get_directory()
+                .set_history_retention(files.history_retention.get().copied().unwrap_or_default());
+            Ok(Content::Intact(log))
+        }
         Err(LogError::NoStore(_)) => Ok(Content::Empty),
         Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: IoAction::Read, .. }))
             if !error.is_resource_exhausted() =>

@@ -133,6 +133,8 @@ pub struct StoreFiles {
     pub data_directory: PathBuf,
     pub log_directory: PathBuf,
     pub index_directory: PathBuf,
+    /// Set for a member's directory.
+    pub history_retention: std::sync::OnceLock<xalog_log::HistoryRetention>,
     /// For each segment that no longer grows: the incarnation of its first batch, and its length.
     headers: Mutex<BTreeMap<SegmentId, (u64, u64)>>,
 }
@@ -144,6 +146,7 @@ impl StoreFiles {
             data_directory: data_directory.into(),
             log_directory: data_directory.join(LOG_DIRECTORY_NAME),
             index_directory: data_directory.join(INDEX_DIRECTORY_NAME),
+            history_retention: Default::default(),
             headers: Mutex::default(),
         }
     }

@@ -341,6 +341,14 @@ impl Staging {
     pub fn replace_manifest(&self, installation: &Installation) -> Result<()> {
         let mut manifest = installation.snapshot.manifest.clone();
         *manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
+        let keeps_history =
+            self.files.history_retention.get().is_some_and(|retention| retention.is_enabled());
+        let manifest_path = self.files.log_directory.join(MANIFEST_FILE_NAME);
+        if keeps_history
+            && let Ok(Some(previous)) = metadata_file::read(self.get_file_system(), &manifest_path)
+        {
+            manifest.inherit_history_segments(&previous);
+        }
         let replace = |name, bytes: Vec<u8>| {
             metadata_file::replace(self.get_file_system(), &self.files.log_directory.join(name), &bytes)
         };
@@ -349,10 +357,12 @@ impl Staging {
             IDENTITY_FILE_NAME,
             metadata_file::encode(manifest.get_active_format(), &installation.snapshot.identity),
         )?;
-        // Batches of a discarded history must not survive in a file that is recycled.
+        // Batches of a discarded history must not survive in a file that is recycled. The history recycles none
+        // that it finds at a start.
         self.delete_files(|_, name| {
             name == GROUP_FILE_NAME
                 || SegmentId::from_file_name(name)
+                    .filter(|segment| !keeps_history || !manifest.is_history_segment(*segment))
                     .is_some_and(|segment| !manifest.segments.contains_key(&segment))
         })
     }

@@ -22,6 +22,7 @@ fn get_permitted_roles(path: &str) -> Option<&'static [Role]> {
     match path.rsplit_once('/').unwrap_or_default() {
         (
             "/xalog.v1.ResourceManager"
+            | "/xalog.v1.ChangeFeed"
             | "/grpc.health.v1.Health"
             | "/grpc.reflection.v1.ServerReflection"
             | "/grpc.reflection.v1alpha.ServerReflection",

@@ -6,6 +6,7 @@ mod acceptor;
 mod admin;
 mod authorization;
 mod budget;
+mod change_feed;
 mod connection;
 mod eviction;
 mod framing;

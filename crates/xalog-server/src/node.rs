@@ -80,6 +80,7 @@ pub(crate) struct ServerState {
     pub pools: Pools,
     /// Set before the first connection is accepted.
     pub request_threads: std::sync::OnceLock<Vec<tokio::runtime::Handle>>,
+    pub feed_limits: crate::change_feed::FeedLimits,
     pub request_limits: RequestLimits,
     pub member: Arc<GroupMember>,
     pub sessions: Arc<SessionRegistry>,
@@ -101,6 +102,7 @@ impl ServerState {
             pools: Pools::default(),
             request_threads: Default::default(),
             request_limits,
+            feed_limits: Default::default(),
             sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),
             tls,

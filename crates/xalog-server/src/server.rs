@@ -20,7 +20,8 @@ use tonic_health::pb::health_server::HealthServer;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
 use xalog_proto::{
-    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
+    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, change_feed_server::ChangeFeedServer,
+    resource_manager_server::ResourceManagerServer,
 };
 use xalog_replication::{
     ReplicationError,
@@ -33,6 +34,7 @@ use crate::{
     acceptor::Acceptor,
     admin::AdminService,
     authorization::AuthorizationLayer,
+    change_feed::ChangeFeedService,
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
@@ -139,6 +141,7 @@ fn build_router(node: &Arc<ServerState>) -> Router {
     builder
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
+        .add_service(ChangeFeedServer::new(ChangeFeedService(node.clone())))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))

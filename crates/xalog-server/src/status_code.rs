@@ -34,6 +34,8 @@ pub(crate) fn convert_to_status(mut error: Error) -> Status {
         | ErrorCode::OutcomeExpired
         | ErrorCode::ClockMismatch
         | ErrorCode::SnapshotExpired
+        | ErrorCode::HistoryExpired
+        | ErrorCode::HistoryDiverged
         | ErrorCode::StaleStore => Code::FailedPrecondition,
         ErrorCode::UnknownXid => Code::NotFound,
         ErrorCode::DuplicateXid => Code::AlreadyExists,

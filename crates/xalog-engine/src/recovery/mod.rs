@@ -172,6 +172,7 @@ pub(crate) fn recover_node(
             }
         };
         log.require_records(required_sequence);
+        log.get_directory().set_history_retention(options.history_retention);
         let source = if must_rebuild { StateSource::WholeLog } else { StateSource::Checkpoint(replays) };
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         if options.incarnation.or(options.promised_epoch).is_none() {

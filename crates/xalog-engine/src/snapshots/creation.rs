@@ -172,8 +172,12 @@ impl Node {
             let contents = [(self.log.get_store_id().0, own_content)].into();
             (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
         }
-        let message = self.finish_step(snapshot_id, stage, content)?;
-        Ok(self.reply_at_log_end(Response::CreateSnapshot(CreateSnapshotResponse { snapshot_id, message })))
+        let (message, position) = self.finish_step(snapshot_id, stage, content)?;
+        Ok(self.reply_at_log_end(Response::CreateSnapshot(CreateSnapshotResponse {
+            snapshot_id,
+            message,
+            position,
+        })))
     }
 
     pub async fn advance_snapshot(
@@ -199,8 +203,8 @@ impl Node {
         let (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
         // The other stores hold commits meanwhile, so step 2 waits for no sync.
         let durable_at = stage.get_cut().map_or(0, |cut| cut.sequence);
-        let message = self.finish_step(snapshot_id, stage, content)?;
-        Ok(Reply::new(Response::AdvanceSnapshot(AdvanceSnapshotResponse { message }), durable_at))
+        let (message, position) = self.finish_step(snapshot_id, stage, content)?;
+        Ok(Reply::new(Response::AdvanceSnapshot(AdvanceSnapshotResponse { message, position }), durable_at))
     }
 
     pub fn release_snapshot(&self, request: ReleaseSnapshotRequest) -> Reply {
@@ -223,17 +227,20 @@ impl Node {
         }
     }
 
-    /// Returns the encoded message.
+    /// Returns the encoded message, and the position of the cut.
     fn finish_step(
         &self,
         snapshot_id: u64,
         stage: Stage,
         content: Option<Content>,
-    ) -> Result<Vec<u8>, RequestError> {
+    ) -> Result<(Vec<u8>, String), RequestError> {
+        let position =
+            stage.get_cut().map(|cut| self.log.get_manifest().get_history_position(cut.sequence).to_string());
         self.with_stage(snapshot_id, |current_stage| *current_stage = stage)?;
         let message =
             content.map(|content| Message { store_id: self.log.get_store_id(), snapshot_id, content });
-        Ok(message.map_or(Vec::new(), |message| postcard::to_stdvec(&message).expect("encoding cannot fail")))
+        let message = message.map(|message| postcard::to_stdvec(&message).expect("encoding cannot fail"));
+        Ok((message.unwrap_or_default(), position.unwrap_or_default()))
     }
 
     /// Their managers may have acknowledged them already, so the snapshot would have to flag their keys.

@@ -431,6 +431,11 @@ impl DiskSpace {
         // The margin is for a record that is refused because it would cross the threshold.
         let required_headroom = headroom + headroom.max(needs.get_prepared_bytes()) / 16;
         self.release_surplus(log, reserve_size, required_headroom);
+        // The history has ended before the cleaner hurries, or the largest branch is refused.
+        let write_extension = needs.get_write_extension(store.options.limits.max_branch_bytes as u64);
+        let required_bytes =
+            reserve_size.max(self.reserve.get_length()) + write_extension + required_headroom;
+        log.limit_history(required_bytes + 2 * compute_cleaning_margin(log))?;
         // While space is plentiful, small changes of the size are not worth a change of the file.
         let is_close = reserve_size.saturating_sub(self.reserve.get_length())
             <= reserve_size.min(self.get_free_bytes_for_values()) / 8

@@ -143,6 +143,9 @@ pub struct Heartbeat {
     /// It is admitted, and its log keeps up with the leader's.
     #[prost(bool, tag = 11)]
     pub has_caught_up: bool,
+    /// The last record that the sender, a leader, knows to be on a write quorum. Only the change feed reads it.
+    #[prost(message, optional, tag = 50)]
+    pub confirmed_record: Option<RecordId>,
     /// The members that do not answer the sender.
     #[prost(fixed64, repeated, tag = 12)]
     pub silent_ids: Vec<u64>,

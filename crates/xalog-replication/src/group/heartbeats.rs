@@ -72,7 +72,8 @@ impl GroupMember {
     /// Ends once the machine sends nothing more to `address`.
     async fn run_sender(self: Arc<Self>, address: String, next_heartbeat: Watched<Option<Box<Heartbeat>>>) {
         let peer = self.transport.connect_for_election(&address);
-        while let Ok(heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
+        while let Ok(mut heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
+            heartbeat.confirmed_record = self.get_confirmed_record();
             let (serial_number, start_time) = (heartbeat.serial_number, Instant::now());
             let reply = exchange_heartbeats(peer.clone(), heartbeat).await.map_err(|error| error.to_string());
             self.report_event(Event::HeartbeatAnswered {

@@ -258,10 +258,11 @@ impl GroupMember {
         if let Some(replicator) = replicator {
             tokio::select! {
                 biased;
-                _ = engine.wait_for_failure() => {}
+                _ = engine.wait_for_failure() => return,
                 () = replicator.wait_for_quorum(engine.get_log().get_tip()) => {}
             }
         }
+        self.confirm_own_epoch(engine.get_log().get_incarnation());
     }
 
     /// A single node has no replicator, and so pays nothing for one.

@@ -63,9 +63,11 @@ impl Replica {
     /// The staged checkpoint, `log/install`, the manifest and the identity. In a first copy, they replace no file.
     pub const INSTALLATION_INODE_COUNT: u64 = 4;
 
-    /// Includes the files that only wait to be recycled.
+    /// Includes the history, and the files that only wait to be recycled.
     pub fn measure_available_bytes(&self) -> Result<u64> {
-        let recyclable_bytes = self.get_log().map_or(0, |(directory, _)| directory.get_recyclable_bytes());
+        let recyclable_bytes = self
+            .get_log()
+            .map_or(0, |(directory, _)| directory.get_recyclable_bytes() + directory.get_history_bytes());
         Ok(self.measure_free_bytes(&self.files.log_directory)? + recyclable_bytes)
     }
 
@@ -73,9 +75,12 @@ impl Replica {
     pub(super) fn report_space(&self, reserve: MirrorReserve, known_digest: u64) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
+        // Batches and a snapshot may take as much again before the next report.
+        directory.limit_history(2 * reserve.length)?;
         // A file that waits to be recycled frees no inode. Above this count, the leader refuses nothing for inodes.
         if self.count_available_inodes(&self.files.log_directory)? < 2 * RESERVED_INODE_COUNT {
             directory.delete_recyclable_files()?;
+            directory.delete_history()?;
         }
         let index_directory = &self.files.index_directory;
         let lengths = directory.get_manifest().segments.clone();
@@ -174,7 +179,10 @@ impl Replica {
             log.clean_up()?;
             log.get_directory().delete_unused_files()?;
         }
-        Ok(())
+        match self.get_log() {
+            Some((directory, _)) => Ok(directory.delete_history().map(drop)?),
+            None => self.staging.delete_files(|_, name| xalog_log::is_history_file_name(name)),
+        }
     }
 
     /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,

@@ -9,6 +9,8 @@ use crate::protocol::Request;
 impl Replica {
     /// Only the first call has an effect. The standby adds its own reserve to `environment`. Blocks.
     pub fn start_standby(&self, environment: &Environment, options: EngineOptions) {
+        let retention = *self.files.history_retention.get_or_init(|| options.history_retention);
+        self.get_log().inspect(|(directory, _)| directory.set_history_retention(retention));
         self.standby.get_or_init(|| Standby::start(environment.clone(), &self.files.data_directory, options));
         self.report_installation();
     }

@@ -3,6 +3,7 @@
 mod accepted_loss;
 mod backup;
 mod branches;
+mod changes;
 mod completions;
 mod daemon;
 mod decisions;
@@ -36,6 +37,7 @@ pub enum Command {
     Increment(rows::IncrementArguments),
     Delete(rows::DeleteArguments),
     Scan(rows::ScanArguments),
+    Changes(changes::Arguments),
     Branches(branches::Arguments),
     Recover(recover::Arguments),
     Transaction(transaction::Arguments),
@@ -91,6 +93,7 @@ impl Command {
             Self::Increment(arguments) => block_on(rows::run_increment(arguments)),
             Self::Delete(arguments) => block_on(rows::run_delete(arguments)),
             Self::Scan(arguments) => block_on(rows::run_scan(arguments)),
+            Self::Changes(arguments) => block_on(changes::run(arguments)),
             Self::Recover(arguments) => block_on(recover::run(arguments)),
             Self::Transaction(arguments) => block_on(transaction::run(arguments)),
             Self::Commit(arguments) => block_on(decisions::run_commit(arguments)),

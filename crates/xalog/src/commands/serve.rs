@@ -78,6 +78,12 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_ORDERED_ID_RETENTION", value_name = "DURATION", value_parser = parse_timeout)]
     #[arg(default_value = humantime::format_duration(EngineOptions::default().ordered_id_retention).to_string())]
     ordered_id_retention: Duration,
+    /// Keep cleaned log segments for this long, so that a consumer of the change feed can fall behind
+    #[arg(long, env = "XALOG_HISTORY_RETENTION", value_name = "DURATION", default_value = "24h", value_parser = parse_duration)]
+    history_retention: Duration,
+    /// Most disk space for those segments; they are deleted earlier as the volume fills
+    #[arg(long, env = "XALOG_HISTORY_SIZE", value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
+    history_size: u64,
     /// Threads that run requests [default: one for each core, at most 8]
     #[arg(long, env = "XALOG_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
@@ -147,6 +153,10 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         #[cfg(feature = "harness")]
         index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
+        history_retention: xalog_log::HistoryRetention {
+            max_age: arguments.history_retention,
+            max_bytes: arguments.history_size,
+        },
         ordered_id_retention: arguments.ordered_id_retention,
         ..EngineOptions::default()
     };

@@ -183,10 +183,15 @@ impl Export {
             }
             tokio::time::sleep(CREATION_RETRY_INTERVAL).await;
         };
-        for (store_id, snapshot_id) in self.clients.keys().zip(snapshot_ids) {
+        for (store_id, (snapshot_id, position)) in self.clients.keys().zip(snapshot_ids) {
             let ranges = [(progress.prefix.clone(), compute_prefix_end(&progress.prefix))].into();
-            let store =
-                StoreProgress { snapshot_id, totals: Totals::default(), ranges, has_undecided_write: false };
+            let store = StoreProgress {
+                snapshot_id,
+                position,
+                totals: Totals::default(),
+                ranges,
+                has_undecided_write: false,
+            };
             progress.stores.insert(store_id.clone(), store);
         }
         Ok(())
@@ -302,5 +307,8 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
             "warning: {path:?} lacks the writes of a branch in doubt, whose commit may be acknowledged already"
         );
     }
-    print_summary("exported", resumed, progress.sum_totals(), start_time, transfer.json)
+    let positions = Vec::from_iter(
+        progress.stores.iter().map(|(store_id, store)| (hex::encode(store_id), &*store.position)),
+    );
+    print_summary("exported", resumed, progress.sum_totals(), &positions, start_time, transfer.json)
 }

@@ -445,5 +445,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let resumed = to_totals(progress.get_position());
     let mut import = Import { arguments: &arguments, clients, progress, progress_file };
     import.import_rows().await?;
-    print_summary("imported", resumed, to_totals(import.progress.get_position()), start_time, transfer.json)
+    print_summary(
+        "imported",
+        resumed,
+        to_totals(import.progress.get_position()),
+        &[],
+        start_time,
+        transfer.json,
+    )
 }

@@ -166,21 +166,33 @@ struct Totals {
 }
 
 /// The rates count only the work of this run.
-fn print_summary(verb: &str, resumed: Totals, totals: Totals, start_time: Instant, json: bool) -> Result<()> {
+/// `positions` has an export's position in the change feed of each store ID.
+fn print_summary(
+    verb: &str,
+    resumed: Totals,
+    totals: Totals,
+    positions: &[(String, &str)],
+    start_time: Instant,
+    json: bool,
+) -> Result<()> {
     let seconds = start_time.elapsed().as_secs_f64();
     let rows_per_second = ((totals.row_count - resumed.row_count) as f64 / seconds) as u64;
     let bytes_per_second = ((totals.byte_count - resumed.byte_count) as f64 / seconds) as u64;
     Ok(print_line(if json {
-        json!({
-            "row_count": totals.row_count,
-            "byte_count": totals.byte_count,
-            "resumed_row_count": resumed.row_count,
-            "seconds": seconds,
-            "rows_per_second": rows_per_second,
-            "bytes_per_second": bytes_per_second,
-        })
-        .to_string()
+        let mut summary = json!({
+                    "row_count": totals.row_count,
+                    "byte_count": totals.byte_count,
+                    "resumed_row_count": resumed.row_count,
+                    "seconds": seconds,
+                    "rows_per_second": rows_per_second,
+                    "bytes_per_second": bytes_per_second,
+        });
+        positions.iter().for_each(|(store_id, position)| summary["positions"][store_id] = json!(position));
+        summary.to_string()
     } else {
+        for (store_id, position) in positions {
+            eprintln!("note: the later commits of store {store_id} follow position {position}");
+        }
         let (size, rate) = (ByteSize(totals.byte_count), ByteSize(bytes_per_second));
         format!(
             "{verb} {} rows ({size}) in {seconds:.1} s: {rows_per_second} rows/s, {rate}/s",

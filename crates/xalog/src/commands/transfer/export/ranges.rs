@@ -23,6 +23,8 @@ const MAX_SPLIT_KEY_LENGTH: usize = 256;
 #[derive(Serialize, Deserialize)]
 pub struct StoreProgress {
     pub snapshot_id: u64,
+    /// For `xalog changes --from`.
+    pub position: String,
     /// What is in the file. Later bytes are cut off on resumption.
     pub totals: Totals,
     /// The ranges that remain, as start key and end key. An empty end key means no upper bound.

@@ -1,0 +1,139 @@
+//! The change feed of one store. It has connections of its own, so a slow consumer delays no request.
+
+use std::{collections::BTreeMap, vec};
+
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Status, Streaming};
+use xalog_proto::{
+    CommittedBranch, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_client::ChangeFeedClient,
+};
+
+use crate::{
+    ClientError, ClientOptions,
+    admin::create_store_call,
+    error::{decode_refusal, describe_status},
+    split_endpoint,
+};
+
+/// Yields a store's commits in order, each once, and resumes on another member after a failure.
+pub struct ChangeFeed {
+    options: ClientOptions,
+    addresses: Vec<String>,
+    address_index: usize,
+    /// Its position follows `commits`.
+    request: SubscribeRequest,
+    responses: Option<Streaming<SubscribeResponse>>,
+    commits: vec::IntoIter<CommittedBranch>,
+    /// Precedes `commits`, unless that is empty.
+    consumed_position: String,
+}
+
+impl ChangeFeed {
+    /// Starts after `position`, or else at the present, with the changes to the keys under `key_prefix`. An `endpoint`
+    /// with one address reads from that member, even if it is a follower or a learner.
+    pub async fn subscribe(
+        endpoint: &str,
+        options: ClientOptions,
+        position: Option<&str>,
+        key_prefix: impl Into<Vec<u8>>,
+    ) -> Result<Self, ClientError> {
+        if position == Some("") {
+            return Err(ClientError::InvalidArgument("position is empty".into()));
+        }
+        let addresses = Vec::from_iter(split_endpoint(endpoint).map(String::from));
+        crate::members::MemberSet::new(endpoint, options.clone())?;
+        let position = position.unwrap_or_default().into();
+        let request =
+            SubscribeRequest { position, key_prefix: key_prefix.into(), prefers_leader: addresses.len() > 1 };
+        let (responses, commits, consumed_position) = Default::default();
+        let mut feed =
+            Self { options, addresses, address_index: 0, request, responses, commits, consumed_position };
+        feed.receive_response().await.map(|()| feed)
+    }
+
+    /// A feed from this position has exactly the commits that this one has not returned yet.
+    pub fn get_position(&self) -> &str {
+        if self.commits.len() == 0 { &self.request.position } else { &self.consumed_position }
+    }
+
+    /// Waits for the next commit. Cancelling it loses none, and it may be called again after an error.
+    ///
+    /// Fails with `HISTORY_EXPIRED` or `HISTORY_DIVERGED` if the store cannot continue from [`Self::get_position`], or
+    /// with a retryable error if no member has served the feed for the options' `request_timeout`.
+    pub async fn read_commit(&mut self) -> Result<CommittedBranch, ClientError> {
+        loop {
+            if let Some(commit) = self.commits.next() {
+                self.consumed_position.clone_from(&commit.position);
+                return Ok(commit);
+            }
+            self.receive_response().await?;
+        }
+    }
+
+    /// Like [`Self::read_commit`], for all commits that arrive together. Returns none after about half a second without
+    /// any, and the position may have advanced even then.
+    pub async fn read_commits(&mut self) -> Result<Vec<CommittedBranch>, ClientError> {
+        if self.commits.len() == 0 {
+            self.receive_response().await?;
+        }
+        Ok(std::mem::take(&mut self.commits).collect())
+    }
+
+    async fn receive_response(&mut self) -> Result<(), ClientError> {
+        let (mut failure_time, mut refusals) = (None, BTreeMap::new());
+        loop {
+            let address = self.addresses[self.address_index % self.addresses.len()].clone();
+            let status = match timeout(self.options.request_timeout, self.read_from_member(&address)).await {
+                Ok(Ok(SubscribeResponse { commits, position, member_addresses })) => {
+                    self.commits = commits.into_iter();
+                    self.consumed_position = std::mem::replace(&mut self.request.position, position);
+                    if self.request.prefers_leader
+                        && let Some(index) = member_addresses.iter().position(|member| *member == address)
+                    {
+                        (self.addresses, self.address_index) = (member_addresses, index);
+                    }
+                    return Ok(());
+                }
+                Ok(Err(status)) => status,
+                Err(_) => {
+                    Status::deadline_exceeded("the change feed has sent nothing within request_timeout")
+                }
+            };
+            (self.responses, self.address_index) = (None, self.address_index + 1);
+            let error = decode_refusal(&status).unwrap_or_else(|| ClientError::NotSent {
+                endpoint: address.as_str().into(),
+                reason: describe_status(&status).into(),
+            });
+            match error.get_code() {
+                // Another member may have the records.
+                Some(ErrorCode::HistoryExpired | ErrorCode::DataCorrupted | ErrorCode::StaleStore) => {
+                    refusals.insert(address, error.clone());
+                }
+                _ if !error.is_retryable() => return Err(error),
+                _ => {}
+            }
+            if refusals.len() == self.addresses.len()
+                || failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout
+            {
+                return Err(refusals.into_values().next().unwrap_or(error));
+            }
+            // Also after a follower's `NOT_LEADER`, because the leader may be unreachable.
+            sleep(self.options.max_reconnect_backoff / self.addresses.len() as u32).await;
+        }
+    }
+
+    async fn read_from_member(&mut self, address: &str) -> Result<SubscribeResponse, Status> {
+        let responses = match &mut self.responses {
+            Some(responses) => responses,
+            responses => {
+                let transport = self.options.build_transport(address);
+                let channel =
+                    transport.map_err(|error| Status::unavailable(error.to_string()))?.connect_lazy();
+                let call = create_store_call(self.request.clone(), self.options.expected_store_id.as_deref());
+                let mut stub = ChangeFeedClient::new(channel).max_decoding_message_size(usize::MAX);
+                responses.insert(stub.subscribe(call).await?.into_inner())
+            }
+        };
+        responses.message().await?.ok_or_else(|| Status::unavailable("the node has ended the change feed"))
+    }
+}

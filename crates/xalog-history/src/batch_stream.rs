@@ -1,0 +1,146 @@
+//! Follows one member's confirmed batches from a position.
+//!
+//! It reads the files only when its consumer asks, and holds no lock, pin or file in between. So the writer does nothing
+//! for it, and a consumer that stops costs nothing but its own memory.
+
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
+
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryError, HistoryPosition};
+use xalog_platform::Environment;
+use xalog_proto::{Request, Response};
+
+use crate::{HistorySource, StreamError};
+
+/// A page ends with the batch that reaches this many bytes of the log.
+const PAGE_LOG_BYTES: usize = 2 << 20;
+/// Between the pages of a stream that has caught up, so that its cost does not grow with the number of batches.
+const PAGE_INTERVAL: Duration = Duration::from_millis(1);
+/// An idle stream yields an empty page this often.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub trait BatchDecoder: Send + 'static {
+    type Output: Default + Send;
+
+    /// Adds the records of `batch` after `sequence` to `output`, and breaks with the last of them if that is full. An
+    /// error leaves `output` unchanged. May block.
+    fn decode_batch(
+        &mut self,
+        log: &ConfirmedLog,
+        batch: &Batch<'_>,
+        sequence: u64,
+        output: &mut Self::Output,
+    ) -> Result<ControlFlow<u64>, HistoryError>;
+}
+
+pub struct Page<T> {
+    pub output: T,
+    /// Of the page's last record.
+    pub position: HistoryPosition,
+    /// The member knows of no later confirmed record.
+    pub has_caught_up: bool,
+}
+
+pub struct BatchStream<D> {
+    environment: Environment,
+    source: Arc<dyn HistorySource>,
+    cursor: HistoryCursor,
+    decoder: D,
+    has_caught_up: bool,
+    /// The first page of a stream without a position is empty, so that it tells the consumer its start.
+    skips_read: bool,
+    /// Has ended the last page.
+    error: Option<HistoryError>,
+}
+
+/// Returns the last durable record if `source` leads. Fails if its store is stale, or it has been deposed.
+async fn confirm_leadership(source: &dyn HistorySource) -> Result<Option<u64>, StreamError> {
+    let Some(engine) = source.get_leading_engine() else { return Ok(None) };
+    match engine.handle_durably(Request::GetStoreInfo(Default::default()), &Arc::default()).await {
+        Ok(Response::Error(error)) => Err(StreamError::Refused(error.into())),
+        Ok(_) => Ok(Some(engine.get_durable_sequence())),
+        Err(_) => Err(StreamError::NoLeader),
+    }
+}
+
+impl<D: BatchDecoder> BatchStream<D> {
+    /// Starts after `position`, or else after the last record that the member knows to be confirmed.
+    pub async fn open(
+        environment: Environment,
+        source: Arc<dyn HistorySource>,
+        position: Option<HistoryPosition>,
+        decoder: D,
+    ) -> Result<Self, StreamError> {
+        let (leader_sequence, shared_source) = (confirm_leadership(&*source).await?, source.clone());
+        let log = environment.run_blocking(move || shared_source.get_confirmed_log()).await;
+        let log = log.flatten().ok_or(StreamError::NoLeader)?;
+        if let Some(requested) = position {
+            // Only a leader can tell that no member has the record.
+            if requested.sequence > log.sequence
+                && leader_sequence.is_none_or(|last| requested.sequence <= last)
+            {
+                return Err(StreamError::NotReached(requested));
+            }
+            let own = log.directory.get_manifest().get_history_position(requested.sequence.min(log.sequence));
+            if own != requested {
+                return Err(StreamError::Diverged { requested, own });
+            }
+        }
+        let cursor = HistoryCursor::after_record(position.map_or(log.sequence, |position| position.sequence));
+        Ok(Self {
+            environment,
+            source,
+            cursor,
+            decoder,
+            skips_read: position.is_none(),
+            has_caught_up: false,
+            error: None,
+        })
+    }
+
+    /// Waits for the next page, and reads it with one of `read_permits`.
+    pub async fn read_page(
+        mut self,
+        read_permits: &Semaphore,
+    ) -> Result<(Page<D::Output>, Self), StreamError> {
+        if self.has_caught_up {
+            sleep(PAGE_INTERVAL).await;
+            let _ = timeout(IDLE_INTERVAL, self.source.wait_for_confirmation(self.cursor.get_sequence() + 1))
+                .await;
+        }
+        let (_permit, environment) = (read_permits.acquire().await, self.environment.clone());
+        let job = move || Ok((self.read_batches()?, self));
+        environment.run_blocking(job).await.ok_or(StreamError::NoLeader)?
+    }
+
+    fn read_batches(&mut self) -> Result<Page<D::Output>, StreamError> {
+        self.error.take().map_or(Ok(()), Err)?;
+        let mut log = self.source.get_confirmed_log().ok_or(StreamError::NoLeader)?;
+        if std::mem::take(&mut self.skips_read) {
+            log.sequence = self.cursor.get_sequence();
+        }
+        let (start_sequence, mut output, mut byte_count) =
+            (self.cursor.get_sequence(), D::Output::default(), 0);
+        let result = self.cursor.read_batches(&log, |batch| {
+            byte_count += batch.bytes.len();
+            let flow = self.decoder.decode_batch(&log, batch, start_sequence, &mut output)?;
+            Ok(if byte_count < PAGE_LOG_BYTES || flow.is_break() {
+                flow
+            } else {
+                ControlFlow::Break(batch.compute_tip().sequence)
+            })
+        });
+        let sequence = self.cursor.get_sequence();
+        match result {
+            // Another member may have what follows, and lack what this page has.
+            Err(error) if sequence > start_sequence => self.error = Some(error),
+            result => result?,
+        }
+        self.has_caught_up = sequence >= log.sequence;
+        let position = log.directory.get_manifest().get_history_position(sequence);
+        Ok(Page { output, position, has_caught_up: self.has_caught_up })
+    }
+}

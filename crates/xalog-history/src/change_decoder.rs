@@ -1,0 +1,160 @@
+//! Turns records into committed branches. A commit record has only its counters, and names the prepare record with its
+//! other writes.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use xalog_engine::records::{
+    Access, LockedKey, LogRecord, ROW_SPACE, decode_record, get_payload_location, get_stored_value,
+    list_writes, split_stored_value,
+};
+use xalog_index::Value;
+use xalog_log::{Batch, ConfirmedLog, HistoryError, LogError, Record, RecordFinder};
+use xalog_proto::{CommittedBranch, RowChange};
+
+use crate::BatchDecoder;
+
+/// Beyond this, the oldest prepared writes are dropped, and read again at their commit.
+const MAX_CACHED_BYTES: usize = 4 << 20;
+const PAGE_BYTES: usize = 1 << 20;
+
+fn measure_changes(changes: &[RowChange]) -> usize {
+    let measure = |change: &RowChange| size_of::<RowChange>() + change.key.len() + change.value().len();
+    size_of::<CommittedBranch>() + changes.iter().map(measure).sum::<usize>()
+}
+
+/// The writes of `record` to rows under `key_prefix`. `keys` are those of its metadata.
+fn list_changes(
+    record: &Record<'_>,
+    keys: &[LockedKey],
+    key_prefix: &[u8],
+) -> Result<Vec<RowChange>, LogError> {
+    let written_keys = keys.iter().filter(|locked| locked.access.get_stored_row().is_some());
+    let mut changes = Vec::new();
+    for (write, locked) in list_writes(keys, get_payload_location(record)).zip(written_keys) {
+        let Some(key) = write.key.strip_prefix(&[ROW_SPACE]).filter(|key| key.starts_with(key_prefix)) else {
+            continue;
+        };
+        let is_value_damaged = matches!(locked.access, Access::DamagedCounter { .. });
+        let value = match write.value {
+            _ if is_value_damaged => Some(Vec::new()),
+            Value::Location { offset, length, .. } => {
+                let (value, mask) = split_stored_value(write.key, get_stored_value(record, offset, length));
+                if mask != record.seed.compute_mask(offset) {
+                    return Err(record.to_error("a value of the record is damaged"));
+                }
+                Some(value.to_vec())
+            }
+            _ => None,
+        };
+        changes.push(RowChange { key: key.to_vec(), value, is_value_damaged });
+    }
+    Ok(changes)
+}
+
+#[derive(Default)]
+pub struct Commits {
+    pub commits: Vec<CommittedBranch>,
+    /// Their memory.
+    pub byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct ChangeDecoder {
+    key_prefix: Vec<u8>,
+    /// By the sequence number of the prepare record.
+    prepared_changes: BTreeMap<u64, Vec<RowChange>>,
+    cached_bytes: usize,
+    finder: RecordFinder,
+}
+
+impl ChangeDecoder {
+    pub fn new(key_prefix: Vec<u8>) -> Self {
+        Self { key_prefix, ..Self::default() }
+    }
+
+    fn cache_changes(&mut self, sequence: u64, changes: Vec<RowChange>) {
+        self.cached_bytes += measure_changes(&changes);
+        self.prepared_changes.insert(sequence, changes);
+        while self.cached_bytes > MAX_CACHED_BYTES
+            && let Some((_, changes)) = self.prepared_changes.pop_first()
+        {
+            self.cached_bytes -= measure_changes(&changes);
+        }
+    }
+
+    /// Returns the commit in `record`, without its position, if that has any change.
+    fn decode_commit(
+        &mut self,
+        log: &ConfirmedLog,
+        record: &Record<'_>,
+    ) -> Result<Option<CommittedBranch>, HistoryError> {
+        let (decision, writes) = match decode_record(record)? {
+            LogRecord::Update { decision: Some(decision), writes } => (decision, writes),
+            // A larger one would evict all others.
+            LogRecord::Prepare(vote) if record.payload.len() < MAX_CACHED_BYTES / 2 => {
+                self.cache_changes(record.sequence, list_changes(record, &vote.keys, &self.key_prefix)?);
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        };
+        let cached_changes =
+            decision.prepare_sequence.and_then(|sequence| self.prepared_changes.remove(&sequence));
+        self.cached_bytes -= cached_changes.as_deref().map_or(0, measure_changes);
+        if !decision.outcome.is_committed() {
+            return Ok(None);
+        }
+        let mut changes = match (cached_changes, decision.prepare_sequence) {
+            (None, Some(sequence)) => {
+                self.finder.visit_record(log, sequence, |prepare| match decode_record(prepare)? {
+                    LogRecord::Prepare(vote) if vote.id == decision.id => {
+                        list_changes(prepare, &vote.keys, &self.key_prefix)
+                    }
+                    _ => Err(prepare
+                        .to_error(format!("record {sequence} is not the vote of branch {}", decision.id))),
+                })?
+            }
+            (changes, _) => changes.unwrap_or_default(),
+        };
+        changes.extend(list_changes(record, &writes, &self.key_prefix)?);
+        Ok((!changes.is_empty()).then(|| CommittedBranch {
+            position: String::new(),
+            xid: Some(decision.id.to_xid()),
+            commit_time_unix_ms: i64::from(decision.time_unix_s) * 1000,
+            changes,
+        }))
+    }
+}
+
+impl BatchDecoder for ChangeDecoder {
+    type Output = Commits;
+
+    fn decode_batch(
+        &mut self,
+        log: &ConfirmedLog,
+        batch: &Batch<'_>,
+        sequence: u64,
+        output: &mut Commits,
+    ) -> Result<ControlFlow<u64>, HistoryError> {
+        let (manifest, mut commits, mut byte_count) =
+            (log.directory.get_manifest(), Vec::new(), output.byte_count);
+        let mut flow = ControlFlow::Continue(());
+        for record in batch.parse_records() {
+            let record = record?;
+            if record.sequence > sequence
+                && let Some(commit) = self.decode_commit(log, &record)?
+            {
+                byte_count += measure_changes(&commit.changes);
+                let position = manifest.get_history_position(record.sequence).to_string();
+                commits.push(CommittedBranch { position, ..commit });
+                // The commits of one small batch may have gigabytes of prepared writes.
+                if byte_count >= PAGE_BYTES {
+                    flow = ControlFlow::Break(record.sequence);
+                    break;
+                }
+            }
+        }
+        output.commits.append(&mut commits);
+        output.byte_count = byte_count;
+        Ok(flow)
+    }
+}

@@ -1,0 +1,14 @@
+//! Reads a store's log as its history. `docs/change-feed.md` describes what consumers see.
+//!
+//! `xalog-log` retains and verifies the batches. A [`BatchStream`] follows them on any member, through its changes of
+//! role, and passes them to a [`BatchDecoder`]. That of the change feed is [`ChangeDecoder`].
+
+mod batch_stream;
+mod change_decoder;
+mod error;
+mod source;
+
+pub use batch_stream::{BatchDecoder, BatchStream, Page};
+pub use change_decoder::{ChangeDecoder, Commits};
+pub use error::StreamError;
+pub use source::HistorySource;

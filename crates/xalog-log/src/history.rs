@@ -1,0 +1,327 @@
+//! The lowest holder of [`crate::pin`]: removed segments that a change feed or an archive may still read.
+//!
+//! It takes over each head segment that no pin keeps any more, and each sealed one with relocated records. The file
+//! gets a name with the time of that, so it survives a restart, and a failover may list the segment again.
+//!
+//! Files expire in the order of their removal. The last copy of a prepare record is removed after its commit, so it
+//! stays for as long as that commit is within the retention, however long the branch was in doubt.
+
+mod position;
+mod reader;
+mod record_finder;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    ops::RangeInclusive,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+pub use position::{HistoryPosition, ParsePositionError};
+pub use reader::{ConfirmedLog, HistoryCursor, HistoryError};
+pub use record_finder::RecordFinder;
+use xalog_platform::file_system::File;
+
+use crate::{
+    directory::LogDirectory,
+    error::{IoAction, IoContext, LogError, retry_failed_read},
+    manifest::Manifest,
+    segment::SegmentId,
+};
+
+const FILE_EXTENSION: &str = ".history";
+/// With a sealed segment's file name, the manifest property that bounds the sequence numbers of its relocated records.
+pub(crate) const RELOCATED_PROPERTY_PREFIX: &str = "records-in-";
+/// An expired file waits to be recycled under this head number plus its removal time, which no log reaches.
+const RECYCLED_HEAD_NUMBER: u64 = 900_000_000_000;
+
+/// The default keeps nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryRetention {
+    /// Counted from the removal of a segment, on the wall clock.
+    pub max_age: Duration,
+    pub max_bytes: u64,
+}
+
+impl HistoryRetention {
+    pub fn is_enabled(&self) -> bool {
+        !self.max_age.is_zero() && self.max_bytes > 0
+    }
+}
+
+#[derive(Clone, Copy)]
+struct HistoryFile {
+    removal_time_ms: u64,
+    segment: SegmentId,
+    length: u32,
+    is_recyclable: bool,
+}
+
+/// Returns the removal time and the segment.
+fn parse_file_name(name: &str) -> Option<(u64, SegmentId)> {
+    let (segment_name, time_ms) = name.strip_suffix(FILE_EXTENSION)?.rsplit_once('.')?;
+    Some((time_ms.parse().ok()?, SegmentId::from_file_name(segment_name)?))
+}
+
+pub fn is_history_file_name(name: &str) -> bool {
+    parse_file_name(name).is_some()
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct History {
+    retention: HistoryRetention,
+    /// See [`LogDirectory::limit_history`].
+    min_free_bytes: u64,
+    /// Unlisted segments that still have their own names.
+    pending_segments: BTreeSet<SegmentId>,
+    /// In the order of their removal.
+    files: VecDeque<HistoryFile>,
+    /// The first files were found at startup, which does not wait for their lengths.
+    unmeasured_count: usize,
+    byte_count: u64,
+}
+
+impl History {
+    pub fn from_file_names(names: &[String], manifest: &Manifest) -> Self {
+        let is_pending = |segment: &SegmentId| {
+            !manifest.segments.contains_key(segment) && manifest.is_history_segment(*segment)
+        };
+        let pending_segments =
+            names.iter().filter_map(|name| SegmentId::from_file_name(name)).filter(is_pending).collect();
+        let mut entries = Vec::from_iter(names.iter().filter_map(|name| parse_file_name(name)));
+        entries.sort_unstable();
+        let to_file = |(removal_time_ms, segment)| HistoryFile {
+            removal_time_ms,
+            segment,
+            length: 0,
+            is_recyclable: false,
+        };
+        Self {
+            pending_segments,
+            unmeasured_count: entries.len(),
+            files: entries.into_iter().map(to_file).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Those of a pending segment stay, so that a start after a crash knows that the history needs it.
+    pub fn remove_unused_properties(&self, manifest: &mut Manifest) {
+        manifest.properties.retain(|name, _| {
+            let segment = name.strip_prefix(RELOCATED_PROPERTY_PREFIX).and_then(SegmentId::from_file_name);
+            segment.is_none_or(|segment| {
+                manifest.segments.contains_key(&segment) || self.pending_segments.contains(&segment)
+            })
+        });
+    }
+
+    fn pop_oldest_file(&mut self) -> Option<HistoryFile> {
+        let file = self.files.pop_front()?;
+        self.byte_count -= u64::from(file.length);
+        self.unmeasured_count = self.unmeasured_count.saturating_sub(1);
+        Some(file)
+    }
+}
+
+impl Manifest {
+    /// Bounds for the sequence numbers of the records that the cleaner has copied whole into `segment`.
+    pub(crate) fn get_relocated_sequences(&self, segment: SegmentId) -> Option<RangeInclusive<u64>> {
+        let (first, last) =
+            self.properties.get(&format!("{RELOCATED_PROPERTY_PREFIX}{segment}"))?.split_once('-')?;
+        Some(first.parse().ok()?..=last.parse().ok()?)
+    }
+
+    pub(crate) fn set_relocated_sequences(&mut self, segment: SegmentId, (first, last): (u64, u64)) {
+        self.properties.insert(format!("{RELOCATED_PROPERTY_PREFIX}{segment}"), format!("{first}-{last}"));
+    }
+
+    /// For a manifest that replaces `previous`, whose segments are then unlisted.
+    pub fn inherit_history_segments(&mut self, previous: &Self) {
+        for (name, value) in
+            previous.properties.iter().filter(|(name, _)| name.starts_with(RELOCATED_PROPERTY_PREFIX))
+        {
+            self.properties.entry(name.clone()).or_insert_with(|| value.clone());
+        }
+    }
+
+    /// Whether the history needs the file of `segment` after its removal from this manifest, or from an earlier one.
+    pub fn is_history_segment(&self, segment: SegmentId) -> bool {
+        match segment.is_head() {
+            true => segment.get_number() < self.next_head_number,
+            false => self.get_relocated_sequences(segment).is_some(),
+        }
+    }
+}
+
+impl LogDirectory {
+    /// Must precede the first change to the directory.
+    pub fn set_history_retention(&self, retention: HistoryRetention) {
+        self.history.lock().retention = retention;
+    }
+
+    pub fn get_history_bytes(&self) -> u64 {
+        self.history.lock().byte_count
+    }
+
+    /// Applies the retention. From now on the history also takes at most half of the space that would be free without
+    /// it beyond `min_free_bytes`, so it shrinks to nothing as the volume fills. Blocks.
+    pub fn limit_history(&self, min_free_bytes: u64) -> Result<(), LogError> {
+        self.history.lock().min_free_bytes = min_free_bytes;
+        self.trim_history()
+    }
+
+    /// Returns whether there was a file to delete.
+    pub fn delete_history(&self) -> Result<bool, LogError> {
+        let _guard = self.history_files_lock.lock();
+        let files = Vec::from_iter(std::iter::from_fn(|| self.history.lock().pop_oldest_file()));
+        files.iter().try_for_each(|file| self.delete_history_file(file)).map(|()| !files.is_empty())
+    }
+
+    fn get_history_path(&self, file: &HistoryFile) -> PathBuf {
+        self.get_path().join(format!("{}.{}{FILE_EXTENSION}", file.segment, file.removal_time_ms))
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.environment.scheduler.get_unix_time_ms().max(0) as u64
+    }
+
+    fn measure_history_file(&self, file: &HistoryFile) -> io::Result<u32> {
+        let file = self.environment.file_system.open_for_reading(&self.get_history_path(file))?;
+        Ok(file.get_length()? as u32)
+    }
+
+    /// Precedes the write of `manifest`, so that a reader finds each of `removed_files` at every moment.
+    pub(crate) fn add_pending_segments(&self, manifest: &Manifest, removed_files: &[(SegmentId, u32)]) {
+        let segments = removed_files.iter().map(|(segment, _)| *segment);
+        self.history
+            .lock()
+            .pending_segments
+            .extend(segments.filter(|segment| manifest.is_history_segment(*segment)));
+    }
+
+    /// Takes over the file of the unlisted `segment`, and returns whether it did. No error fails the log, because
+    /// a reader detects a missing file. Without `length`, it is measured.
+    pub(crate) fn add_to_history(
+        &self,
+        segment: SegmentId,
+        length: Option<u32>,
+        is_recyclable: bool,
+    ) -> bool {
+        let _guard = self.history_files_lock.lock();
+        let (is_needed, last_file) = {
+            let history = self.history.lock();
+            (
+                history.retention.is_enabled() && history.pending_segments.contains(&segment),
+                history.files.back().copied(),
+            )
+        };
+        // Unique and ascending, so that the names keep the order.
+        let removal_time_ms = self.get_time_ms().max(last_file.map_or(0, |file| file.removal_time_ms + 1));
+        // A sealed segment's number may be used again, and its old batches would then parse.
+        let is_recyclable = is_recyclable && segment.is_head();
+        let mut file = HistoryFile { removal_time_ms, segment, length: 0, is_recyclable };
+        let (source, destination) = (self.get_segment_path(segment), self.get_history_path(&file));
+        let rename_file =
+            |_ownership| self.environment.file_system.rename_file(&source, &destination).is_ok();
+        if !is_needed || !self.hold_ownership().is_ok_and(rename_file) {
+            self.history.lock().pending_segments.remove(&segment);
+            return false;
+        }
+        file.length = length.or_else(|| self.measure_history_file(&file).ok()).unwrap_or(0);
+        let mut history = self.history.lock();
+        history.byte_count += u64::from(file.length);
+        history.files.push_back(file);
+        history.pending_segments.remove(&segment);
+        true
+    }
+
+    pub(crate) fn trim_history(&self) -> Result<(), LogError> {
+        // Its holder may wait for the disk, and the next call makes up for this one.
+        let Some(_guard) = self.history_files_lock.try_lock() else { return Ok(()) };
+        let unmeasured_count = std::mem::take(&mut self.history.lock().unmeasured_count);
+        for index in 0..unmeasured_count {
+            let file = self.history.lock().files[index];
+            let length = self.measure_history_file(&file).unwrap_or(0);
+            let mut history = self.history.lock();
+            history.files[index].length = length;
+            history.byte_count += u64::from(length);
+        }
+        if self.history.lock().files.is_empty() {
+            return Ok(());
+        }
+        let free_bytes = self.environment.file_system.get_available_bytes(self.get_path());
+        let free_bytes = free_bytes.with_path(IoAction::Inspect, self.get_path())?;
+        let mut history = self.history.lock();
+        let space_limit =
+            free_bytes.saturating_add(history.byte_count).saturating_sub(history.min_free_bytes) / 2;
+        let HistoryRetention { max_age, max_bytes } = history.retention;
+        while let Some(file) = history.files.front().copied() {
+            let is_too_old =
+                Duration::from_millis(self.get_time_ms().saturating_sub(file.removal_time_ms)) > max_age;
+            let must_delete = is_too_old || history.byte_count > space_limit;
+            if !must_delete && history.byte_count <= max_bytes {
+                break;
+            }
+            history.pop_oldest_file();
+            drop(history);
+            if must_delete || !file.is_recyclable || !self.recycle_history_file(&file) {
+                self.delete_history_file(&file)?;
+            }
+            history = self.history.lock();
+        }
+        Ok(())
+    }
+
+    /// Returns whether it succeeded. A reader that has the file open detects the reuse by the batches' tags.
+    fn recycle_history_file(&self, file: &HistoryFile) -> bool {
+        let name = SegmentId::from_head_number(RECYCLED_HEAD_NUMBER + file.removal_time_ms);
+        let Ok(_ownership) = self.hold_ownership() else { return false };
+        let result = self
+            .environment
+            .file_system
+            .rename_file(&self.get_history_path(file), &self.get_segment_path(name));
+        result.map(|()| self.recyclable_files.lock().add_file((name, file.length))).is_ok()
+    }
+
+    fn delete_history_file(&self, file: &HistoryFile) -> Result<(), LogError> {
+        let (path, _ownership) = (self.get_history_path(file), self.hold_ownership()?);
+        match self.environment.file_system.remove_file(&path) {
+            // An operator may delete these files.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_path(IoAction::Delete, &path),
+        }
+    }
+
+    /// The segments that are listed, pinned or in the history, in ascending order.
+    fn list_readable_segments(&self, is_selected: impl Fn(&SegmentId) -> bool) -> Vec<SegmentId> {
+        let mut segments = Vec::from_iter(self.get_manifest().segments.keys().copied().filter(&is_selected));
+        let history = self.history.lock();
+        segments.extend(history.pending_segments.iter().copied().filter(&is_selected));
+        segments.extend(history.files.iter().map(|file| file.segment).filter(&is_selected));
+        drop(history);
+        segments.sort_unstable();
+        segments.dedup();
+        segments
+    }
+
+    /// Opens `segment` under either of its names. The file may be incomplete, of a discarded history, or recycled
+    /// during a read, so the caller verifies what it reads.
+    fn open_readable_segment(&self, segment: SegmentId) -> Result<Option<OpenSegment>, LogError> {
+        let open_file = |path: PathBuf| match retry_failed_read(|| {
+            self.environment.file_system.open_for_reading(&path)
+        }) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(Some((result.with_path(IoAction::Open, &path)?, path))),
+        };
+        if let Some(opened) = open_file(self.get_segment_path(segment))? {
+            return Ok(Some(opened));
+        }
+        // Waits for a rename that has not reached the table yet.
+        drop(self.history_files_lock.lock());
+        let file = self.history.lock().files.iter().rfind(|file| file.segment == segment).copied();
+        file.map_or(Ok(None), |file| open_file(self.get_history_path(&file)))
+    }
+}
+
+type OpenSegment = (Arc<dyn File>, PathBuf);

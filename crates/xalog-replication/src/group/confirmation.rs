@@ -1,0 +1,76 @@
+//! The part of this member's log that is durable on a write quorum, which no failover can take back.
+//!
+//! A leader knows it from its log. Every other member learns it from the leader's heartbeats, so appends carry nothing.
+
+use tokio::time::Instant;
+use xalog_engine::Engine;
+use xalog_log::ConfirmedLog;
+
+use super::{Directory, GroupMember};
+use crate::{
+    control::{Heartbeat, RecordId},
+    tuning::MEMBER_HEARTBEAT_TIMEOUT,
+};
+
+#[derive(Default)]
+pub(super) struct Confirmation {
+    /// The last epoch of this member of which a write quorum has a batch. Before that, its adopted log is not final.
+    own_epoch: u64,
+    /// The highest one in a leader's heartbeat, and the arrival of that leader's latest heartbeat.
+    leader_record: Option<(RecordId, Instant)>,
+}
+
+impl GroupMember {
+    pub(super) fn confirm_own_epoch(&self, epoch: u64) {
+        self.confirmation.modify(|confirmation| confirmation.own_epoch = epoch);
+    }
+
+    pub(super) fn record_confirmation(&self, heartbeat: &Heartbeat) {
+        if let Some(record) = heartbeat.confirmed_record
+            && record.epoch == self.get_report().promised_epoch
+        {
+            self.confirmation.modify(|Confirmation { leader_record, .. }| {
+                *leader_record =
+                    Some((leader_record.map_or(record, |(known, _)| known.max(record)), Instant::now()))
+            });
+        }
+    }
+
+    /// Takes no mutex of the log.
+    pub(super) fn get_confirmed_record(&self) -> Option<RecordId> {
+        let engine = self.get_leading_engine()?;
+        Some(RecordId { epoch: engine.get_log().get_incarnation(), sequence: engine.get_durable_sequence() })
+    }
+
+    /// The engine of a leader whose log is final. It may have been deposed since.
+    pub fn get_leading_engine(&self) -> Option<Engine> {
+        let Directory::Leading(store) = self.directory.lock().clone() else { return None };
+        (store.engine.get_log().get_incarnation() == self.confirmation.lock().own_epoch)
+            .then(|| store.engine.clone())
+    }
+
+    /// `None` unless this member leads, or has a part of the log of a leader that it hears. Blocks during an append.
+    pub fn get_confirmed_log(&self) -> Option<ConfirmedLog> {
+        let Directory::Following(follower) = self.directory.lock().clone() else {
+            return self.get_leading_engine()?.get_log().get_confirmed_log();
+        };
+        let (record, arrival_time) = self.confirmation.lock().leader_record?;
+        let (directory, Some(tip)) = follower.replica.get_log()? else { return None };
+        // A log that ends in another epoch may have a tail that the leader has discarded.
+        (tip.incarnation == record.epoch && arrival_time.elapsed() < MEMBER_HEARTBEAT_TIMEOUT)
+            .then(|| ConfirmedLog::new(directory, tip, record.sequence))
+    }
+
+    /// Returns once the record `sequence` is known to be confirmed, or this member's role may have changed.
+    pub async fn wait_for_confirmation(&self, sequence: u64) {
+        let own_epoch = self.confirmation.lock().own_epoch;
+        if let Some(engine) = self.get_leading_engine() {
+            return drop(engine.get_log().watch_durable_sequence(sequence).await);
+        }
+        let is_reached = move |confirmation: &Confirmation| {
+            confirmation.own_epoch != own_epoch
+                || confirmation.leader_record.is_some_and(|(record, _)| record.sequence >= sequence)
+        };
+        self.confirmation.wait_until(is_reached).await;
+    }
+}

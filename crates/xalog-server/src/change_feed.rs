@@ -1,0 +1,154 @@
+//! The `ChangeFeed` service. HTTP/2 flow control paces each stream, which reads a page only once the last has been sent.
+
+use std::sync::Arc;
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::Status;
+use xalog_engine::Environment;
+use xalog_history::{BatchStream, ChangeDecoder};
+use xalog_log::HistoryPosition;
+use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_server::ChangeFeed};
+
+use crate::{
+    group::create_not_leader_error,
+    metrics::{Metric, list_metrics},
+    node::ServerState,
+    status_code::{convert_to_status, create_error},
+};
+
+const MAX_SUBSCRIPTION_COUNT: usize = 64;
+/// The most threads, and the most large commits, that the reads of all subscriptions take together.
+const MAX_READ_COUNT: usize = 2;
+/// Each subscription may hold a page of this size. Larger ones share [`LARGE_PAGE_BUDGET_BYTES`].
+const MAX_SMALL_PAGE_BYTES: usize = 2 << 20;
+const LARGE_PAGE_BUDGET_BYTES: usize = 256 << 20;
+
+pub(crate) struct FeedLimits {
+    subscriptions: Arc<Semaphore>,
+    large_page_bytes: Arc<Semaphore>,
+    reads: Semaphore,
+}
+
+impl Default for FeedLimits {
+    fn default() -> Self {
+        Self {
+            subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
+            large_page_bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(),
+            reads: Semaphore::new(MAX_READ_COUNT),
+        }
+    }
+}
+
+pub(crate) async fn list_feed_metrics(node: &ServerState) -> Vec<Metric> {
+    let mut metrics = list_metrics! {
+        subscriptions = MAX_SUBSCRIPTION_COUNT - node.feed_limits.subscriptions.available_permits(), "Open streams of the change feed";
+    };
+    let log_directory = node.log_directory.clone();
+    // Not through the member, whose directory is locked during a stalled sync.
+    let measure_files = move || {
+        let entries = std::fs::read_dir(log_directory).ok()?.flatten();
+        let files =
+            entries.filter(|entry| entry.file_name().to_str().is_some_and(xalog_log::is_history_file_name));
+        Some(files.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum::<u64>())
+    };
+    if let Ok(Some(byte_count)) = tokio::task::spawn_blocking(measure_files).await {
+        metrics.extend(list_metrics! { history_bytes = byte_count, "Cleaned segments that are kept for the change feed"; });
+    }
+    metrics
+}
+
+struct Subscription {
+    node: Arc<ServerState>,
+    prefers_leader: bool,
+    member_addresses: Vec<String>,
+    has_caught_up: bool,
+    /// For the last response, until the connection asks for the next.
+    large_page_permit: Option<OwnedSemaphorePermit>,
+    _permit: OwnedSemaphorePermit,
+}
+
+type ChangeStream = BatchStream<ChangeDecoder>;
+
+impl Subscription {
+    async fn open(node: Arc<ServerState>, request: SubscribeRequest) -> Result<(Self, ChangeStream), Error> {
+        let SubscribeRequest { position, key_prefix, prefers_leader } = request;
+        let position = (!position.is_empty()).then(|| position.parse::<HistoryPosition>()).transpose();
+        let position =
+            position.map_err(|error| create_error(ErrorCode::InvalidArgument, error.to_string()))?;
+        let _permit = node.feed_limits.subscriptions.clone().try_acquire_owned().map_err(|_| {
+            create_error(
+                ErrorCode::Overloaded,
+                format!("this member has its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"),
+            )
+        })?;
+        let decoder = ChangeDecoder::new(key_prefix);
+        let stream =
+            BatchStream::open(Environment::from_os(), node.member.clone(), position, decoder).await?;
+        let member_addresses = node.member.list_voter_addresses();
+        Ok((
+            Self {
+                node,
+                prefers_leader,
+                member_addresses,
+                has_caught_up: false,
+                large_page_permit: None,
+                _permit,
+            },
+            stream,
+        ))
+    }
+
+    async fn read_response(
+        &mut self,
+        stream: ChangeStream,
+    ) -> Result<(SubscribeResponse, ChangeStream), Error> {
+        self.large_page_permit = None;
+        if self.prefers_leader
+            && self.has_caught_up
+            && let Some(report) = self.node.member.get_follower_report()
+        {
+            return Err(create_not_leader_error(report));
+        }
+        let limits = &self.node.feed_limits;
+        let (page, stream) = stream.read_page(&limits.reads).await?;
+        let byte_count = page.output.byte_count.min(LARGE_PAGE_BUDGET_BYTES);
+        if byte_count > MAX_SMALL_PAGE_BYTES {
+            let permit =
+                limits.large_page_bytes.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
+                    let message = format!(
+                        "other consumers' unread responses leave no memory for one of {byte_count} bytes"
+                    );
+                    create_error(ErrorCode::Overloaded, message)
+                })?;
+            self.large_page_permit = Some(permit);
+        }
+        self.has_caught_up = page.has_caught_up;
+        let (position, member_addresses) =
+            (page.position.to_string(), std::mem::take(&mut self.member_addresses));
+        Ok((SubscribeResponse { commits: page.output.commits, position, member_addresses }, stream))
+    }
+}
+
+pub(crate) struct ChangeFeedService(pub Arc<ServerState>);
+
+#[tonic::async_trait]
+impl ChangeFeed for ChangeFeedService {
+    type SubscribeStream = BoxStream<'static, Result<SubscribeResponse, Status>>;
+
+    async fn subscribe(
+        &self,
+        call: tonic::Request<SubscribeRequest>,
+    ) -> Result<tonic::Response<Self::SubscribeStream>, Status> {
+        self.0.wait_for_phase(call.metadata()).await?;
+        let state = Subscription::open(self.0.clone(), call.into_inner()).await.map_err(convert_to_status)?;
+        let responses = stream::try_unfold(state, |(mut subscription, stream)| async move {
+            let (response, stream) = subscription.read_response(stream).await?;
+            Ok(Some((response, (subscription, stream))))
+        });
+        Ok(tonic::Response::new(responses.map_err(convert_to_status).boxed()))
+    }
+}

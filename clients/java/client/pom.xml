@@ -73,6 +73,7 @@
           </sourceDirectories>
           <includes>
             <include>xalog/v1/xalog.proto</include>
+            <include>xalog/v1/feed.proto</include>
           </includes>
           <ignoreProjectDependencies>true</ignoreProjectDependencies>
           <binaryMavenPlugins>

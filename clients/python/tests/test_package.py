@@ -6,11 +6,12 @@ import pytest
 from conftest import REPOSITORY
 
 
-@pytest.mark.parametrize("name", ["xalog_pb2.py", "xalog_pb2.pyi"])
+@pytest.mark.parametrize("name", ["xalog_pb2.py", "xalog_pb2.pyi", "feed_pb2.py", "feed_pb2.pyi"])
 def test_generated_code_is_current(tmp_path, name):
     protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{REPOSITORY / 'proto'}"]
+    source = f"xalog/v1/{name.partition('_')[0]}.proto"
     subprocess.run(
-        [*protoc, f"--python_out={tmp_path}", f"--pyi_out={tmp_path}", "xalog/v1/xalog.proto"], check=True
+        [*protoc, f"--python_out={tmp_path}", f"--pyi_out={tmp_path}", source], check=True
     )
     committed = REPOSITORY / "clients/python/src/xalog/v1" / name
     assert committed.read_text() == (tmp_path / "xalog/v1" / name).read_text(), (

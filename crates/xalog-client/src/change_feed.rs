@@ -1,6 +1,6 @@
 //! The change feed of one store. It has connections of its own, so a slow consumer delays no request.
 
-use std::{collections::BTreeMap, vec};
+use std::{collections::BTreeMap, time::Duration, vec};
 
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Status, Streaming};
@@ -15,11 +15,17 @@ use crate::{
     split_endpoint,
 };
 
+/// A member responds twice a second. Each further attempt waits longer, because a large commit may take that long.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(30);
+
 /// Yields a store's commits in order, each once, and resumes on another member after a failure.
 pub struct ChangeFeed {
     options: ClientOptions,
-    addresses: Vec<String>,
-    address_index: usize,
+    /// Never dropped, because the addresses that members report may be unreachable from here.
+    configured_addresses: Vec<String>,
+    reported_addresses: Vec<String>,
+    address: String,
     /// Its position follows `commits`.
     request: SubscribeRequest,
     responses: Option<Streaming<SubscribeResponse>>,
@@ -45,9 +51,17 @@ impl ChangeFeed {
         let position = position.unwrap_or_default().into();
         let request =
             SubscribeRequest { position, key_prefix: key_prefix.into(), prefers_leader: addresses.len() > 1 };
-        let (responses, commits, consumed_position) = Default::default();
-        let mut feed =
-            Self { options, addresses, address_index: 0, request, responses, commits, consumed_position };
+        let (reported_addresses, responses, commits, consumed_position) = Default::default();
+        let mut feed = Self {
+            options,
+            address: addresses[0].clone(),
+            configured_addresses: addresses,
+            reported_addresses,
+            request,
+            responses,
+            commits,
+            consumed_position,
+        };
         feed.receive_response().await.map(|()| feed)
     }
 
@@ -80,26 +94,26 @@ impl ChangeFeed {
     }
 
     async fn receive_response(&mut self) -> Result<(), ClientError> {
-        let (mut failure_time, mut refusals) = (None, BTreeMap::new());
+        let (mut failure_time, mut refusals) = (None::<Instant>, BTreeMap::new());
         loop {
-            let address = self.addresses[self.address_index % self.addresses.len()].clone();
-            let status = match timeout(self.options.request_timeout, self.read_from_member(&address)).await {
+            let address = self.address.clone();
+            let response_timeout =
+                RESPONSE_TIMEOUT + failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+            let status = match timeout(response_timeout, self.read_from_member(&address)).await {
                 Ok(Ok(SubscribeResponse { commits, position, member_addresses })) => {
                     self.commits = commits.into_iter();
                     self.consumed_position = std::mem::replace(&mut self.request.position, position);
-                    if self.request.prefers_leader
-                        && let Some(index) = member_addresses.iter().position(|member| *member == address)
-                    {
-                        (self.addresses, self.address_index) = (member_addresses, index);
+                    if self.request.prefers_leader && !member_addresses.is_empty() {
+                        self.reported_addresses = member_addresses;
                     }
                     return Ok(());
                 }
                 Ok(Err(status)) => status,
                 Err(_) => {
-                    Status::deadline_exceeded("the change feed has sent nothing within request_timeout")
+                    Status::deadline_exceeded(format!("no response arrived within {response_timeout:.1?}"))
                 }
             };
-            (self.responses, self.address_index) = (None, self.address_index + 1);
+            (self.responses, self.address) = (None, self.find_next_address());
             let error = decode_refusal(&status).unwrap_or_else(|| ClientError::NotSent {
                 endpoint: address.as_str().into(),
                 reason: describe_status(&status).into(),
@@ -112,14 +126,23 @@ impl ChangeFeed {
                 _ if !error.is_retryable() => return Err(error),
                 _ => {}
             }
-            if refusals.len() == self.addresses.len()
+            let have_refused = |addresses: &[String]| {
+                !addresses.is_empty() && addresses.iter().all(|address| refusals.contains_key(address))
+            };
+            if have_refused(&self.configured_addresses)
+                || have_refused(&self.reported_addresses)
                 || failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout
             {
                 return Err(refusals.into_values().next().unwrap_or(error));
             }
             // Also after a follower's `NOT_LEADER`, because the leader may be unreachable.
-            sleep(self.options.max_reconnect_backoff / self.addresses.len() as u32).await;
+            sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    fn find_next_address(&self) -> String {
+        let addresses = self.configured_addresses.iter().chain(&self.reported_addresses);
+        addresses.min_by_key(|address| (**address <= self.address, *address)).unwrap_or(&self.address).clone()
     }
 
     async fn read_from_member(&mut self, address: &str) -> Result<SubscribeResponse, Status> {

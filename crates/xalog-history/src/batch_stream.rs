@@ -7,7 +7,7 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryError, HistoryPosition};
 use xalog_platform::Environment;

@@ -32,6 +32,8 @@ pub enum Topology {
     Coordinated,
     /// `SingleNode` for an even seed and `Coordinated` for an odd one, with a client that reads snapshots.
     Snapshots,
+    /// `Group`, with a consumer of the change feed.
+    Feed,
 }
 
 pub struct Campaign {
@@ -63,6 +65,7 @@ impl Campaign {
                     Topology::SingleNode => world.run_schedules(seed),
                     Topology::Group => world.run_group_schedules(),
                     Topology::Coordinated => world.run_coordinated_schedules(),
+                    Topology::Feed => world.run_feed_schedules(),
                     Topology::Snapshots => world.run_snapshot_schedules(seed),
                 }));
                 let report = &mut lock_state().1;

@@ -2,6 +2,7 @@
 //! be cut off at any time. One at a time loses data, until it is admitted again, as `docs/replication.md` assumes.
 
 mod backups;
+mod change_feed;
 mod cluster;
 #[cfg(test)]
 mod directed_tests;
@@ -244,6 +245,7 @@ impl World {
         // A leader without followers steps down.
         self.model.tolerated_codes = vec![ErrorCode::Unavailable];
         self.model.may_have_damaged_tables = self.random.random_bool(0.25);
+        let has_consumer = self.options.history_retention.is_enabled();
         let run_group = async {
             let (sender, leaderships) = mpsc::unbounded();
             let group = RefCell::new(Group::new(self, sender));
@@ -252,6 +254,7 @@ impl World {
                 result = supervise_machines(&group) => result,
                 result = self.follow_leaders(leaderships, &group) => result,
                 result = run_rounds(&group) => result,
+                Err(error) = change_feed::consume_change_feed(&group), if has_consumer => Err(error),
             };
             self.coverage.merge_counts(&group.borrow().coverage);
             let group = &mut *group.borrow_mut();

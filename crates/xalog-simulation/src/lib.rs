@@ -5,6 +5,7 @@ mod campaign;
 pub mod clients;
 mod coordinated;
 pub mod coverage;
+pub mod feed_consumer;
 pub mod group;
 pub mod index_damage;
 pub mod inspection;

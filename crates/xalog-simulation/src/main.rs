@@ -28,6 +28,9 @@ struct Arguments {
     /// Reads snapshots, of one node in even seeds and of a fleet in odd ones.
     #[arg(long, conflicts_with_all = ["coordinated", "group"])]
     snapshots: bool,
+    /// Runs a group with a consumer of its change feed.
+    #[arg(long, conflicts_with_all = ["coordinated", "group", "snapshots"])]
+    feed: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -48,6 +51,7 @@ fn main() -> std::io::Result<ExitCode> {
             Arguments { coordinated: true, .. } => Topology::Coordinated,
             Arguments { group: true, .. } => Topology::Group,
             Arguments { snapshots: true, .. } => Topology::Snapshots,
+            Arguments { feed: true, .. } => Topology::Feed,
             _ => Topology::SingleNode,
         },
     };

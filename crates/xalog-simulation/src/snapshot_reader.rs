@@ -16,12 +16,16 @@ impl World {
     /// The error is a violation.
     pub fn run_snapshot_schedules(&mut self, seed: u64) -> Result<()> {
         self.reads_snapshots = true;
+        self.prepare_for_snapshots();
+        if seed.is_multiple_of(2) { self.run_schedules(seed) } else { self.run_coordinated_schedules() }
+    }
+
+    pub(crate) fn prepare_for_snapshots(&mut self) {
         // The workload decides each branch by itself, so no two may belong to one transaction: a snapshot shows a
         // branch whose sibling has committed.
         let mut xids = self.workload.list_xids();
         xids.iter_mut().filter(|xid| !xid.branch_qualifier.is_empty()).for_each(|xid| xid.format_id ^= 0x10);
         self.model = Model::new(xids);
-        if seed.is_multiple_of(2) { self.run_schedules(seed) } else { self.run_coordinated_schedules() }
     }
 }
 

@@ -1,12 +1,14 @@
 """A client for xalog, a key-value store that is an XA two-phase commit participant."""
 
 from xalog._branch import Branch, Transaction
+from xalog._change_feed import ChangeFeed, CommittedBranch, RowChange
 from xalog._client import Client, HeuristicBranch, InDoubtBranch, LastCommitted, RecoveryList
 from xalog._errors import (
     AlreadyDecidedError,
     ConditionFailedError,
     ErrorCode,
     HeuristicError,
+    HistoryUnavailableError,
     LockConflictError,
     OutcomeUnknownError,
     SnapshotExpiredError,
@@ -24,17 +26,21 @@ __all__ = [
     "AlreadyDecidedError",
     "Branch",
     "BranchState",
+    "ChangeFeed",
     "Client",
+    "CommittedBranch",
     "ConditionFailedError",
     "ErrorCode",
     "FleetSnapshot",
     "HeuristicBranch",
     "HeuristicError",
+    "HistoryUnavailableError",
     "InDoubtBranch",
     "LastCommitted",
     "LockConflictError",
     "OutcomeUnknownError",
     "RecoveryList",
+    "RowChange",
     "Snapshot",
     "SnapshotExpiredError",
     "StaleStoreError",

@@ -12,6 +12,7 @@ from functools import partial
 from typing import Generic, TypeVar
 
 from xalog._branch import Branch, Transaction
+from xalog._change_feed import ChangeFeed
 from xalog._channel import Channel
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._reader import Reader, check_bytes
@@ -101,6 +102,11 @@ class Client(Reader):
     def create_snapshot(self, *, timeout: float = DEFAULT_TIMEOUT) -> Snapshot:
         """Creates a snapshot of this store alone, which expires when it has not been read for timeout."""
         return FleetSnapshot([self], timeout=timeout)[self]
+
+    def subscribe(self, position: str | None = None, *, key_prefix: bytes = b"") -> ChangeFeed:
+        """Opens the change feed after position, or else at the present, for the keys under key_prefix."""
+        channel, key_prefix = self._channel, check_bytes("key_prefix", key_prefix)
+        return ChangeFeed(channel._connection, position, key_prefix, channel.request_timeout)
 
     def begin_transaction(self, *, timeout: float = 60.0) -> Transaction:
         """Begins a transaction on this node alone."""

@@ -30,6 +30,8 @@ class ErrorCode(enum.Enum):
     DATA_CORRUPTED = proto.ERROR_CODE_DATA_CORRUPTED
     PERMISSION_DENIED = proto.ERROR_CODE_PERMISSION_DENIED
     SNAPSHOT_EXPIRED = proto.ERROR_CODE_SNAPSHOT_EXPIRED
+    HISTORY_EXPIRED = proto.ERROR_CODE_HISTORY_EXPIRED
+    HISTORY_DIVERGED = proto.ERROR_CODE_HISTORY_DIVERGED
     UNAVAILABLE = proto.ERROR_CODE_UNAVAILABLE
 
     @classmethod
@@ -82,6 +84,10 @@ class SnapshotExpiredError(XalogError):
     """The store no longer has the snapshot. Create a new one, and repeat all of its reads."""
 
 
+class HistoryUnavailableError(XalogError):
+    """A change feed's position has expired, or is from another history. Start again from a snapshot."""
+
+
 class StaleStoreError(XalogError):
     """The node has another store than expected, or an old copy of it."""
 
@@ -103,6 +109,8 @@ _ERROR_CLASSES: dict[ErrorCode, type[XalogError]] = {
     ErrorCode.CONDITION_FAILED: ConditionFailedError,
     ErrorCode.ALREADY_DECIDED: AlreadyDecidedError,
     ErrorCode.SNAPSHOT_EXPIRED: SnapshotExpiredError,
+    ErrorCode.HISTORY_EXPIRED: HistoryUnavailableError,
+    ErrorCode.HISTORY_DIVERGED: HistoryUnavailableError,
     ErrorCode.STALE_STORE: StaleStoreError,
     ErrorCode.UNAVAILABLE: UnavailableError,
 }

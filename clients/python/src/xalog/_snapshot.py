@@ -29,7 +29,7 @@ class FleetSnapshot:
             raise ValueError("clients is empty")
         timeout_ms = convert_timeout("timeout", timeout)
         channels = [client._channel for client in clients]
-        self._leases = run_with_retries(
+        self._leases, self._positions = run_with_retries(
             lambda: _create_leases(channels, timeout_ms), timeout=channels[0].request_timeout
         )
         self._snapshot_ids = {client: self._leases[client._channel] for client in clients}
@@ -87,6 +87,11 @@ class Snapshot(Reader):
         """As in FleetSnapshot."""
         return self._fleet.has_undecided_write
 
+    @property
+    def position(self) -> str:
+        """From here, `Client.subscribe` has the store's later commits."""
+        return self._fleet._positions[self._client._channel]
+
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
         operation = build_operation()
         read = operation.get if operation.HasField("get") else operation.scan
@@ -98,22 +103,25 @@ class Snapshot(Reader):
         return result
 
 
-def _create_leases(channels: Sequence[Channel], timeout_ms: int) -> dict[Channel, int]:
-    """Returns the snapshot's ID on each store."""
+def _create_leases(channels: Sequence[Channel], timeout_ms: int) -> tuple[dict[Channel, int], dict[Channel, str]]:
+    """Returns the snapshot's ID and its position on each store."""
     if len(set(channels)) < len(channels):
         raise ValueError("clients lists a client twice")
     leases: dict[Channel, int] = {}
+    positions: dict[Channel, str] = {}
 
     def create_snapshot(channel: Channel) -> bytes:
         request = proto.CreateSnapshotRequest(store_count=len(channels), timeout_ms=timeout_ms)
         response = channel.call(request, proto.CreateSnapshotResponse)
-        leases[channel] = response.snapshot_id
+        leases[channel], positions[channel] = response.snapshot_id, response.position
         return response.message
 
     def advance_snapshot(channel: Channel) -> bytes:
-        return channel.call(
+        response = channel.call(
             proto.AdvanceSnapshotRequest(messages=messages), proto.AdvanceSnapshotResponse
-        ).message
+        )
+        positions[channel] = response.position
+        return response.message
 
     try:
         # The stores hold commits during a round, so its requests must not wait for each other.
@@ -124,7 +132,7 @@ def _create_leases(channels: Sequence[Channel], timeout_ms: int) -> dict[Channel
     except BaseException:
         _release_leases(leases)
         raise
-    return leases
+    return leases, positions
 
 
 def _release_leases(leases: dict[Channel, int]) -> None:

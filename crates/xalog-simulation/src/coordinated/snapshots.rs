@@ -40,7 +40,9 @@ impl SnapshotReader<'_> {
             let request = CreateSnapshotRequest { store_count: stores.len() as u32, ..Default::default() };
             let send_request = |index: usize, request| self.link.call_store(stores[index], request);
             let Ok(snapshot_ids) = create_snapshot_ids(request, send_request).await else { continue };
-            let parts = Vec::from_iter(stores.into_iter().zip(snapshot_ids));
+            let parts = Vec::from_iter(
+                stores.into_iter().zip(snapshot_ids.into_iter().map(|(snapshot_id, _)| snapshot_id)),
+            );
             for _ in 0..2 {
                 self.check_bookings(&parts, &reported_decisions).await?;
                 sleep(cluster.choose_duration(2 * MAX_DELAY)).await;

@@ -1,3 +1,4 @@
+mod change_feed;
 mod coordinated;
 mod corruption;
 mod counter_threads;

@@ -1,6 +1,7 @@
 //! Followers and conversions on real processes. The simulation and `xalog chaos` cover the interleavings.
 
 mod bookings;
+mod change_feed;
 mod conversion;
 mod followers;
 mod membership;

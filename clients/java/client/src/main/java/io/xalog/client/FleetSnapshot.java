@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.v1.AdvanceSnapshotRequest;
+import io.xalog.v1.AdvanceSnapshotResponse;
 import io.xalog.v1.CreateSnapshotRequest;
 import io.xalog.v1.CreateSnapshotResponse;
 import io.xalog.v1.MultiplexRequest;
@@ -31,9 +32,10 @@ public final class FleetSnapshot implements AutoCloseable {
     private final long renewalIntervalNanos;
     private volatile long renewalNanos = System.nanoTime();
 
-    private FleetSnapshot(Map<XalogClient, Long> snapshotIds, Duration timeout) {
+    private FleetSnapshot(Map<XalogClient, Long> snapshotIds, Map<XalogClient, String> positions, Duration timeout) {
         this.snapshotIds = snapshotIds;
-        snapshotIds.forEach((client, snapshotId) -> snapshots.put(client, new XalogSnapshot(this, client, snapshotId)));
+        snapshotIds.forEach((client, snapshotId) -> snapshots.put(
+                client, new XalogSnapshot(this, client, snapshotId, positions.get(client))));
         renewalIntervalNanos = timeout.toNanos() / 4;
     }
 
@@ -54,12 +56,13 @@ public final class FleetSnapshot implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + clients.iterator().next().getNode().getRequestTimeout().toNanos();
         while (true) {
             Map<XalogClient, Long> snapshotIds = new HashMap<>();
+            Map<XalogClient, String> positions = new HashMap<>();
             try {
-                List<ByteString> messages = startSnapshots(List.copyOf(clients), timeoutMillis, snapshotIds);
+                List<ByteString> messages = startSnapshots(List.copyOf(clients), timeoutMillis, snapshotIds, positions);
                 while (!messages.get(0).isEmpty()) {
-                    messages = advanceSnapshots(clients, messages);
+                    messages = advanceSnapshots(List.copyOf(clients), messages, positions);
                 }
-                return new FleetSnapshot(snapshotIds, timeout);
+                return new FleetSnapshot(snapshotIds, positions, timeout);
             } catch (XalogException failure) {
                 releaseSnapshots(snapshotIds);
                 long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
@@ -103,8 +106,8 @@ public final class FleetSnapshot implements AutoCloseable {
     }
 
     /** Fills snapshotIds even if a store fails, so that the caller can release the others. */
-    private static List<ByteString> startSnapshots(
-            List<XalogClient> clients, int timeoutMillis, Map<XalogClient, Long> snapshotIds) {
+    private static List<ByteString> startSnapshots(List<XalogClient> clients, int timeoutMillis,
+            Map<XalogClient, Long> snapshotIds, Map<XalogClient, String> positions) {
         List<Call> calls = startCalls(clients, MultiplexRequest.newBuilder().setCreateSnapshot(
                 CreateSnapshotRequest.newBuilder().setStoreCount(clients.size()).setTimeoutMs(timeoutMillis)));
         List<ByteString> messages = new ArrayList<>();
@@ -113,6 +116,7 @@ public final class FleetSnapshot implements AutoCloseable {
             try {
                 CreateSnapshotResponse response = calls.get(index).getResponse().getCreateSnapshot();
                 snapshotIds.put(clients.get(index), response.getSnapshotId());
+                positions.put(clients.get(index), response.getPosition());
                 messages.add(response.getMessage());
             } catch (XalogException failure) {
                 lastFailure = failure;
@@ -124,10 +128,17 @@ public final class FleetSnapshot implements AutoCloseable {
         return messages;
     }
 
-    private static List<ByteString> advanceSnapshots(Collection<XalogClient> clients, List<ByteString> messages) {
+    private static List<ByteString> advanceSnapshots(
+            List<XalogClient> clients, List<ByteString> messages, Map<XalogClient, String> positions) {
         AdvanceSnapshotRequest.Builder request = AdvanceSnapshotRequest.newBuilder().addAllMessages(messages);
         List<Call> calls = startCalls(clients, MultiplexRequest.newBuilder().setAdvanceSnapshot(request));
-        return calls.stream().map(call -> call.getResponse().getAdvanceSnapshot().getMessage()).toList();
+        List<ByteString> nextMessages = new ArrayList<>();
+        for (int index = 0; index < calls.size(); index++) {
+            AdvanceSnapshotResponse response = calls.get(index).getResponse().getAdvanceSnapshot();
+            positions.put(clients.get(index), response.getPosition());
+            nextMessages.add(response.getMessage());
+        }
+        return nextMessages;
     }
 
     private static List<Call> startCalls(Collection<XalogClient> clients, MultiplexRequest.Builder request) {

@@ -76,6 +76,16 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return FleetSnapshot.create(List.of(this)).getSnapshot(this);
     }
 
+    /** Opens the change feed of all keys, at the present. */
+    public ChangeFeed subscribe() {
+        return subscribe(null, new byte[0]);
+    }
+
+    /** Opens the change feed of the keys under keyPrefix, after position, or at the present if that is null. */
+    public ChangeFeed subscribe(String position, byte[] keyPrefix) {
+        return new ChangeFeed(this, connection, channelFactory, position, keyPrefix);
+    }
+
     /** Begins a transaction on this node alone. Makes no request. */
     public LocalTransaction beginTransaction() {
         ByteBuffer id = ByteBuffer.allocate(LOCAL_PREFIX_SIZE + Long.BYTES);

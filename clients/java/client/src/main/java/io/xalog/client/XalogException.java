@@ -9,7 +9,8 @@ import io.xalog.v1.ErrorCode;
 
 /** A request that the node refused or did not answer. The transaction that made it cannot commit. */
 public sealed class XalogException extends RuntimeException
-        permits ConditionFailedException, OutcomeUnknownException, SnapshotExpiredException {
+        permits ConditionFailedException, HistoryUnavailableException, OutcomeUnknownException,
+        SnapshotExpiredException {
     private static final long serialVersionUID = 1L;
     private static final Metadata.Key<Error> ERROR_TRAILER =
             Metadata.Key.of("xalog-error-bin", ProtoUtils.metadataMarshaller(Error.getDefaultInstance()));

@@ -12,10 +12,17 @@ import java.util.stream.Stream;
  */
 public final class XalogSnapshot extends UnlockedReader implements AutoCloseable {
     private final FleetSnapshot fleetSnapshot;
+    private final String position;
 
-    XalogSnapshot(FleetSnapshot fleetSnapshot, XalogClient client, long snapshotId) {
+    XalogSnapshot(FleetSnapshot fleetSnapshot, XalogClient client, long snapshotId, String position) {
         super(client, snapshotId);
         this.fleetSnapshot = fleetSnapshot;
+        this.position = position;
+    }
+
+    /** From here, {@link XalogClient#subscribe(String, byte[])} has the store's later commits. */
+    public String getPosition() {
+        return position;
     }
 
     /** Like {@link #scan}, but requests each page when the stream reaches it. */

@@ -1,0 +1,192 @@
+"""The change feed of one store. It has a connection of its own, so a slow consumer delays no request."""
+
+from __future__ import annotations
+
+import threading
+import time
+from collections import deque
+from dataclasses import dataclass
+from datetime import datetime, timezone
+
+import grpc
+
+from xalog._connection import CLOSED_ERROR, Connection
+from xalog._errors import ConnectError, ErrorCode, XalogError, create_unavailable, decode_error, extract_error
+from xalog._xid import Xid, decode_xid
+from xalog.v1 import feed_pb2
+
+# A member responds twice a second. Each further attempt waits longer, because a large commit may take that long.
+_RESPONSE_TIMEOUT = 2.0
+_RETRY_INTERVAL = 0.03
+# Another member may have the records.
+_MEMBER_ERROR_CODES = (ErrorCode.HISTORY_EXPIRED, ErrorCode.DATA_CORRUPTED, ErrorCode.STALE_STORE)
+
+
+@dataclass(slots=True)
+class RowChange:
+    key: bytes
+    value: bytes | None
+    """None for a delete. After increments, the counter's new 8 bytes."""
+    is_value_damaged: bool = False
+    """The commit incremented a damaged counter, and value is empty."""
+
+
+@dataclass(frozen=True, slots=True)
+class CommittedBranch:
+    """Each property decodes its field when it is read."""
+
+    _message: feed_pb2.CommittedBranch
+
+    @property
+    def position(self) -> str:
+        return self._message.position
+
+    @property
+    def xid(self) -> Xid:
+        return decode_xid(self._message.xid)
+
+    @property
+    def commit_time(self) -> datetime:
+        return datetime.fromtimestamp(self._message.commit_time_unix_ms / 1000, timezone.utc)
+
+    @property
+    def changes(self) -> list[RowChange]:
+        return [
+            RowChange(change.key, change.value if change.HasField("value") else None, change.is_value_damaged)
+            for change in self._message.changes
+        ]
+
+
+class _Subscription:
+    """One call to one member. Its methods raise ConnectError."""
+
+    def __init__(self, connection: Connection, address: str, request: feed_pb2.SubscribeRequest) -> None:
+        self._channel = connection.channels.open_channel(address)
+        subscribe: grpc.UnaryStreamMultiCallable[bytes, feed_pb2.SubscribeResponse] = self._channel.unary_stream(
+            "/xalog.v1.ChangeFeed/Subscribe", response_deserializer=feed_pb2.SubscribeResponse.FromString
+        )
+        metadata = (("xalog-store-id", connection.store_id.hex()),) if connection.store_id else ()
+        self._responses = subscribe(request.SerializeToString(), metadata=metadata)
+
+    def read_response(self, timeout: float) -> feed_pb2.SubscribeResponse:
+        timer = threading.Timer(timeout, self._responses.cancel)
+        timer.start()
+        try:
+            return next(self._responses)
+        except grpc.RpcError as failure:
+            if failure.code() is grpc.StatusCode.CANCELLED:
+                raise ConnectError(create_unavailable(f"no response arrived within {timeout:.1f} s")) from None
+            raise ConnectError(extract_error(failure)) from None
+        except StopIteration:
+            raise ConnectError(create_unavailable("the node has ended the change feed")) from None
+        finally:
+            timer.cancel()
+
+    def close(self) -> None:
+        self._channel.close()
+
+
+class ChangeFeed:
+    """Yields a store's commits in order, each once, and resumes on another member after a failure.
+
+    It raises HistoryUnavailableError if the store cannot continue from `position`, and UnavailableError if no
+    member has served it for the request timeout. The iteration ends after `close`, which any thread may call.
+    """
+
+    def __init__(self, connection: Connection, position: str | None, key_prefix: bytes, timeout: float) -> None:
+        if position == "":
+            raise ValueError("position is empty")
+        self._connection = connection
+        self._timeout = timeout
+        self._configured_addresses = connection.members.configured_addresses
+        self._reported_addresses: list[str] = []
+        self._address = self._configured_addresses[0]
+        self._request = feed_pb2.SubscribeRequest(
+            position=position, key_prefix=key_prefix, prefers_leader=len(self._configured_addresses) > 1
+        )
+        self._consumed_position = ""
+        self._commits: deque[feed_pb2.CommittedBranch] = deque()
+        self._subscription: _Subscription | None = None
+        self._is_closed = False
+        self._receive_response()
+
+    @property
+    def position(self) -> str:
+        """A feed from this position has exactly the commits that this one has not returned yet."""
+        return self._consumed_position if self._commits else self._request.position
+
+    def __iter__(self) -> ChangeFeed:
+        return self
+
+    def __next__(self) -> CommittedBranch:
+        while not self._commits and not self._is_closed:
+            self._receive_response()
+        if self._is_closed:
+            self._end_subscription()
+            raise StopIteration
+        message = self._commits.popleft()
+        self._consumed_position = message.position
+        return CommittedBranch(message)
+
+    def read_commits(self) -> list[CommittedBranch]:
+        """Returns the commits that arrive together, or none after about half a second without any."""
+        if not self._commits:
+            self._receive_response()
+        commits, self._commits = self._commits, deque()
+        return [CommittedBranch(message) for message in commits]
+
+    def __enter__(self) -> ChangeFeed:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._end_subscription()
+
+    def _end_subscription(self) -> None:
+        subscription, self._subscription = self._subscription, None
+        if subscription:
+            subscription.close()
+
+    def _read_from_member(self, timeout: float) -> None:
+        try:
+            subscription = self._subscription or _Subscription(self._connection, self._address, self._request)
+            self._subscription = subscription
+            response = subscription.read_response(timeout)
+            self._consumed_position = self._request.position
+            self._commits, self._request.position = deque(response.commits), response.position
+        except BaseException:
+            # An interruption may have dropped a response, which a new subscription receives again.
+            self._end_subscription()
+            raise
+        if self._request.prefers_leader and response.member_addresses:
+            self._reported_addresses = list(response.member_addresses)
+
+    def _receive_response(self) -> None:
+        failure_time, failure_duration = None, 0.0
+        refusals: dict[str, XalogError] = {}
+        while not self._is_closed:
+            if self._connection.is_closed:
+                self._end_subscription()
+                raise decode_error(CLOSED_ERROR, self._address)
+            try:
+                self._read_from_member(_RESPONSE_TIMEOUT + failure_duration)
+                return
+            except ConnectError as failure:
+                error = decode_error(failure.error, self._address)
+            if error.code in _MEMBER_ERROR_CODES:
+                refusals[self._address] = error
+            elif not error.retryable:
+                raise error
+            addresses = list(dict.fromkeys(self._configured_addresses + self._reported_addresses + [self._address]))
+            self._address = addresses[(addresses.index(self._address) + 1) % len(addresses)]
+            failure_time = failure_time or time.monotonic()
+            failure_duration = time.monotonic() - failure_time
+            if failure_duration >= self._timeout or any(
+                members and refusals.keys() >= set(members)
+                for members in (self._configured_addresses, self._reported_addresses)
+            ):
+                raise next(iter(refusals.values()), error)
+            time.sleep(_RETRY_INTERVAL)

@@ -1,0 +1,62 @@
+import signal
+import threading
+
+import pytest
+from test_failover import members, wait_for_leader  # noqa: F401
+
+import xalog
+from xalog import RowChange
+
+
+def increment_counter(client):
+    with client.begin_transaction() as transaction:
+        transaction.increment(b"n", 1)
+
+
+def test_a_feed_continues_a_snapshot_across_failovers(members, connect):  # noqa: F811
+    wait_for_leader(members)
+    client = connect("+".join(members))
+    increment_counter(client)
+    with client.create_snapshot() as snapshot:
+        total, position = int.from_bytes(snapshot.get(b"n"), "big"), snapshot.position
+    with client.subscribe(position) as feed:
+        for stop_signal in (signal.SIGKILL, signal.SIGSTOP):
+            leader = wait_for_leader(members)
+            increment_counter(connect(leader.endpoint))
+            commits = [next(feed), *feed.read_commits(), *feed.read_commits()]
+            leader.process.send_signal(stop_signal)
+            survivors = connect("+".join(members.keys() - {leader.endpoint}))
+            xalog.run_with_retries(lambda client=survivors: increment_counter(client), timeout=60)
+            for commit in [*commits, next(feed)]:
+                total += 1
+                assert commit.changes == [RowChange(b"n", total.to_bytes(8, "big"))]
+            leader.kill()
+            leader.start()
+    assert total == 5
+
+
+def test_a_feed_starts_at_the_present_and_has_only_commits_under_its_prefix(client, xid):
+    increment_counter(client)
+    with client.subscribe(key_prefix=b"n") as feed:
+        branch = client.start_branch(xid)
+        branch.put(b"n/empty", b"")
+        branch.delete(b"n/deleted")
+        branch.put(b"other", b"value")
+        branch.prepare()
+        increment_counter(client)
+        client.commit(xid)
+        assert next(feed).changes == [RowChange(b"n", (2).to_bytes(8, "big"))]
+        with client.subscribe(feed.position, key_prefix=b"n") as resumed_feed:
+            for commit in (next(feed), next(resumed_feed)):
+                assert commit.xid == xid
+                assert {change.key: change.value for change in commit.changes} == {b"n/empty": b"", b"n/deleted": None}
+        threading.Timer(0.1, feed.close).start()
+        assert list(feed) == []
+
+
+def test_a_position_of_another_store_is_refused(client, start_node, connect):
+    increment_counter(client)
+    with client.create_snapshot() as snapshot, pytest.raises(xalog.HistoryUnavailableError, match="DIVERGED"):
+        connect(start_node().endpoint).subscribe(snapshot.position)
+    with pytest.raises(xalog.XalogError, match="INVALID_ARGUMENT"):
+        client.subscribe("yesterday")

@@ -49,7 +49,10 @@ def test_a_feed_starts_at_the_present_and_has_only_commits_under_its_prefix(clie
         with client.subscribe(feed.position, key_prefix=b"n") as resumed_feed:
             for commit in (next(feed), next(resumed_feed)):
                 assert commit.xid == xid
-                assert {change.key: change.value for change in commit.changes} == {b"n/empty": b"", b"n/deleted": None}
+                assert {change.key: change.value for change in commit.changes} == {
+                    b"n/empty": b"",
+                    b"n/deleted": None,
+                }
         threading.Timer(0.1, feed.close).start()
         assert list(feed) == []
 

@@ -10,9 +10,7 @@ from conftest import REPOSITORY
 def test_generated_code_is_current(tmp_path, name):
     protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{REPOSITORY / 'proto'}"]
     source = f"xalog/v1/{name.partition('_')[0]}.proto"
-    subprocess.run(
-        [*protoc, f"--python_out={tmp_path}", f"--pyi_out={tmp_path}", source], check=True
-    )
+    subprocess.run([*protoc, f"--python_out={tmp_path}", f"--pyi_out={tmp_path}", source], check=True)
     committed = REPOSITORY / "clients/python/src/xalog/v1" / name
     assert committed.read_text() == (tmp_path / "xalog/v1" / name).read_text(), (
         "run clients/python/check generate"

@@ -15,7 +15,7 @@ from xalog._errors import ConnectError, ErrorCode, XalogError, create_unavailabl
 from xalog._xid import Xid, decode_xid
 from xalog.v1 import feed_pb2
 
-# A member responds twice a second. Each further attempt waits longer, because a large commit may take that long.
+# A member responds twice a second. Each further attempt waits longer, as a large commit may take that long.
 _RESPONSE_TIMEOUT = 2.0
 _RETRY_INTERVAL = 0.03
 # Another member may have the records.
@@ -62,8 +62,10 @@ class _Subscription:
 
     def __init__(self, connection: Connection, address: str, request: feed_pb2.SubscribeRequest) -> None:
         self._channel = connection.channels.open_channel(address)
-        subscribe: grpc.UnaryStreamMultiCallable[bytes, feed_pb2.SubscribeResponse] = self._channel.unary_stream(
-            "/xalog.v1.ChangeFeed/Subscribe", response_deserializer=feed_pb2.SubscribeResponse.FromString
+        subscribe: grpc.UnaryStreamMultiCallable[bytes, feed_pb2.SubscribeResponse] = (
+            self._channel.unary_stream(
+                "/xalog.v1.ChangeFeed/Subscribe", response_deserializer=feed_pb2.SubscribeResponse.FromString
+            )
         )
         metadata = (("xalog-store-id", connection.store_id.hex()),) if connection.store_id else ()
         self._responses = subscribe(request.SerializeToString(), metadata=metadata)
@@ -75,7 +77,9 @@ class _Subscription:
             return next(self._responses)
         except grpc.RpcError as failure:
             if failure.code() is grpc.StatusCode.CANCELLED:
-                raise ConnectError(create_unavailable(f"no response arrived within {timeout:.1f} s")) from None
+                raise ConnectError(
+                    create_unavailable(f"no response arrived within {timeout:.1f} s")
+                ) from None
             raise ConnectError(extract_error(failure)) from None
         except StopIteration:
             raise ConnectError(create_unavailable("the node has ended the change feed")) from None
@@ -93,7 +97,9 @@ class ChangeFeed:
     member has served it for the request timeout. The iteration ends after `close`, which any thread may call.
     """
 
-    def __init__(self, connection: Connection, position: str | None, key_prefix: bytes, timeout: float) -> None:
+    def __init__(
+        self, connection: Connection, position: str | None, key_prefix: bytes, timeout: float
+    ) -> None:
         if position == "":
             raise ValueError("position is empty")
         self._connection = connection
@@ -180,7 +186,9 @@ class ChangeFeed:
                 refusals[self._address] = error
             elif not error.retryable:
                 raise error
-            addresses = list(dict.fromkeys(self._configured_addresses + self._reported_addresses + [self._address]))
+            addresses = list(
+                dict.fromkeys(self._configured_addresses + self._reported_addresses + [self._address])
+            )
             self._address = addresses[(addresses.index(self._address) + 1) % len(addresses)]
             failure_time = failure_time or time.monotonic()
             failure_duration = time.monotonic() - failure_time

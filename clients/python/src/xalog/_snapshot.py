@@ -103,7 +103,9 @@ class Snapshot(Reader):
         return result
 
 
-def _create_leases(channels: Sequence[Channel], timeout_ms: int) -> tuple[dict[Channel, int], dict[Channel, str]]:
+def _create_leases(
+    channels: Sequence[Channel], timeout_ms: int
+) -> tuple[dict[Channel, int], dict[Channel, str]]:
     """Returns the snapshot's ID and its position on each store."""
     if len(set(channels)) < len(channels):
         raise ValueError("clients lists a client twice")

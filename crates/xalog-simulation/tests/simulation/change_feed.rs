@@ -66,6 +66,7 @@ impl Store {
         let mut options =
             EngineOptions { segment_size: SEGMENT_SIZE, history_retention, ..Default::default() };
         options.limits.max_branch_bytes = 1 << 20;
+        options.limits.scan_response_bytes = 64 << 10;
         let environment = SimulatedScheduler::new(seed).create_environment(disk);
         Engine::open(environment, Path::new(DATA_DIRECTORY), options, &RecoveryProgress::default()).unwrap()
     }

@@ -50,6 +50,8 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_OUTCOME_EXPIRED: _ClassVar[ErrorCode]
     ERROR_CODE_CLOCK_MISMATCH: _ClassVar[ErrorCode]
     ERROR_CODE_SNAPSHOT_EXPIRED: _ClassVar[ErrorCode]
+    ERROR_CODE_HISTORY_EXPIRED: _ClassVar[ErrorCode]
+    ERROR_CODE_HISTORY_DIVERGED: _ClassVar[ErrorCode]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
@@ -82,6 +84,8 @@ ERROR_CODE_PERMISSION_DENIED: ErrorCode
 ERROR_CODE_OUTCOME_EXPIRED: ErrorCode
 ERROR_CODE_CLOCK_MISMATCH: ErrorCode
 ERROR_CODE_SNAPSHOT_EXPIRED: ErrorCode
+ERROR_CODE_HISTORY_EXPIRED: ErrorCode
+ERROR_CODE_HISTORY_DIVERGED: ErrorCode
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
@@ -490,12 +494,14 @@ class CreateSnapshotRequest(_message.Message):
     def __init__(self, store_count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., exact_prefix: _Optional[bytes] = ...) -> None: ...
 
 class CreateSnapshotResponse(_message.Message):
-    __slots__ = ("snapshot_id", "message")
+    __slots__ = ("snapshot_id", "message", "position")
     SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
     snapshot_id: int
     message: bytes
-    def __init__(self, snapshot_id: _Optional[int] = ..., message: _Optional[bytes] = ...) -> None: ...
+    position: str
+    def __init__(self, snapshot_id: _Optional[int] = ..., message: _Optional[bytes] = ..., position: _Optional[str] = ...) -> None: ...
 
 class AdvanceSnapshotRequest(_message.Message):
     __slots__ = ("messages",)
@@ -504,10 +510,12 @@ class AdvanceSnapshotRequest(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class AdvanceSnapshotResponse(_message.Message):
-    __slots__ = ("message",)
+    __slots__ = ("message", "position")
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
     message: bytes
-    def __init__(self, message: _Optional[bytes] = ...) -> None: ...
+    position: str
+    def __init__(self, message: _Optional[bytes] = ..., position: _Optional[str] = ...) -> None: ...
 
 class ReleaseSnapshotRequest(_message.Message):
     __slots__ = ("snapshot_id",)

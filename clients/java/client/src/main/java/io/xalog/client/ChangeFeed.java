@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * Yields a store's commits in order, each once, and resumes on another member after a failure. It has a connection of
  * its own, so a slow consumer delays no request. Only {@link #close} is thread-safe.
  *
- * <p>A read throws {@link HistoryUnavailableException} if the store cannot continue from {@link #getPosition}. It throws
- * a retryable {@link XalogException} if it is interrupted, or if no member has served the feed for the client's request
+ * <p>A read throws {@link HistoryUnavailableException} if the store cannot continue from {@link #getPosition}. It
+ * throws a retryable {@link XalogException} if it is interrupted, or if no member has served the feed for the request
  * timeout, and may then be repeated.
  */
 public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseable {

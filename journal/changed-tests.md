@@ -154,3 +154,7 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 | `a_node_without_a_free_file_descriptor_survives_its_first_add_mirror` | `…_first_add_member`, with the same assertions |
 | `the_only_mirror_can_be_dropped_while_the_volume_of_the_node_is_full` | `survivor_with_a_full_volume_forces_the_removal_of_the_other_voter`, running and restarted. It repeats the command after a retryable error, as the command line does. The offline case is not ported |
 | `a_start_outlasts_a_mirror_that_is_slow_to_promise` | Not ported |
+
+## The change feed's history
+
+`xalog serve` now keeps up to 1 GiB of cleaned segments on purpose. Three tests that measure `log/` leave `*.history` out, with the same limits and workloads: `old_in_doubt_branches_pin_neither_disk_space_nor_replay`, `dead_data_in_a_branch_that_exceeds_its_segment_is_counted_and_cleaned` and `a_follower_frees_what_its_leader_has_cleaned`. So does `DiskUsage` of `xalog bench-storage`. The simulation's `change_feed` tests bound the history by size, age and free space, with a branch in doubt.

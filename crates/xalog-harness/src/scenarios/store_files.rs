@@ -21,8 +21,10 @@ pub struct DiskUsage {
 
 impl DiskUsage {
     pub fn measure(data_directory: &Path) -> Self {
-        let (log_files, index_files) =
+        let (mut log_files, index_files) =
             (list_files(&data_directory.join("log")), list_files(&data_directory.join("index")));
+        // The history has a bound of its own, and would hide the work of the cleaner.
+        log_files.retain(|(path, _)| path.extension() != Some("history".as_ref()));
         let sum_sizes =
             |files: &[(PathBuf, Metadata)]| files.iter().map(|(_, metadata)| metadata.blocks() * 512).sum();
         Self {

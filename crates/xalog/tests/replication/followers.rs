@@ -107,7 +107,9 @@ async fn a_follower_frees_what_its_leader_has_cleaned() {
     let measure_log = || {
         fs::read_dir(&directory)
             .unwrap()
-            .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+            .flatten()
+            .filter(|entry| entry.path().extension() != Some("history".as_ref()))
+            .filter_map(|entry| Some(entry.metadata().ok()?.len()))
             .sum::<u64>()
     };
     wait_until("the follower holds a tenth of the 8 MB written", async || measure_log() < 800_000).await;

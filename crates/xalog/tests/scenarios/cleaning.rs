@@ -116,9 +116,15 @@ async fn power_loss_during_cleaning_loses_no_row_and_applies_no_unprepared_write
     assert_rows(&node.crash_and_rebuild(), &expected).await;
 }
 
+/// The history has a bound of its own.
+fn list_log_lengths(node: &TestNode) -> impl Iterator<Item = u64> {
+    let paths =
+        node.list_files("log", "").into_iter().filter(|path| path.extension() != Some("history".as_ref()));
+    paths.filter_map(|path| Some(path.metadata().ok()?.len()))
+}
+
 fn measure_log_size(node: &TestNode) -> usize {
-    let lengths = node.list_files("log", "").into_iter().filter_map(|path| Some(path.metadata().ok()?.len()));
-    lengths.sum::<u64>() as usize
+    list_log_lengths(node).sum::<u64>() as usize
 }
 
 #[tokio::test]
@@ -173,8 +179,6 @@ async fn dead_data_in_a_branch_that_exceeds_its_segment_is_counted_and_cleaned()
         commit_operations(&node.crash_and_restart(), deleted_keys.map(delete).collect()).await.unwrap();
         node.clean_log().await;
         assert_rows(&node.crash_and_restart(), &rows).await;
-        let lengths =
-            node.list_files("log", "").into_iter().filter_map(|path| Some(path.metadata().ok()?.len()));
-        assert!(lengths.max().unwrap() < 40 * MIB as u64);
+        assert!(list_log_lengths(&node).max().unwrap() < 40 * MIB as u64);
     }
 }

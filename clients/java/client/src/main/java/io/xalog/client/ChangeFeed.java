@@ -1,7 +1,6 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
 import io.xalog.v1.CommittedBranch;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.SubscribeRequest;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +34,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
 
     private final XalogClient client;
     private final Connection connection;
-    private final Function<String, ManagedChannel> channelFactory;
+    private final ChannelFactory channelFactory;
     private final List<String> configuredAddresses;
     /** Its position follows commits. */
     private final SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
@@ -47,7 +45,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private volatile Subscription subscription;
     private volatile boolean isClosed;
 
-    ChangeFeed(XalogClient client, Connection connection, Function<String, ManagedChannel> channelFactory,
+    ChangeFeed(XalogClient client, Connection connection, ChannelFactory channelFactory,
             String position, byte[] keyPrefix) {
         if ("".equals(position)) {
             throw new IllegalArgumentException("position is empty");
@@ -120,7 +118,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
             throw XalogException.createUnavailable("the change feed is closed", false, null);
         }
         if (subscription == null) {
-            subscription = new Subscription(channelFactory.apply(address), client.getKnownStoreId(), request.build());
+            subscription =
+                    new Subscription(channelFactory.createChannel(address), client.getKnownStoreId(), request.build());
         }
         return subscription;
     }

@@ -234,12 +234,20 @@ impl Engine {
         mut segments: Vec<xalog_log::SegmentId>,
     ) -> Result<Vec<xalog_log::SegmentId>, StoreError> {
         let node = self.get_node();
+        let lost_batches = node.state.lost_batches.lock().clone();
         segments.iter().for_each(|segment| node.state.segments.lock().clear_damage(*segment));
         node.cleaner.requested_segments.lock().extend(&segments);
         let result = self.clean_log().await;
         node.cleaner.requested_segments.lock().retain(|segment| !segments.contains(segment));
         let manifest = node.log.get_manifest();
         segments.retain(|segment| manifest.segments.contains_key(segment));
+        // A failed pass has shown that no member has some batch, so the next checks it as a single node does.
+        let has_new_evidence = |segment: &_| {
+            self.list_lost_offsets(*segment).len() > lost_batches.get(segment).map_or(0, Vec::len)
+        };
+        if result.is_ok() && segments.iter().any(has_new_evidence) {
+            return Box::pin(self.clean_segments(segments)).await;
+        }
         result.map(|()| segments)
     }
 

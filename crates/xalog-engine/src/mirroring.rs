@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
+pub use xalog_index::is_table_file_intact;
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
     IoAction, Log, LogError, LogPosition, Manifest, PinHolder, REPLICATED_PROPERTY, RecordBuffer,
@@ -110,6 +111,11 @@ impl StoreView<'_> {
         }
     }
 
+    /// Of the batches of which no member has an intact copy, as of the segment's last repair.
+    pub(crate) fn list_lost_offsets(&self, segment: SegmentId) -> Vec<u32> {
+        self.state.lost_batches.lock().get(&segment).cloned().unwrap_or_default()
+    }
+
     /// Returns whether the damage that `error` reports is gone.
     pub(crate) async fn repair_from_mirror(&self, error: &LogError) -> bool {
         let (LogError::Corrupted { path, .. } | LogError::Io { action: IoAction::Read, path, .. }) = error
@@ -197,6 +203,43 @@ impl Engine {
         node.run_disk_job(job).await.ok_or(LogError::Closed)??;
         node.index_repair.record_repair(&node.checkpointer);
         Ok(())
+    }
+
+    pub fn has_index_repair_failed(&self) -> bool {
+        self.get_node().index_repair.has_failed()
+    }
+
+    /// Follows a repair of `segment`. No member has an intact copy of the batches at `lost_offsets`.
+    pub fn record_remaining_damage(&self, segment: SegmentId, is_damaged: bool, lost_offsets: Vec<u32>) {
+        let (node, manifest) = (self.get_node(), self.get_log().get_manifest());
+        match is_damaged {
+            true => node.scrubber.damaged_segments.lock().insert(segment),
+            false => node.scrubber.damaged_segments.lock().remove(&segment),
+        };
+        let mut lost_batches = node.state.lost_batches.lock();
+        lost_batches.insert(segment, lost_offsets);
+        lost_batches
+            .retain(|segment, offsets| !offsets.is_empty() && manifest.segments.contains_key(segment));
+    }
+
+    pub fn list_lost_offsets(&self, segment: SegmentId) -> Vec<u32> {
+        self.get_node().get_store_view().list_lost_offsets(segment)
+    }
+
+    /// Those that a scrub or a repair has left damaged.
+    pub fn list_damaged_segments(&self) -> Vec<SegmentId> {
+        let (manifest, segments) =
+            (self.get_log().get_manifest(), self.get_node().scrubber.damaged_segments.lock());
+        segments.iter().copied().filter(|segment| manifest.segments.contains_key(segment)).collect()
+    }
+
+    /// For the damage that this process has found as a follower.
+    pub async fn repair_known_damage(self, segments: Vec<SegmentId>) {
+        self.get_node().scrubber.damaged_segments.lock().extend(&segments);
+        let Some(replicator) = self.get_log().get_replicator() else { return };
+        for segment in segments {
+            replicator.repair_segment(segment).await;
+        }
     }
 
     /// Changes whenever a checkpoint is published.

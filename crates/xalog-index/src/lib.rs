@@ -47,6 +47,7 @@ pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 pub use storage::is_table_file_name;
 pub use sweep::{KeySpaceSize, Sweep};
+pub use table::file_check::is_table_file_intact;
 pub use verify::TableSummary;
 pub use view::{IndexView, PendingView};
 

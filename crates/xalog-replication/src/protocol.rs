@@ -63,6 +63,15 @@ pub enum ControlResponse {
     Members(MemberList),
 }
 
+/// What the receiver of a file requires of it, beyond the default: intact batches, and any table.
+#[derive(Clone, Debug, Default)]
+pub struct FileChecks {
+    /// The batches of a segment that no member has intact. A receiver that lacks one accepts it damaged.
+    pub lost_offsets: Vec<u32>,
+    /// The sender can repair a table that the receiver refuses.
+    pub verifies_table: bool,
+}
+
 #[derive(Clone, Debug)]
 pub enum Request {
     GetStatus,
@@ -97,6 +106,7 @@ pub enum Request {
         salt: u64,
         file: FileEntry,
         offset: u64,
+        checks: FileChecks,
     },
     Install {
         snapshot: Box<Snapshot>,

@@ -10,7 +10,7 @@ use tokio::{
 };
 use xalog_engine::TableSummary;
 use xalog_log::{
-    Batch, Location, Log, LogDirectory, LogError, PinHolder, ReadError, SegmentId, SegmentPin,
+    Batch, Location, Log, LogDirectory, LogError, PinHolder, ReadError, SegmentId, SegmentPin, SegmentReader,
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
@@ -19,7 +19,7 @@ use crate::{
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
     protocol::{Request, run_blocking},
-    replicator::{LeaderReplicator, RepairRequest, ReplicatorState},
+    replicator::{FollowerState, LeaderReplicator, RepairRequest, ReplicatorState},
     snapshot::{MAX_CHUNK_SIZE, catch_file_damage, find_readable_header},
     tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
@@ -78,17 +78,30 @@ fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool
     log.overwrite_batch(&batch).map(|()| true)
 }
 
-/// Returns the offset of the first valid header after `location` in its segment.
-fn find_next_header_offset(directory: &LogDirectory, location: Location) -> Result<Option<u32>, LogError> {
-    let Some(mut reader) = catch_file_damage(directory.open_reader(location.segment))? else {
-        return Ok(None);
-    };
-    for offset in (location.offset..reader.get_file_length() as u32).step_by(BLOCK_SIZE).skip(1) {
+/// Returns the offset of the first valid header after the one at `start_offset`.
+pub fn find_next_header_offset(
+    reader: &mut SegmentReader,
+    start_offset: u32,
+) -> Result<Option<u32>, LogError> {
+    for offset in (start_offset..reader.get_file_length() as u32).step_by(BLOCK_SIZE).skip(1) {
         if catch_file_damage(reader.read_header(offset))?.flatten().is_some() {
             return Ok(Some(offset));
         }
     }
     Ok(None)
+}
+
+/// Whether `follower`, which has answered `ReadBatch` with `refusal`, has no intact copy of the records at `location`. One
+/// that has not installed a sealed segment may have them in the cleaner's victims.
+fn proves_lack_of_records(follower: &FollowerState, refusal: &ReplicationError, location: Location) -> bool {
+    let is_head = location.segment.is_head();
+    match refusal {
+        ReplicationError::Incomplete(_) => true,
+        ReplicationError::DamagedFile(_) => {
+            is_head || follower.cleaning_budget.is_some_and(|budget| budget.has_installed(location.segment))
+        }
+        _ => is_head && follower.highest_tip.is_some_and(|tip| tip.next_batch <= location),
+    }
 }
 
 impl LeaderReplicator {
@@ -158,6 +171,7 @@ impl LeaderReplicator {
         }
         let (mut next_offset, mut repaired_offset, mut batch_count, mut first_error) =
             (Some(0), None, 0, None);
+        let mut lost_offsets = Vec::new();
         while let Some(start_offset) = next_offset {
             let directory = log.get_directory().clone();
             let job = move || Ok(directory.find_segment_damage(segment, start_offset, tip)?);
@@ -171,21 +185,26 @@ impl LeaderReplicator {
                     (next_offset, repaired_offset, batch_count) =
                         (Some(offset), Some(offset), batch_count + 1)
                 }
-                Err(error @ ReplicationError::Unreachable(_)) => {
+                Err(error @ (ReplicationError::Unreachable(_) | ReplicationError::Incomplete(_))) => {
+                    lost_offsets.extend(matches!(error, ReplicationError::Incomplete(_)).then_some(offset));
                     first_error.get_or_insert(error);
                     let directory = log.get_directory().clone();
-                    let job = move || Ok(find_next_header_offset(&directory, location)?);
+                    let job = move || match catch_file_damage(directory.open_reader(segment))? {
+                        Some(mut reader) => Ok(find_next_header_offset(&mut reader, offset)?),
+                        None => Ok(None),
+                    };
                     next_offset = run_blocking(&self.member.environment, job).await?;
                 }
                 Err(error) => return Err(error),
             }
         }
+        self.engine.record_remaining_damage(segment, first_error.is_some(), lost_offsets);
         first_error.filter(|_| batch_count == 0).map_or(Ok(batch_count), Err)
     }
 
-    /// Returns the batch and whether the follower is matched, or `None` if it refuses or is silent without a session.
-    /// During a session a failed call shows neither.
-    async fn fetch_batch(&self, address: &str, location: Location) -> Option<(Bytes, bool)> {
+    /// Returns the reply and whether the follower is matched, or `None` if it is silent without a session. During a
+    /// session a failed call is no reply.
+    async fn fetch_batch(&self, address: &str, location: Location) -> Option<(Result<Bytes>, bool)> {
         let (link, own_address) = (self.connect(address).ok()?, address.to_owned());
         // Only a follower that this leader has matched has the same head segments.
         let is_unmatched = move |state: &ReplicatorState| {
@@ -197,18 +216,18 @@ impl LeaderReplicator {
                     Err(ReplicationError::Unreachable(_) | ReplicationError::Superseded(_)) => {
                         sleep(SESSION_RETRY_DELAY).await
                     }
-                    result => return result.ok(),
+                    result => return result,
                 }
             }
         };
         tokio::select! {
             biased;
             () = self.state.wait_until(is_unmatched) => {}
-            bytes = request_batch => return Some((bytes?, true)),
+            reply = request_batch => return Some((reply, true)),
         }
         // Matching the follower may need the damaged batch.
         let reply = timeout(HEARTBEAT_TIMEOUT, link.call(Request::ReadBatch { location })).await;
-        Some((reply.ok()?.ok()?, false))
+        Some((reply.ok()?, false))
     }
 
     async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
@@ -217,8 +236,15 @@ impl LeaderReplicator {
         let fetch_batch = |address| async move { (address, self.fetch_batch(address, location).await) };
         let mut replies: FuturesUnordered<_> =
             addresses.iter().map(String::as_str).map(fetch_batch).collect();
+        let mut is_lost = true;
         while let Some((address, reply)) = replies.next().await {
-            let (Some((bytes, is_matched)), replicator) = (reply, self.clone()) else { continue };
+            is_lost &= match (&reply, self.state.lock().followers.get(address)) {
+                (Some((Err(refusal), _)), Some(follower)) => {
+                    proves_lack_of_records(follower, refusal, location)
+                }
+                _ => false,
+            };
+            let (Some((Ok(bytes), is_matched)), replicator) = (reply, self.clone()) else { continue };
             let job = move || Ok(overwrite_batch(replicator.engine.get_log(), location, &bytes, is_matched)?);
             if run_blocking(&self.member.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
@@ -233,6 +259,12 @@ impl LeaderReplicator {
                 "batch is damaged",
             );
             self.member.step_down_without_tip(log.get_incarnation(), error);
+        } else if is_lost {
+            fail!(
+                Incomplete,
+                "no member has an intact copy of the batch at offset {}; see \"Corruption\" in docs/runbook.md",
+                location.offset
+            );
         }
         fail!(
             Unreachable,

@@ -17,8 +17,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use xalog_engine::{Standby, ownership::check_store_names_unused};
 use xalog_log::{
-    FollowerLog, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip, Manifest,
-    SegmentId, StoreId,
+    FollowerLog, Identity, IoAction, IoContext, LogDirectory, LogError, LogTip, Manifest, SegmentId, StoreId,
 };
 use xalog_platform::Environment;
 
@@ -269,15 +268,7 @@ impl Replica {
                 }
                 _ => Bytes::new(),
             },
-            Request::ReadBatch { location } => match self.get_damage() {
-                // The leader cannot send the segment that repairs this copy until it has repaired its own. It checks
-                // the batch against its history, as it does for any follower without a session.
-                Some(error) => self.create_scanner().read_batch_bytes(location)?.ok_or(error)?,
-                None => {
-                    let end = Location { offset: u32::MAX, ..location };
-                    self.require_log()?.0.read_batches(location, end, 1)?.into()
-                }
-            },
+            Request::ReadBatch { location } => self.read_batch_for_repair(location)?,
             Request::OpenSnapshot => {
                 let snapshot = Box::new(self.describe_store()?);
                 return Ok((Response::Snapshot { snapshot, lease: 0 }, Bytes::new()));
@@ -295,8 +286,8 @@ impl Replica {
                 self.ensure_free_space(&snapshot, &missing_files, 0)?;
                 return Ok((Response::MissingFiles(missing_files), Bytes::new()));
             }
-            Request::WriteFile { salt, file, offset } => {
-                self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
+            Request::WriteFile { salt, file, offset, checks } => {
+                self.staging.write_chunk(salt, &file, offset, &data, &checks).map(|()| Bytes::new())?
             }
             Request::ReserveSpace { reserve, segments_digest } => {
                 return Ok((Response::Space(self.report_space(reserve, segments_digest)?), Bytes::new()));

@@ -8,7 +8,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use xalog_engine::StoreError;
+use xalog_engine::{StoreError, ownership::is_table_file_name};
 use xalog_log::{LogError, LogTip, PinHolder, SegmentId, SegmentPin};
 
 use crate::{
@@ -129,12 +129,13 @@ impl Session<'_> {
                 tracing::warn!(address = self.address, %error, "cannot use a follower");
             }
             self.update(|follower| (follower.session_error, follower.confirmed_tip) = (message, None));
-            self.recover_from(&error).await;
+            needs_snapshot |= self.recover_from(&error).await;
         }
     }
 
-    /// Repairs the damage that `error` reports, if it does, and waits before the next attempt.
-    async fn recover_from(&self, error: &ReplicationError) {
+    /// Repairs the damage that `error` reports, if it does, and waits before the next attempt. Returns whether no member
+    /// has the damaged batch, so that only a file transfer can take the follower past it.
+    async fn recover_from(&self, error: &ReplicationError) -> bool {
         let name = match error {
             ReplicationError::DamagedFile(name) => Some(name.as_str()),
             ReplicationError::Store(StoreError::Log(LogError::Corrupted { path, .. })) => {
@@ -142,13 +143,20 @@ impl Session<'_> {
             }
             _ => None,
         };
-        match name.and_then(SegmentId::from_file_name).zip(self.replicator.engine.get_log().get_replicator())
-        {
+        let (engine, segment) = (&self.replicator.engine, name.and_then(SegmentId::from_file_name));
+        if let Some(name) = name.filter(|name| is_table_file_name(name)) {
+            engine.check_table(name.into()).await;
+            sleep(CHECKPOINT_INTERVAL).await;
+            // A snapshot lists the repaired table only after a checkpoint. If that fails, the next refusal repeats it.
+            let _ = timeout(CHECKPOINT_INTERVAL, engine.write_checkpoint()).await;
+        }
+        match segment.zip(engine.get_log().get_replicator()) {
             Some((segment, replicator)) if !replicator.repair_segment(segment).await => {
                 sleep(CHECKPOINT_INTERVAL).await
             }
             _ => sleep(SESSION_RETRY_DELAY).await,
         }
+        segment.is_some_and(|segment| !engine.list_lost_offsets(segment).is_empty())
     }
 
     async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {

@@ -116,6 +116,12 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Whoever serves the copy rebuilds it.
+    pub fn remove_index(&mut self) {
+        self.checkpoint = None;
+        self.files.retain(|file| file.get_segment().is_some());
+    }
+
     pub fn summarize(&self) -> SnapshotSummary {
         SnapshotSummary {
             store_id: self.identity.store_id,

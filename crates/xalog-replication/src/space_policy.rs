@@ -33,6 +33,10 @@ impl CleaningBudget {
         }
     }
 
+    pub fn has_installed(&self, sealed_segment: SegmentId) -> bool {
+        sealed_segment < self.first_unsent_segment
+    }
+
     /// False while the follower has all output, however small the limit, so cleaning always continues.
     pub fn is_exceeded(&self, manifest: &Manifest) -> bool {
         let next_output = SegmentId::from_sealed_number(manifest.next_sealed_number);

@@ -17,7 +17,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_engine::{
-    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
+    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, is_table_file_intact},
     ownership::is_table_file_name,
 };
 use xalog_log::{
@@ -28,6 +28,8 @@ use xalog_platform::file_system::{File, FileSystem};
 
 use crate::{
     error::{ReplicationError, Result, fail},
+    protocol::FileChecks,
+    repair::find_next_header_offset,
     snapshot::{FileEntry, Snapshot, StoreFiles},
 };
 
@@ -108,7 +110,14 @@ impl Staging {
     }
 
     /// Each chunk is synced, so that a sync of the log never queues behind a whole file.
-    pub fn write_chunk(&self, salt: u64, entry: &FileEntry, offset: u64, bytes: &[u8]) -> Result<()> {
+    pub fn write_chunk(
+        &self,
+        salt: u64,
+        entry: &FileEntry,
+        offset: u64,
+        bytes: &[u8],
+        checks: &FileChecks,
+    ) -> Result<()> {
         let (file_system, staged_path) = (self.get_file_system(), self.get_staged_path(entry)?);
         let path = staged_path.with_extension("partial");
         let expected_offset = self.partial_lengths.lock().get(&path).copied();
@@ -133,13 +142,19 @@ impl Staging {
             // A full segment must end with the batch that says so.
             let end_offset =
                 if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };
-            self.merge_own_batches(&*file, &path, salt, segment, end_offset)?;
+            self.merge_own_batches(&*file, &path, salt, segment, end_offset, &checks.lost_offsets)?;
+        }
+        if checks.verifies_table
+            && !is_table_file_intact(&*file, entry.length, entry.version.0 as u32)
+                .with_path(IoAction::Read, &path)?
+        {
+            return Err(ReplicationError::DamagedFile(entry.name.clone()));
         }
         Ok(file_system.rename_file(&path, &staged_path).with_path(IoAction::Rename, &path)?)
     }
 
     /// Replaces each damaged batch of the received `file` with this directory's, or fails. That may be damaged too, but
-    /// in other values, so a damaged batch never replaces another.
+    /// in other values, so a damaged batch never replaces another. One at `lost_offsets` stays if the directory has none.
     fn merge_own_batches(
         &self,
         file: &dyn File,
@@ -147,6 +162,7 @@ impl Staging {
         salt: u64,
         segment: SegmentId,
         end_offset: u32,
+        lost_offsets: &[u32],
     ) -> Result<()> {
         let mut reader = self.files.open_segment(path.into(), segment, salt)?;
         let (mut next_offset, mut has_damage) = (0, false);
@@ -162,6 +178,11 @@ impl Staging {
             // A header has the incarnation, the sequence number and the checksum of the records, so no batch of another
             // history matches.
             let own_batch = own_reader.as_mut().and_then(|reader| reader.read_batch(offset).ok()?);
+            if own_batch.is_none() && lost_offsets.contains(&offset) {
+                has_damage = true;
+                next_offset = find_next_header_offset(&mut reader, offset)?.unwrap_or(end_offset);
+                continue;
+            }
             let Some(batch) = own_batch.filter(|batch| Some(batch.header) == header) else {
                 return Err(ReplicationError::DamagedFile(segment.to_string()));
             };

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use xalog_engine::Engine;
 
 use self::rate_limiter::RateLimiter;
 use crate::{
     error::{ReplicationError, Result},
-    protocol::{Link, Request},
+    protocol::{FileChecks, Link, Request},
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
     tuning::TARGET_CHUNK_COUNT,
 };
@@ -55,6 +56,8 @@ pub struct Transfer {
     pub rate_limiter: RateLimiter,
     /// Of the only process that may install the snapshot. See [`Request::Install`].
     pub destination_process_id: Option<u64>,
+    /// Set if the source is a leader, which repairs the files that the destination refuses.
+    pub source_engine: Option<Engine>,
 }
 
 impl Transfer {
@@ -66,6 +69,7 @@ impl Transfer {
             is_urgent: AtomicBool::new(false),
             rate_limiter: RateLimiter::default(),
             destination_process_id: None,
+            source_engine: None,
         })
     }
 
@@ -132,6 +136,16 @@ impl Transfer {
         }
     }
 
+    fn choose_checks(&self, file: &FileEntry) -> FileChecks {
+        let (Some(engine), segment) = (&self.source_engine, file.get_segment()) else {
+            return FileChecks::default();
+        };
+        FileChecks {
+            lost_offsets: segment.map_or_else(Vec::new, |segment| engine.list_lost_offsets(segment)),
+            verifies_table: segment.is_none() && !engine.has_index_repair_failed(),
+        }
+    }
+
     /// Reads each chunk while the one before it is written.
     async fn copy_file(
         &self,
@@ -158,7 +172,9 @@ impl Transfer {
         let (mut offset, mut chunk) = (0, read_chunk(0).await?);
         while !chunk.is_empty() {
             let length = chunk.len() as u64;
-            let write = destination.send(Request::WriteFile { salt, file: file.clone(), offset }, chunk);
+            let checks = self.choose_checks(file);
+            let write =
+                destination.send(Request::WriteFile { salt, file: file.clone(), offset, checks }, chunk);
             offset += length;
             chunk = futures::try_join!(write, read_chunk(offset))?.1;
             progress.completed_bytes.fetch_add(length, Ordering::Relaxed);

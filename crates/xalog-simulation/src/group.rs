@@ -105,7 +105,6 @@ async fn run_rounds(group: &RefCell<Group>) -> Result<()> {
 async fn supervise_machines(group: &RefCell<Group>) -> Result<()> {
     loop {
         group.borrow_mut().restart_members()?;
-        group.borrow_mut().propagate_table_damage();
         sleep(POLL_INTERVAL).await;
     }
 }

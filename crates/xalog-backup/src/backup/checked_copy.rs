@@ -160,7 +160,6 @@ pub async fn restage_damaged_files(
 
 /// Leaves the index out of `snapshot`, and deletes its staged tables. Whoever serves the copy rebuilds it.
 pub async fn remove_index(replica: &Arc<Replica>, snapshot: &mut Snapshot) -> Result<()> {
-    snapshot.checkpoint = None;
-    snapshot.files.retain(|file| file.get_segment().is_some());
+    snapshot.remove_index();
     replica.connect().list_missing_files(snapshot).await.map(drop)
 }

@@ -108,6 +108,10 @@ impl IndexRepair {
         checkpointer.compaction_trigger.wake_workers();
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.lock().is_some()
+    }
+
     pub fn get_repair_count(&self) -> u64 {
         self.repair_count.load(Ordering::Relaxed)
     }

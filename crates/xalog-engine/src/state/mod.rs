@@ -11,7 +11,7 @@ pub mod stream_presence;
 pub mod values;
 pub mod workspace;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use parking_lot::{Mutex, MutexGuard};
@@ -34,6 +34,8 @@ pub struct State {
     pub index: Index,
     pub branches: BranchTable,
     pub segments: Mutex<SegmentTable>,
+    /// By segment, the offsets of the batches of which no member has an intact copy.
+    pub lost_batches: Mutex<BTreeMap<SegmentId, Vec<u32>>>,
     /// Written only while every branch shard is locked.
     /// Every new branch reads it, and a sharded lock keeps that on the reader's own cache line.
     released: ShardedLock<Arc<ReleasedRanges>>,
@@ -46,7 +48,13 @@ impl State {
         released: Arc<ReleasedRanges>,
         branches: BranchTable,
     ) -> Self {
-        Self { index, branches, segments: Mutex::new(segments), released: ShardedLock::new(released) }
+        Self {
+            index,
+            branches,
+            segments: Mutex::new(segments),
+            released: ShardedLock::new(released),
+            lost_batches: Mutex::default(),
+        }
     }
 
     pub fn read_released(&self) -> ShardedLockReadGuard<'_, Arc<ReleasedRanges>> {

@@ -4,6 +4,7 @@
 pub(crate) mod block;
 pub(crate) mod cursor;
 pub(crate) mod fences;
+pub(crate) mod file_check;
 mod filter;
 pub(crate) mod writer;
 

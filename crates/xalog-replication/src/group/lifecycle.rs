@@ -30,8 +30,12 @@ impl GroupMember {
         progress: Arc<RecoveryProgress>,
     ) -> Result<Engine> {
         self.report_event(Event::StepDown { reason: "its engine has stopped" });
+        let mut damaged_segments = Vec::new();
         let mut synced_tip = match self.directory.modify(std::mem::take) {
-            Directory::Leading(store) => self.environment.run_blocking(move || store.close()).await,
+            Directory::Leading(store) => {
+                damaged_segments = store.engine.list_damaged_segments();
+                self.environment.run_blocking(move || store.close()).await
+            }
             _ => None,
         };
         if self.machine.lock().is_standalone() {
@@ -43,6 +47,9 @@ impl GroupMember {
         let mut damage = self.tail_damage.lock().take();
         loop {
             let follower = self.open_follower(synced_tip.take(), damage.take(), &options).await?;
+            damaged_segments
+                .drain(..)
+                .for_each(|segment| follower.replica.repair_requests.lock().request_repair(segment));
             progress.report_locked();
             tokio::select! {
                 biased;
@@ -228,10 +235,12 @@ impl GroupMember {
             has_mirrors: plan.needs_followers(),
             ..options.clone()
         };
+        let damaged_segments = follower.replica.repair_requests.lock().list_segments();
         let job =
             move |member: &Self| member.recover_engine(options, &progress, follower.close_for_leadership()?);
         let engine = self.run_job(job).await?;
         self.start_leadership(&engine, plan).await;
+        self.transport.spawn(Box::pin(engine.clone().repair_known_damage(damaged_segments)));
         Ok(engine)
     }
 

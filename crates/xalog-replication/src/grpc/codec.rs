@@ -20,7 +20,7 @@ use self::fields::{
 };
 use crate::{
     error::{ReplicationError, Result},
-    protocol::{ControlRequest, ControlResponse, ReplicaStatus, Request, Response},
+    protocol::{ControlRequest, ControlResponse, FileChecks, ReplicaStatus, Request, Response},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -93,6 +93,10 @@ struct CallMessage {
     store_id: Vec<u8>,
     #[prost(fixed64, tag = 41)]
     salt: u64,
+    #[prost(uint32, repeated, tag = 70)]
+    lost_offsets: Vec<u32>,
+    #[prost(bool, tag = 71)]
+    verifies_table: bool,
     #[prost(message, repeated, tag = 42)]
     files: Vec<FileMessage>,
     #[prost(message, optional, boxed, tag = 43)]
@@ -139,8 +143,15 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
             files: convert_files(files),
             ..create_message(CallKind::ListMissingFiles)
         },
-        Request::WriteFile { salt, file, offset } => {
-            CallMessage { salt, files: vec![file.into()], offset, ..create_message(CallKind::WriteFile) }
+        Request::WriteFile { salt, file, offset, checks: FileChecks { lost_offsets, verifies_table } } => {
+            CallMessage {
+                salt,
+                files: vec![file.into()],
+                offset,
+                lost_offsets,
+                verifies_table,
+                ..create_message(CallKind::WriteFile)
+            }
         }
         Request::Install { snapshot, process_id } => CallMessage {
             snapshot: encode_snapshot(*snapshot),
@@ -189,7 +200,9 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
             files: convert_files(message.files),
         },
         CallKind::WriteFile => {
-            Request::WriteFile { salt, file: require_field(message.files.pop(), "files")?, offset }
+            let checks =
+                FileChecks { lost_offsets: message.lost_offsets, verifies_table: message.verifies_table };
+            Request::WriteFile { salt, file: require_field(message.files.pop(), "files")?, offset, checks }
         }
         CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
         CallKind::ReserveSpace => {

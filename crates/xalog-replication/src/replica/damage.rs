@@ -16,7 +16,7 @@ use xalog_log::{
 
 use super::{Content, Replica};
 use crate::{
-    error::Result,
+    error::{ReplicationError, Result},
     snapshot::{FileEntry, StoreFiles, catch_file_damage},
 };
 
@@ -175,6 +175,21 @@ impl Replica {
         let content = self.content.lock();
         let salt = content.get_identity().map(|identity| identity.salt);
         LogScanner { files: &self.files, salt, is_damaged: matches!(*content, Content::Damaged(_)) }
+    }
+
+    /// Fails with `DamagedFile` only if the segment was read, and with `Incomplete` only if there is no copy.
+    pub(super) fn read_batch_for_repair(&self, location: Location) -> Result<Bytes> {
+        // The leader cannot send the segment that repairs this copy until it has repaired its own. It checks
+        // the batch against its history, as it does for any follower without a session.
+        if let Some(error) = self.get_damage() {
+            return Ok(self.create_scanner().read_batch_bytes(location)?.ok_or(error)?);
+        }
+        match self.require_log()?.0.read_batches(location, Location { offset: u32::MAX, ..location }, 1) {
+            Err(LogError::Corrupted { .. }) => {
+                Err(ReplicationError::DamagedFile(location.segment.to_string()))
+            }
+            result => Ok(result?.into()),
+        }
     }
 
     /// Whether the damage in `segment` keeps a replay from the checkpoint, as after a restart or an election, from

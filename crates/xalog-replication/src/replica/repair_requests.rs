@@ -25,18 +25,22 @@ impl RepairRequests {
         self.request_count
     }
 
+    pub fn list_segments(&self) -> Vec<SegmentId> {
+        self.attempt_counts.keys().copied().collect()
+    }
+
     pub(super) fn contains_segment(&self, segment: SegmentId) -> bool {
         self.attempt_counts.contains_key(&segment)
     }
 
-    pub(super) fn request_repair(&mut self, segment: SegmentId) {
+    pub fn request_repair(&mut self, segment: SegmentId) {
         self.attempt_counts.insert(segment, REPAIR_ATTEMPT_COUNT);
         self.request_count += 1;
     }
 
     /// Returns false if no segment is damaged.
     pub fn repeat_requests(&mut self) -> bool {
-        let segments = Vec::from_iter(self.attempt_counts.keys().copied());
+        let segments = self.list_segments();
         segments.iter().for_each(|segment| self.request_repair(*segment));
         !segments.is_empty()
     }

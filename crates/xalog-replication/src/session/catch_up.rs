@@ -4,6 +4,7 @@
 //! they take none of the leader's space, and send no segment that the cleaner has replaced. One pinned round ends them.
 
 use tokio::time::timeout;
+use xalog_engine::ownership::is_table_file_name;
 use xalog_log::{LogTip, SegmentPin};
 
 use super::{
@@ -28,6 +29,8 @@ struct Progress {
     missing_bytes: u64,
     /// Doubles after each round that has not halved `missing_bytes`, so only the follower can prevent convergence.
     rate_factor: u64,
+    /// The repair of a damaged table needs a write quorum, so a follower that completes one gets its index later.
+    omits_index: bool,
 }
 
 /// The segments among `files` that no longer grow, in the order in which the cleaner is least likely to remove them.
@@ -45,7 +48,7 @@ impl Session<'_> {
     pub(super) async fn send_catch_up_snapshots(&self, link: &Link) -> Result<(LogTip, SegmentPin)> {
         tracing::info!(address = self.address, "sending a snapshot to a follower");
         let transfer = self.connect_transfer(Pace::CATCH_UP)?;
-        let mut progress = Progress { missing_bytes: u64::MAX, rate_factor: 1 };
+        let mut progress = Progress { missing_bytes: u64::MAX, rate_factor: 1, omits_index: false };
         loop {
             let rate_factor = progress.rate_factor;
             let result = tokio::select! {
@@ -58,6 +61,12 @@ impl Session<'_> {
                 Ok(None) => {}
                 Err(ReplicationError::DiscardNeeded { token, .. }) if self.confirm_discard().await => {
                     transfer.discard_copy(token).await?
+                }
+                Err(ReplicationError::DamagedFile(name))
+                    if is_table_file_name(&name)
+                        && self.replicator.state.lock().get_confirmed_tip().is_none() =>
+                {
+                    progress.omits_index = true
                 }
                 Err(error) => return Err(error),
             }
@@ -79,7 +88,10 @@ impl Session<'_> {
         progress: &mut Progress,
     ) -> Result<Option<(LogTip, SegmentPin)>> {
         let (log, transfer_progress) = (self.replicator.engine.get_log(), &self.replicator.member.progress);
-        let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
+        let (pin, mut snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
+        if progress.omits_index {
+            snapshot.remove_index();
+        }
         let files = self.limit_pin_during(&pin.segments, transfer.list_missing_files(&snapshot)).await?;
         let segments = list_full_segments(&files, &snapshot);
         let missing_bytes = segments.iter().map(|file| file.length).sum();

@@ -40,6 +40,7 @@ impl Session<'_> {
             ))
         })?;
         transfer.destination_process_id = Some(self.process_id);
+        transfer.source_engine = Some(self.replicator.engine.clone());
         Ok(transfer)
     }
 

@@ -85,14 +85,6 @@ impl PendingRecords {
 }
 
 impl Group {
-    /// A file transfer does not verify the blocks of a table, so the members of a leader may inherit its damage.
-    pub fn propagate_table_damage(&mut self) {
-        let leader =
-            self.find_leader().filter(|(_, leader)| self.fault_history.has_table_damage(&leader.host.name));
-        let members = leader.map(|(_, leader)| leader.member.list_members().members).unwrap_or_default();
-        self.fault_history.table_damage_addresses.extend(members.into_iter().map(|member| member.address));
-    }
-
     /// Whether a volume was filled, and no write quorum of the leader and counting followers has space.
     fn may_lack_space(&self, leader_address: &str) -> bool {
         let faults = self.fault_history.list_recent_faults(MAX_SPACE_REPORT_DELAY);

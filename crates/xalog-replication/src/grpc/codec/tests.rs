@@ -38,7 +38,12 @@ fn every_request_keeps_its_fields() {
         Request::CloseSnapshot,
         Request::ReadFile { name: "name".into(), offset: 12, length: 13 },
         Request::ListMissingFiles { identity: IDENTITY, tip: TIP, files: vec![create_file()] },
-        Request::WriteFile { salt: 12, file: create_file(), offset: 13 },
+        Request::WriteFile {
+            salt: 12,
+            file: create_file(),
+            offset: 13,
+            checks: FileChecks { lost_offsets: vec![4096], verifies_table: true },
+        },
         Request::Install { snapshot: create_snapshot(None), process_id: None },
         Request::Install { snapshot: create_snapshot(Some("")), process_id: Some(0) },
         Request::ReserveSpace {

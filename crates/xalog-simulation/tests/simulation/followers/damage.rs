@@ -315,9 +315,7 @@ fn a_dead_value_that_is_damaged_on_every_copy_is_cleaned() {
     check_cleaning_after_damage_to_every_copy(&[-1]);
 }
 
-/// An open bug: see `journal/bugs/damaged-value-on-every-copy-blocks-backups.md`.
 #[test]
-#[should_panic(expected = "the segment remains")]
 fn a_dead_value_that_is_damaged_together_with_its_checksum_on_every_copy_is_cleaned() {
     check_cleaning_after_damage_to_every_copy(&[-1, 0]);
 }

@@ -6,7 +6,10 @@ use tokio::time::{sleep, timeout};
 use xalog_log::SegmentId;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Xid};
-use xalog_replication::control::{MemberPhase, MemberRole};
+use xalog_replication::{
+    control::{MemberPhase, MemberRole},
+    protocol::{ControlRequest, Link},
+};
 use xalog_simulation::requests::{build_execute, build_put};
 
 use super::fixture::{CAPACITY, LEADER_ADDRESS, Setup};
@@ -253,4 +256,103 @@ fn a_damaged_batch_that_a_stopped_follower_may_have_is_kept() {
         setup.wait_for_follower().await;
         setup.audit_follower().await;
     });
+}
+
+#[test]
+fn an_empty_member_catches_up_past_a_batch_that_is_damaged_on_every_copy() {
+    for (is_sealed, damages_header) in [(false, false), (false, true), (true, false)] {
+        build_runtime().block_on(async {
+            let (mut setup, segment) = start_store(2, is_sealed).await;
+            let damage_batch = if damages_header { Segment::damage_header } else { Segment::damage_value };
+            damage_batch(&segment, &setup.leader_disk, 7);
+            damage_batch(&segment, &setup.follower_disks[1], 7);
+            setup.restart_follower_on(0, SimulatedDisk::new(3));
+            setup.wait_until("the admission", || setup.get_follower_report(0).has_caught_up).await;
+            assert_eq!(setup.get_follower_report(0).damaged_segment_count, 1);
+            assert_eq!(
+                setup.follower_disks[0].read_file(&segment.path),
+                setup.leader_disk.read_file(&segment.path)
+            );
+        });
+    }
+}
+
+#[test]
+fn an_empty_member_refuses_a_damaged_batch_while_the_member_with_the_intact_one_is_stopped() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(2, false).await;
+        setup.stop_follower(1);
+        segment.damage_value(&setup.leader_disk, 7);
+        segment.damage_value(&setup.follower_disks[0], 7);
+        setup.start_spare(SimulatedDisk::new(3)).await;
+        setup.add_follower(2).await;
+        sleep(SCRUB_DURATION).await;
+        assert!(!setup.follower_disks[2].list_files("/data").contains(&segment.path));
+        setup.start_follower(1);
+        setup.wait_until("the admission", || setup.get_follower_report(2).has_caught_up).await;
+        assert!(segment.is_value_intact(&setup.follower_disks[2], 7));
+    });
+}
+
+#[test]
+fn one_request_cleans_a_dead_value_that_is_damaged_with_its_checksum_on_every_copy() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(1, false).await;
+        setup.write_rows([0], Some(1)).await;
+        for disk in [&setup.leader_disk, &setup.follower_disks[0]] {
+            segment.damage_value(disk, 7);
+            disk.flip_bit(&segment.path, segment.find_value(7) as u64 - 11, 0);
+        }
+        assert_eq!(
+            setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]).await.unwrap(),
+            []
+        );
+    });
+}
+
+#[test]
+fn a_member_remembers_its_damage_through_changes_of_its_role() {
+    build_runtime().block_on(async {
+        let (mut setup, segment) = start_store(1, false).await;
+        segment.damage_value(&setup.leader_disk, 7);
+        segment.damage_value(&setup.follower_disks[0], 7);
+        scrub_follower(&mut setup).await;
+        let link = Link::new(setup.get_member(LEADER_ADDRESS).create_peer(), 0);
+        link.run_command(ControlRequest::TransferLeadership("0".into())).await.unwrap();
+        // Its priority returns the leadership before any scrub.
+        setup.wait_for_leadership().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(setup.get_follower_report(0).damaged_segment_count, 1);
+        assert_eq!(setup.get_engine().get_status().damaged_segment_count, 1);
+    });
+}
+
+#[test]
+fn a_table_that_is_damaged_before_its_transfer_reaches_no_follower() {
+    for needs_catch_up in [false, true] {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(1, 4 * CAPACITY).await;
+            sleep(SCRUB_DURATION).await;
+            let old_image = setup.follower_disks[0].fork(5);
+            setup.network.lock().file_delay = Duration::from_secs(5);
+            setup.write_rows(0..60, Some(1)).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            let mut paths = setup.leader_disk.list_files("/data/index");
+            paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
+            paths.iter().for_each(|path| setup.leader_disk.flip_bit(path, 10, 0));
+            let damaged_tables = Vec::from_iter(paths.iter().map(|path| setup.leader_disk.read_file(path)));
+            setup.network.lock().file_delay = Duration::ZERO;
+            if needs_catch_up {
+                setup.restart_follower_on(0, old_image);
+            }
+            sleep(Duration::from_secs(20)).await;
+            let paths = setup.follower_disks[0].list_files("/data/index");
+            assert!(paths.contains(&"/data/index/checkpoint".into()));
+            assert!(
+                paths.iter().all(|path| !damaged_tables.contains(&setup.follower_disks[0].read_file(path)))
+            );
+            setup.wait_for_follower().await;
+            setup.audit_follower().await;
+        });
+    }
 }

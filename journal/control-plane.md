@@ -10,7 +10,7 @@ The names in capitals are the rules, as the code and the models call them. The f
 
 ### State
 
-A directory stores a random **ID**, its **promise** (an epoch: a counter and a random half) and a **membership**. An emptied directory gets a new ID. Whether a process is **admitted** is in memory only (`VOLATILE_ADMISSION`), and ends if its log has no tip.
+A directory stores a random **ID**, its **promise** (an epoch: a counter and a random half) and a **membership**. An emptied directory gets a new ID. Whether a process is **admitted** is in memory only (`VOLATILE_ADMISSION`), and ends if its log has no tip, except [for a discard](slow-follower.md#a-vote-without-a-copy) (`DISCARD_VOTE`).
 
 A membership has a version (epoch, change count), its members (address, ID, and what the operator intends: voter, joining, learner or leaving), a voter set, and during a change the old voter set too. It is then **joint**, and each rule below must hold on both sides. A voter set has n IDs and a write quorum w: (1,1), (2,2), (3,2), (3,3), (4,3) or (5,3).
 

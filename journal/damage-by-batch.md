@@ -9,7 +9,7 @@ A follower whose scrub found one damaged batch lost its tip, and so its admissio
 1. A follower loses its tip only if a replay from its checkpoint would not reach it: a header or a record after the checkpoint is damaged, that file is short, or the last batch has any damage. Other damage was harmless to elections for the hours before the scrub found it, so knowing of it changes no rule of the control plane.
 2. Its heartbeats carry the number of damaged segments, for the operator, and a count of repair requests. When that changes, the leader starts a file transfer, in which the follower lists those segments as missing.
 3. A request lasts for three transfers, so a segment that nobody can supply stops no checkpoint. It is repeated after a delay that doubles from 10 s to an hour. An adoption includes no repair, and a repair takes at most half of the spare space, so it causes no discard of the copy.
-4. A receiver refuses a damaged segment once, which makes the leader repair it from any follower. After that it replaces each damaged batch with its own of the same header, **even if that is damaged too**, and refuses the file if it has none. So a damaged batch replaces nothing, whoever wins an election.
+4. A receiver refuses a damaged segment once, which makes the leader repair it from any follower. After that it replaces each damaged batch with its own of the same header, **even if that is damaged too**, and refuses the file if it has none, unless the batch is [lost](#lost-batches). So a damaged batch replaces nothing, whoever wins an election.
 5. A leader's repair continues past a batch that no follower supplies.
 6. If the handshakes show that no write quorum has received such a batch, the leader steps down and opens its log without a tip.
 
@@ -23,7 +23,19 @@ These were decided by argument; the alternatives were not built.
 | The request is in the heartbeat | A call to the leader | A description needs no retries, and reaches a new leader. |
 | The repair of a head segment interrupts the appends for its installation | Keep the follower's later batches | Head segments differ in length between copies, so the follower's manifest may not fit the file. A full segment still arrives beside the appends. |
 | Elections ignore damage | Prefer intact candidates | A leader repairs itself on demand, and most damage is unknown at an election. |
-| A copy that lacks the batch refuses a damaged one | Accept it | The member would count, and the operator could remove the one with the intact batch. The cost: no empty disk is filled until the segment is repaired or cleaned. |
+| A copy that lacks the batch refuses a damaged one | Accept it | The member would count, and the operator could remove the one with the intact batch. So only a lost batch is accepted. |
+
+## Lost batches
+
+A batch is *lost* if every member's answer to `ReadBatch` shows that it has no intact copy of the records. Silence and other errors show nothing.
+
+| Answer | Counts for a head segment | For a sealed one |
+|---|---|---|
+| It is empty | Yes | Yes |
+| It has read the segment, and found no intact batch there | Yes | Only if it has installed that segment from this leader. Otherwise it may have the victims |
+| Its log ends earlier | Yes | No |
+
+The leader names the offsets of lost batches in `WriteFile`, so a receiver accepts no other damage. The cleaner checks a lost batch as a single node does, and the leadership is not transferred for it. The evidence is in memory, and each repair of the segment renews it.
 
 ## A wrong guess
 
@@ -34,8 +46,8 @@ I took rule 1 to cost no liveness. But a former leader with a damaged value in a
 ## Limits
 
 - Two copies of one batch that are damaged in different values both stay as they are. No repair merges values, so the leader's damaged value is unreadable.
-- A member forgets its damage at a restart or a change of role, until its scrub reaches the segment again.
-- A batch that no copy has makes each leader transfer the leadership once, as any failed repair does.
+- A member forgets its damage at a restart, until its scrub reaches the segment again.
+- An outdated member that lacks a damaged sealed segment may have its victims, so it refuses the segment until it is emptied or the segment is cleaned. An unreadable sector of the leader is never sent.
 
 ## Old segments
 

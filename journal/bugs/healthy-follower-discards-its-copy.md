@@ -1,6 +1,6 @@
 # A healthy follower discards its copy under load, and one failure then stops the group
 
-Status: open, in part
+Status: fixed
 Scripts: core7/healthy-follower-discards-its-copy
 
 - **Found by:** a model tester, on real processes.
@@ -16,5 +16,6 @@ Scripts: core7/healthy-follower-discards-its-copy
   | 150 ms | 3, 2 | 7,981, 7,381 | 94, 445 |
   | 400 ms | 1, 1 | 9,034, 7,852 | 27, 36 |
 
-- **Still open:** A follower whose snapshots take over 10 s is left behind like a failed one, and discards its copy. Waiting without a limit was built, and kept the copy at 150 ms. It lost: commits stayed at a tenth of their rate, and refusals had begun after 50 s, so one bad disk would stop the group. On volumes without room for two copies, the leader must choose between the two. Left to try: a rule of elections that lets a member vote while it replaces its copy.
-- **Test:** `crates/xalog-simulation/tests/simulation/followers/space.rs`: `late_snapshots_interrupt_neither_of_two_followers`, `a_follower_with_slower_snapshots_than_the_other_keeps_its_copy`, and the expected failure `a_follower_whose_snapshots_take_over_ten_seconds_keeps_its_copy`.
+- **What failed:** Waiting without a limit kept the copy at 150 ms, but commits stayed at a tenth of their rate, and refusals had begun after 50 s. On volumes without room for two copies, a leader must either wait or let the copy go.
+- **Third fix:** The follower [votes while it replaces its copy](../slow-follower.md#a-vote-without-a-copy), so the group survives the leader's failure. Both earlier waits are removed.
+- **Test:** `crates/xalog-simulation/tests/simulation/followers/space.rs`: `late_snapshots_interrupt_neither_of_two_followers`, `the_leader_may_fail_while_a_follower_replaces_its_copy` and `a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write`.

@@ -946,3 +946,21 @@ fn a_follower_that_restarts_while_it_replaces_its_copy_elects_nobody() {
         assert_ne!(setup.get_follower_report(1).role, MemberRole::Leader);
     });
 }
+
+#[test]
+fn a_lifted_limit_on_spare_segments_ends_the_lack_of_space_at_once() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        let engine = setup.get_engine().clone();
+        for key in 0..count_rows(50) {
+            if !engine.get_log().is_out_of_space() {
+                engine.get_log().limit_spare_segments(0);
+                setup.write_rows([key], Some(1)).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        assert!(engine.get_log().is_out_of_space());
+        engine.get_log().limit_spare_segments(u64::MAX);
+        assert!(!engine.get_log().is_out_of_space());
+    });
+}

@@ -9,15 +9,19 @@ Three members on 4 GiB ext4 loop devices hold 1.1 GB of rows, which 4,000 commit
 
 ## Decision
 
-The cleaner and the limits of writes follow the best write quorum. The store waits for another follower only to prevent the discard of its copy, and only until that follower is *lagging*. One predicate, `is_lagging`, defines that: the follower lacks batches that have left the leader's queue, or its file transfer has failed or is overdue. Overdue means 10 s with an exceeded cleaning budget, or 6 s without progress, while a write quorum keeps up without it. Free space is no longer part of that condition.
+A minority never slows the majority. The cleaner and the limits of writes follow the best write quorum alone. One predicate, `can_spare_follower`, says that a write quorum confirms batches without a follower, and follows the cleaner at least as well. Such a follower's pins take only spare space, and its [catch-up is paced](refill.md). An expired pin fails no background transfer: it continues with a later snapshot.
 
-| Resource | A follower that is not lagging | A lagging minority |
-|---|---|---|
-| Cleaning | The cleaner waits for its budget only if the leader's segments do not fit beside its copy | No wait |
-| Space | Limits writes if it has about as much as the best follower, as before | No limit |
-| Pins | Up to the size of the log, as before | Each expires once it keeps more than the leader has free |
+### A vote without a copy
 
-A follower in a catch-up is lagging, so the cleaner's separate predicate and the catch-up's watch of the budget were removed.
+Without room for two copies, a follower that falls behind must discard its own. That ended its admission, so the leader's failure then stopped the group, which was the only reason to wait for it.
+
+The process still knows its promise and how far its log had reached. So it votes, as an admitted voter, for a candidate whose own log is at least as late (`DISCARD_VOTE`). Its admission returns with the installation, which always reaches that tip. A restart ends both. Spin finds no violation for three voters and three epochs (340,000 states), a demotion and promotion (1,455,000) or five voters (723,000), and refutes the vote without the comparison in each.
+
+The test of that failover found a second stop, which needs no discard. A new leader let a full follower discard only after a write quorum had confirmed a batch, which needed that follower. Only acknowledged batches are cleaned, so a cleaned segment that the follower lacks now proves that its copy is outdated.
+
+### The earlier design
+
+Commit fafc473c also waited for any follower without room for a second copy, until it was *lagging*: beyond the leader's queue, or with a transfer of over 10 s or a stall of 6 s. That took a case each for cleaning, space and pins, and such a follower paced the cleaner.
 
 ## Measurements
 
@@ -27,7 +31,7 @@ Optimized builds without LTO, on a shared machine with 32 cores, one virtual dis
 |---|---|---|
 | Before, one run | 10 | 0% |
 | The cleaner waits only for a write quorum, with the limit on pins, one run | 3 | 0% |
-| The decision above, four runs | 0, 0, 9 and 0 | 80%, 93%, 0% and 94% |
+| The earlier design, four runs | 0, 0, 9 and 0 | 80%, 93%, 0% and 94% |
 
 The target is no such second, and the third run missed it. Seven of its nine were in the last 17 s. Other work shared the disk, and there was no control run, so the cause is unknown. Repeat it on an idle machine, and record `xalog_throttles_total`.
 
@@ -35,12 +39,12 @@ The three seconds of the second row were consecutive, with over 1.4 GB free, at 
 
 ## What failed
 
-Waiting only for a write quorum is the simplest rule, and the guess was that the limit on space would protect the other copy. It does not: `a_follower_with_slower_snapshots_than_the_other_keeps_its_copy` failed with transfers of 0.8 s. On those nearly full volumes the leader deleted a file that the transfer needed, and the catch-up then fitted only after a discard. The test also failed without the new limit on pins, and with the old condition for an overdue transfer.
+- The first attempt to wait only for a write quorum made a follower with transfers of 0.8 s discard its copy. It was abandoned until the discard cost no vote.
+- `can_spare_follower` first required the others to be within their cleaning budgets. On half-live volumes of 2 MiB a healthy follower often is not, for a moment, so the slow one's pin escaped its limit and filled the leader. Writes took 16% longer in the simulation; with the comparison of the two followers, at most 1%.
 
-## Costs and what remains
+## Costs
 
-- On volumes without room for two copies, a follower that keeps up with the batches and finishes each transfer within 10 s still paces the cleaner. That preserves [its copy](bugs/healthy-follower-discards-its-copy.md). If it fills its volume before it is lagging, values can be refused until then.
-- A follower that is slower than the load repeats its catch-up each time its pin expires, every 28 s in one run above. The group has two current copies meanwhile. A refill under load on a tight volume also restarts earlier than before; that was not measured.
-- The cleaner no longer waits between the catch-up transfers of a new member, so it joins only once one transfer ends within its budget.
+- A follower that is slower than the load repeats its catch-up for as long as the load lasts. The group has two complete copies meanwhile, and after the leader's failure commits wait for the rest of that catch-up.
+- If that follower restarts during its discard and the leader fails too, the group waits for the leader, as with any two failures.
 
-The tests are in `crates/xalog-simulation/tests/simulation/followers/slow_disk.rs`, and both fail without the change: `the_cleaner_does_not_wait_for_a_slow_follower_on_volumes_with_free_space` and `the_pin_of_a_lagging_follower_expires_before_the_leader_throttles_writes`.
+The tests are in `crates/xalog-simulation/tests/simulation/followers/`: `slow_disk.rs`, and in `space.rs` `a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write` and `the_leader_may_fail_while_a_follower_replaces_its_copy`.

@@ -4,6 +4,8 @@
 //! a discard and an allocation. See `journal/shared-disk.md`.
 
 use crate::{
+    directory::LogDirectory,
+    error::LogError,
     segment::SegmentId,
     tuning::{MIN_RECYCLABLE_FILE_COUNT, RECYCLING_CAPACITY_SECONDS, RECYCLING_DECAY_FACTOR},
 };
@@ -64,5 +66,18 @@ impl RecyclableFiles {
 
     pub fn take_all_files(&mut self) -> Vec<RecyclableFile> {
         std::mem::take(&mut self.files)
+    }
+}
+
+impl LogDirectory {
+    /// The bytes of removed segments' files that may be kept, which follows the write rate.
+    pub fn get_recycling_capacity(&self) -> u64 {
+        self.recyclable_files.lock().byte_capacity
+    }
+
+    /// For a follower, which has no timer that measures the write rate.
+    pub fn set_recycling_capacity(&self, byte_capacity: u64) -> Result<(), LogError> {
+        self.recyclable_files.lock().byte_capacity = byte_capacity;
+        self.delete_excess_files()
     }
 }

@@ -14,6 +14,8 @@ pub struct MirrorReserve {
     pub length: u64,
     /// The bytes that must stay available after the mirror allocates a spare segment.
     pub spare_segment_floor: u64,
+    /// The bytes of removed segments' files that the mirror may keep for new segments.
+    pub recycling_capacity: u64,
 }
 
 /// The free space and the reserve with which another copy would admit the values that this volume refuses.

@@ -87,6 +87,7 @@ pub struct DiskSpace {
     mirror_join_count: AtomicU64,
     applied_mirror_join_count: AtomicU64,
     spare_segment_floor: AtomicU64,
+    recycling_capacity: AtomicU64,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
     write_limits: [AtomicU64; 3],
     /// Since the latest update. Padded, because every branch reads `is_full`.
@@ -125,6 +126,7 @@ impl DiskSpace {
             mirror_join_count: AtomicU64::new(0),
             applied_mirror_join_count: AtomicU64::new(0),
             spare_segment_floor: AtomicU64::new(0),
+            recycling_capacity: AtomicU64::new(0),
             write_limits: Default::default(),
             admitted_bytes: CachePadded::default(),
             reserve_rollback_count: AtomicU64::new(0),
@@ -152,6 +154,7 @@ impl DiskSpace {
         MirrorReserve {
             length: self.reserve.get_target_length(),
             spare_segment_floor: self.spare_segment_floor.load(Relaxed),
+            recycling_capacity: self.recycling_capacity.load(Relaxed),
         }
     }
 
@@ -447,6 +450,7 @@ impl DiskSpace {
         let floor = if needs_deletes { needs.get_cleaning_floor() } else { needs.get_spare_segment_floor() };
         log.set_free_space_floor(if lacks_inodes && !needs_deletes { u64::MAX / 2 } else { floor });
         self.spare_segment_floor.store(floor, Relaxed);
+        self.recycling_capacity.store(log.get_recycling_capacity(), Relaxed);
         // Read first, so that a record that is synced meanwhile counts twice and is never missed.
         let pending_bytes = log.get_pending_bytes();
         // A mirror that has no inode for a snapshot never frees one, so deletes leave it some in any case.

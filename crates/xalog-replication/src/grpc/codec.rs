@@ -111,6 +111,8 @@ struct CallMessage {
     token: u64,
     #[prost(uint64, tag = 48)]
     timeout_ns: u64,
+    #[prost(uint64, tag = 55)]
+    recycling_capacity: u64,
     #[prost(fixed64, tag = 60)]
     segments_digest: u64,
 }
@@ -159,10 +161,11 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
             ..create_message(CallKind::Install)
         },
         Request::ReserveSpace { reserve, segments_digest } => {
-            let MirrorReserve { length: reserve_length, spare_segment_floor } = reserve;
+            let MirrorReserve { length: reserve_length, spare_segment_floor, recycling_capacity } = reserve;
             CallMessage {
                 reserve_length,
                 spare_segment_floor,
+                recycling_capacity,
                 segments_digest,
                 ..create_message(CallKind::ReserveSpace)
             }
@@ -206,7 +209,11 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
         }
         CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
         CallKind::ReserveSpace => {
-            let reserve = MirrorReserve { length: message.reserve_length, spare_segment_floor };
+            let reserve = MirrorReserve {
+                length: message.reserve_length,
+                spare_segment_floor,
+                recycling_capacity: message.recycling_capacity,
+            };
             Request::ReserveSpace { reserve, segments_digest: message.segments_digest }
         }
         CallKind::DiscardCopy => Request::DiscardCopy { token: message.token },

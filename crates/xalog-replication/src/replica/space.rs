@@ -77,6 +77,9 @@ impl Replica {
         directory.set_free_space_floor(reserve.spare_segment_floor);
         // Batches and a snapshot may take as much again before the next report.
         directory.limit_history(2 * reserve.length)?;
+        // A spare segment needs free space above the floor even if it recycles a file.
+        let spare_bytes = self.measure_available_bytes()?.saturating_sub(reserve.spare_segment_floor);
+        directory.set_recycling_capacity(reserve.recycling_capacity.min(spare_bytes / 4))?;
         // A file that waits to be recycled frees no inode. Above this count, the leader refuses nothing for inodes.
         if self.count_available_inodes(&self.files.log_directory)? < 2 * RESERVED_INODE_COUNT {
             directory.delete_recyclable_files()?;

@@ -72,7 +72,7 @@ impl Allocator {
                     length = length.min(URGENT_SEGMENT_SIZE);
                 }
                 self.directory
-                    .add_head_segment(length, ReplicationRole::Follower, &self.is_cancelled)
+                    .add_head_segment(length, ReplicationRole::Member, &self.is_cancelled)
                     .inspect_err(|error| {
                         // A promotion cancels the fill with `Closed`, which leaves only an unlisted file.
                         if !error.is_storage_full() && !matches!(error, LogError::Closed) {

@@ -5,7 +5,7 @@
 
 use std::{
     future::ready,
-    ops::RangeInclusive,
+    ops::Range,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -13,6 +13,7 @@ use std::{
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use xalog_platform::file_system::File;
 
 use crate::{
     directory::LogDirectory,
@@ -21,29 +22,17 @@ use crate::{
     segment::SegmentId,
     tuning::{
         BACKGROUND_WRITE_SIZE, FILL_RATE_FACTOR, MAX_FILL_PAUSE, MIN_FILL_PAUSE, PACED_FILL_SIZE,
-        SPARE_SEGMENT_COUNT, STORAGE_FULL_RETRY_INTERVAL, UNUSED_FOLLOWER_SPACE_RATIO,
+        SPARE_SEGMENT_COUNT, STORAGE_FULL_RETRY_INTERVAL,
     },
 };
 
-/// A source decides where a segment ends, and its followers allocate the target size for it. Whatever a
-/// follower's file has beyond the source's is unused, and would fill a volume of the source's size.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum ReplicationRole {
+    /// A recycled file keeps its length.
     Standalone,
-    Source,
-    Follower,
-}
-
-impl ReplicationRole {
-    /// The lengths of the files that may be recycled as a head segment of `length` bytes.
-    fn get_recyclable_lengths(self, length: u32) -> RangeInclusive<u32> {
-        let max_unused_bytes = length / UNUSED_FOLLOWER_SPACE_RATIO;
-        match self {
-            Self::Standalone => length / 2..=length.saturating_mul(2),
-            Self::Source => length - max_unused_bytes..=length.saturating_mul(2),
-            Self::Follower => length / 2..=length + max_unused_bytes,
-        }
-    }
+    /// A recycled file gets the target size, so that all members' files of a segment have about one length. A follower
+    /// would waste the rest of a longer file than its leader's, and would allocate blocks in each sync past a shorter one.
+    Member,
 }
 
 pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
@@ -66,7 +55,7 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         shared.state.lock().statistics.allocation_step_count += 1;
         shared.directory.environment.yield_at("log.before_allocating_head").await;
         let directory = &shared.directory;
-        let role = shared.replication.get().map_or(ReplicationRole::Standalone, |_| ReplicationRole::Source);
+        let role = shared.replication.get().map_or(ReplicationRole::Standalone, |_| ReplicationRole::Member);
         let add_segment = async {
             if next_number > open_number {
                 shared.check_spare_segment(next_number, length)?;
@@ -133,12 +122,19 @@ impl LogDirectory {
         let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
         let (file_system, path) = (&*self.environment.file_system, self.get_segment_path(segment));
         let add_segment = async move {
-            match self.take_recyclable_file(role.get_recyclable_lengths(length))? {
+            match self.take_recyclable_file(length / 2..=length.saturating_mul(2))? {
                 Some((old_segment, old_length)) => {
                     self.recycle_file(old_segment, segment)?;
-                    length = old_length;
+                    if role == ReplicationRole::Member {
+                        self.resize_file(&path, length as usize, pace_fill).await?;
+                    } else {
+                        length = old_length;
+                    }
                 }
-                None => self.create_zero_filled_file(&path, length as usize, pace_fill).await?,
+                None => {
+                    let file = file_system.create_file(&path).with_path(IoAction::Create, &path)?;
+                    append_zeros(&*file, &path, 0..length as usize, pace_fill).await?;
+                }
             }
             file_system.sync_directory(self.get_path()).with_path(IoAction::Sync, self.get_path())?;
             self.update_manifest(|manifest| {
@@ -153,21 +149,37 @@ impl LogDirectory {
         result
     }
 
-    async fn create_zero_filled_file<F: Future<Output = Option<usize>>>(
+    async fn resize_file<F: Future<Output = Option<usize>>>(
         &self,
         path: &Path,
         length: usize,
         pace_fill: impl Fn(usize) -> F,
     ) -> Result<(), LogError> {
-        let file = self.environment.file_system.create_file(path).with_path(IoAction::Create, path)?;
-        file.allocate(length as u64).with_path(IoAction::Allocate, path)?;
-        let (zeros, mut offset) = (vec![0; BACKGROUND_WRITE_SIZE.min(length)], 0);
-        while offset < length {
-            let size = pace_fill(offset).await.ok_or(LogError::Closed)?.min(length - offset);
-            file.write_at(&zeros[..size], offset as u64).with_path(IoAction::Write, path)?;
-            file.sync().with_path(IoAction::Sync, path)?;
-            offset += size;
+        let file_system = &*self.environment.file_system;
+        let file = file_system.open_for_writing(path).with_path(IoAction::Open, path)?;
+        let old_length = file.get_length().with_path(IoAction::Open, path)? as usize;
+        if old_length <= length {
+            return append_zeros(&*file, path, old_length..length, pace_fill).await;
         }
-        Ok(())
+        file_system.truncate_file(path, length as u64).with_path(IoAction::Recycle, path)?;
+        file.sync().with_path(IoAction::Sync, path)
     }
+}
+
+/// Writes and syncs zeros in `range`, which starts at the end of `file`.
+async fn append_zeros<F: Future<Output = Option<usize>>>(
+    file: &dyn File,
+    path: &Path,
+    mut range: Range<usize>,
+    pace_fill: impl Fn(usize) -> F,
+) -> Result<(), LogError> {
+    file.allocate(range.end as u64).with_path(IoAction::Allocate, path)?;
+    let zeros = vec![0; BACKGROUND_WRITE_SIZE.min(range.len())];
+    while !range.is_empty() {
+        let size = pace_fill(range.start).await.ok_or(LogError::Closed)?.min(range.len());
+        file.write_at(&zeros[..size], range.start as u64).with_path(IoAction::Write, path)?;
+        file.sync().with_path(IoAction::Sync, path)?;
+        range.start += size;
+    }
+    Ok(())
 }

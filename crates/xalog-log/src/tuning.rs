@@ -50,8 +50,6 @@ pub const FILL_RATE_FACTOR: f64 = 1.5;
 pub const MIN_FILL_PAUSE: Duration = Duration::from_millis(4);
 /// A quiet log still gets its spare before a burst needs it.
 pub const MAX_FILL_PAUSE: Duration = Duration::from_millis(100);
-/// Recycling on either side leaves at most one byte in this many of a follower's file unused.
-pub const UNUSED_FOLLOWER_SPACE_RATIO: u32 = 64;
 /// Every request waits while the writer has no segment.
 pub const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 

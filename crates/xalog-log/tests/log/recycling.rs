@@ -181,6 +181,25 @@ async fn only_a_log_without_followers_recycles_short_files_as_head_segments() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_gives_a_recycled_file_the_target_size_before_it_lists_it() {
+    for record_count in [100, 200] {
+        let (disk, log) = create_idle_log(1).await;
+        log.set_replicator(Arc::new(SilentReplicator));
+        log.remove_segments(&[write_sealed_segment(&log, record_count).unwrap()]).unwrap();
+        let new_head = SegmentId::from_head_number(log.get_manifest().next_head_number);
+        while !log.list_segments().contains(&new_head) {
+            log.append(&RecordBuffer::from_metadata(vec![7; 1 << 20]));
+            sleep(Duration::from_secs(60)).await;
+        }
+        disk.lose_power();
+        let bytes = disk.read_file(log.get_segment_path(new_head));
+        assert_eq!(bytes[1000], record_count, "{new_head} is not the recycled file");
+        assert_eq!(bytes.len() as u64, log.get_target_segment_size());
+        assert_eq!(bytes.len(), log.get_manifest().segments[&new_head] as usize);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_reads_a_removed_segment_until_it_expires_and_a_follower_keeps_the_file() {
     let (_disk, log) = create_idle_log(1).await;
     let segment = write_sealed_segment(&log, 4).unwrap();

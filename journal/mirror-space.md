@@ -42,7 +42,7 @@ The simulation counts a discard as the one loss that a redundant store tolerates
 On two loaded cores, `the_only_mirror_follows_a_full_node_that_recovers_through_deletes` stopped for good: the mirror had 0.9 MB free and needed 2.8 MB for a snapshot, while the node had 35 MB.
 The node had recycled about 20 sealed files of 2 MiB as head segments. The mirror's files for them had the target size, 4 MiB, and were half unused.
 
-A mirrored node now recycles no file that is more than a 64th shorter than the target, and a mirror none that is more than a 64th longer. The cost of the additional zero fills was not measured.
+A mirrored node now recycles no file that is more than a 64th shorter than the target, and a mirror none that is more than a 64th longer. The cost of the additional zero fills was not measured. Members now [resize the file](group-costs.md#changes) instead.
 Truncating each finished head segment on the mirror would also cover the short segments that a node creates urgently, and a target that has just shrunk. It was not built.
 
 ## A smaller or a filled volume

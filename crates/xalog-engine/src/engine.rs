@@ -150,7 +150,10 @@ impl Engine {
     }
 
     pub async fn wait_until_sendable(&self, reply: &Reply) -> Result<(), Failure> {
-        self.get_log().wait_with_mode(reply.durable_at, reply.sync_mode).await.map_err(StoreError::from)?;
+        self.get_log()
+            .wait_until_committed(reply.durable_at, reply.sync_mode)
+            .await
+            .map_err(StoreError::from)?;
         self.wait_for_epoch_confirmation(reply.epoch_round).await
     }
 

@@ -268,7 +268,7 @@ impl Drop for FollowerLog {
 
 /// Returns `bytes`, the batches of `tips`, with the headers of one write. The sender's headers may describe the
 /// writes in which it received them itself.
-fn record_write_start<'a>(bytes: &'a [u8], tips: &[LogTip], tag: SegmentTag) -> Cow<'a, [u8]> {
+pub(crate) fn record_write_start<'a>(bytes: &'a [u8], tips: &[LogTip], tag: SegmentTag) -> Cow<'a, [u8]> {
     let mut bytes = Cow::Borrowed(bytes);
     for offset in tips.iter().map(|tip| tip.last_batch.offset) {
         let index = (offset - tips[0].last_batch.offset) as usize;

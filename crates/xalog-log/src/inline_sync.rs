@@ -13,6 +13,7 @@ use crate::{
     error::LogError,
     log::{Shared, WriterState},
     tuning::{MAX_INLINE_BODY_LENGTH, MAX_INLINE_SYNC_LATENCY, RUN_QUEUE_PASS_COUNT},
+    watermark::Watermark,
     writer::write_batch,
 };
 
@@ -36,11 +37,11 @@ async fn run_arrived_requests() {
 impl Shared {
     /// Whether the queue is left to a waiter, rather than to the writer thread.
     pub fn is_left_to_waiters(&self, state: &WriterState) -> bool {
-        let Some(batch) = state.queue.get_only_batch().filter(|_| self.syncs_inline) else { return false };
-        let (segment, file_length) = state.head_extent;
-        batch.get_body_length() <= MAX_INLINE_BODY_LENGTH
-            && batch.start.segment == segment
-            && batch.get_end_offset(0) as u64 <= file_length
+        if self.sends_ahead(state) {
+            return self.syncs_inline && self.can_send_ahead(state);
+        }
+        let Some(batch) = state.find_small_batch(MAX_INLINE_BODY_LENGTH) else { return false };
+        self.syncs_inline
             // That may wait for a file descriptor.
             && !state.head.as_ref().is_some_and(|head| head.needs_manifest(batch))
             && state.last_sync_latency <= MAX_INLINE_SYNC_LATENCY
@@ -51,42 +52,60 @@ impl Shared {
             && self.directory.environment.file_system.count_pending_reads() == 0
     }
 
+    /// A waiter that would only send the batch is not worth a wake-up.
+    pub fn is_synced_by_waiters(&self, state: &WriterState) -> bool {
+        !self.sends_ahead(state) && self.is_left_to_waiters(state)
+    }
+
     /// Has whoever is responsible write what is queued. The caller has just stopped writing.
     pub fn hand_over(&self, state: &WriterState) {
-        if self.is_closing() || (state.queue.has_due_batch() && !self.is_left_to_waiters(state)) {
+        if self.is_closing()
+            || !state.unsynced_batches.is_empty()
+            || (state.queue.has_due_batch() && !self.is_synced_by_waiters(state))
+        {
             self.writer_signal.notify_one();
         } else if state.queue.has_due_batch() {
             self.waiter_signal.notify_waiters();
         }
     }
 
-    pub async fn sync_until_durable(&self, sequence: u64) -> Result<(), LogError> {
-        while self.durable.get_sequence() < sequence {
+    /// `watermark` is `self.durable` or `self.committed`.
+    pub async fn sync_until_reached(&self, watermark: &Watermark, sequence: u64) -> Result<(), LogError> {
+        if watermark.get_sequence() < sequence {
+            self.request_sync(self.state.lock(), sequence);
+        }
+        if !self.syncs_inline {
+            return watermark.wait_for(sequence).await;
+        }
+        while watermark.get_sequence() < sequence {
             if !self.sync_interval.is_zero() {
                 let start_time = self.state.lock().next_sync_time;
                 if start_time > Instant::now()
-                    && let Ok(result) = timeout_at(start_time, self.durable.wait_for(sequence)).await
+                    && let Ok(result) = timeout_at(start_time, watermark.wait_for(sequence)).await
                 {
                     return result;
                 }
             }
             run_arrived_requests().await;
             let handed_over = self.waiter_signal.notified();
-            if self.durable.get_sequence() < sequence {
-                self.try_sync_inline();
+            if watermark.get_sequence() < sequence {
+                self.try_start_batch();
             }
             tokio::select! {
                 biased;
-                result = self.durable.wait_for(sequence) => return result,
+                result = watermark.wait_for(sequence) => return result,
                 () = handed_over => {}
             }
         }
         Ok(())
     }
 
-    fn try_sync_inline(&self) {
+    fn try_start_batch(&self) {
         let mut state = self.state.lock();
-        if state.is_writing || !state.queue.has_due_batch() {
+        if self.can_send_ahead(&state) {
+            return self.send_ahead(state);
+        }
+        if !state.can_begin_write() || !state.queue.has_due_batch() {
             return;
         }
         if !self.is_left_to_waiters(&state) {

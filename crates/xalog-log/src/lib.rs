@@ -28,6 +28,7 @@ mod sealed_writer;
 mod segment;
 mod segment_lengths;
 mod segment_scan;
+mod sending;
 mod statistics;
 mod timeline;
 mod tuning;

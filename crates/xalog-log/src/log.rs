@@ -1,6 +1,7 @@
 //! The writable log: the interface of appenders. `writer` holds the threads behind it.
 
 use std::{
+    collections::VecDeque,
     ops::Deref,
     sync::{
         Arc, OnceLock,
@@ -29,6 +30,7 @@ use crate::{
     recovery::LogEnd,
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
+    sending::UnsyncedBatch,
     statistics::LogStatistics,
     tuning::{INITIAL_SEGMENT_SIZE, MAX_SYNC_DELAY, PENDING_BYTES_STEP},
     watermark::Watermark,
@@ -65,8 +67,12 @@ pub(crate) struct WriterState {
     pub pending_bytes: u64,
     /// The writer thread is waiting for a signal.
     pub is_writer_idle: bool,
-    /// The writer thread or a waiter has taken a batch. Only one may.
+    /// The writer thread or a waiter has taken the head file. Only one may.
     pub is_writing: bool,
+    /// A thread has taken a batch from the queue, and not yet added it to `unsynced_batches`. Only one may.
+    pub is_sending: bool,
+    /// A follower had to confirm the last batch.
+    pub needs_followers: bool,
     /// A batch that a waiter has taken and left to the writer thread, with its last sequence number.
     pub handed_batch: Option<(BatchBuilder, u64)>,
     /// An inline write failed, so nothing more may be written.
@@ -78,8 +84,10 @@ pub(crate) struct WriterState {
     pub last_sync_latency: Duration,
     /// No inline sync starts earlier.
     pub next_sync_time: Instant,
-    /// The batch that is being written or synced, with its start.
-    pub unsynced_batch: Option<(Location, Arc<Vec<u8>>)>,
+    /// The batch that is being sent, with its start.
+    pub sending_batch: Option<(Location, Arc<Vec<u8>>)>,
+    /// Consecutive batches of one segment, which have been sent. The first ones may be being written.
+    pub unsynced_batches: VecDeque<UnsyncedBatch>,
     /// Always empty without a replicator.
     pub unconfirmed: UnconfirmedBatches,
     /// Bytes written per second, lately.
@@ -98,6 +106,8 @@ pub(crate) struct Shared {
     /// Padded, so that an append does not evict the fields that every request reads.
     pub state: CachePadded<Mutex<WriterState>>,
     pub durable: CachePadded<Watermark>,
+    /// Never below `durable`; see [`Log::get_committed_sequence`].
+    pub committed: CachePadded<Watermark>,
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
     pub epoch_rounds: Arc<EpochRounds>,
@@ -133,7 +143,7 @@ impl Shared {
     }
 
     /// Makes the records up to `sequence` due, and wakes the writer thread if it has to write a batch.
-    fn request_sync(&self, mut state: MutexGuard<'_, WriterState>, sequence: u64) {
+    pub fn request_sync(&self, mut state: MutexGuard<'_, WriterState>, sequence: u64) {
         state.queue.due_sequence = sequence.clamp(state.queue.due_sequence, state.queue.position.sequence);
         let wakes_writer = state.is_writer_idle
             && state.queue.has_due_batch()
@@ -146,8 +156,14 @@ impl Shared {
         }
     }
 
+    pub fn advance_durable_sequence(&self, sequence: u64) {
+        self.committed.advance_to(sequence);
+        self.durable.advance_to(sequence);
+    }
+
     /// Fails every pending and later wait with the first `error`, and stops the threads.
     pub fn fail_with(&self, error: LogError) {
+        self.committed.fail_with(error.clone());
         self.durable.fail_with(error.clone());
         self.epoch_rounds.confirmed.fail_with(error);
         self.begin_closing();
@@ -201,13 +217,16 @@ impl Log {
                 pending_bytes: 0,
                 is_writer_idle: false,
                 is_writing: false,
+                is_sending: false,
+                needs_followers: false,
                 handed_batch: None,
                 has_failed: false,
                 head: None,
                 head_extent: (end.next_batch.segment, 0),
                 last_sync_latency: Duration::ZERO,
                 next_sync_time: Instant::now(),
-                unsynced_batch: None,
+                sending_batch: None,
+                unsynced_batches: VecDeque::new(),
                 unconfirmed: UnconfirmedBatches::default(),
                 write_rate: 0,
                 needs_marker: false,
@@ -217,6 +236,7 @@ impl Log {
             })
             .into(),
             durable: Watermark::new(end.position.sequence).into(),
+            committed: Watermark::new(end.position.sequence).into(),
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),
@@ -274,30 +294,32 @@ impl Log {
         self.0.state.lock().queue.position
     }
 
+    /// The last record that is both committed and synced in this directory. Whatever reads or describes this
+    /// directory's files must use it.
     pub fn get_durable_sequence(&self) -> u64 {
         self.0.durable.get_sequence()
     }
 
-    /// Fails if the log closes or a write or sync fails first. A failure is final.
-    pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
-        if self.get_durable_sequence() < sequence {
-            self.0.request_sync(self.0.state.lock(), sequence);
-        }
-        if self.0.syncs_inline {
-            self.0.sync_until_durable(sequence).await
-        } else {
-            self.0.durable.wait_for(sequence).await
-        }
+    /// The last record that a write quorum has synced, which need not include this directory. Clients may know of
+    /// every record up to it.
+    pub fn get_committed_sequence(&self) -> u64 {
+        self.0.committed.get_sequence()
     }
 
-    /// [`Self::wait_until_durable`]. A deferred wait first gives another sync `MAX_SYNC_DELAY` to cover `sequence`.
-    pub async fn wait_with_mode(&self, sequence: u64, sync_mode: SyncMode) -> Result<(), LogError> {
+    /// Fails if the log closes or a write or sync fails first. A failure is final.
+    pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
+        self.0.sync_until_reached(&self.0.durable, sequence).await
+    }
+
+    /// Fails like [`Self::wait_until_durable`]. A deferred wait first gives another sync `MAX_SYNC_DELAY` to cover
+    /// `sequence`.
+    pub async fn wait_until_committed(&self, sequence: u64, sync_mode: SyncMode) -> Result<(), LogError> {
         if sync_mode == SyncMode::Deferred
-            && let Ok(result) = timeout(MAX_SYNC_DELAY, self.0.durable.wait_for(sequence)).await
+            && let Ok(result) = timeout(MAX_SYNC_DELAY, self.0.committed.wait_for(sequence)).await
         {
             return result;
         }
-        self.wait_until_durable(sequence).await
+        self.0.sync_until_reached(&self.0.committed, sequence).await
     }
 
     /// Returns [`LogError::Closed`] after an orderly close.
@@ -346,8 +368,9 @@ impl Log {
     pub fn read_unsynced(&self, location: Location, length: usize) -> Option<Vec<u8>> {
         let state = self.0.state.lock();
         let queued = state.queue.list_batches().map(|batch| (batch.start, batch.get_bytes()));
-        let mut batches =
-            queued.chain(state.unsynced_batch.iter().map(|(start, bytes)| (*start, &bytes[..])));
+        let sending = state.sending_batch.iter().map(|(start, bytes)| (*start, &bytes[..]));
+        let sent = state.unsynced_batches.iter().map(|batch| (batch.tip.last_batch, &batch.bytes[..]));
+        let mut batches = queued.chain(sending).chain(sent);
         batches.find_map(|(start, bytes)| {
             let index =
                 location.offset.checked_sub(start.offset).filter(|_| start.segment == location.segment)?

@@ -84,10 +84,9 @@ pub struct ReplicaSpace {
 
 /// Keeps other copies of the log.
 pub trait Replicator: Send + Sync {
-    /// Called before the batch that ends at `tip` is written, and after all earlier ones are synced
-    /// here. Must not block. The batch is durable once it is synced too, and [`Log::confirm_batches`]
-    /// has covered it.
-    fn send_batch(&self, tip: LogTip, bytes: &[u8]);
+    /// Called for each batch in order, before the batch that ends at `tip` is written. Those after `synced_tip` cannot be
+    /// read from the directory yet. Must not block.
+    fn send_batch(&self, tip: LogTip, bytes: &[u8], synced_tip: LogTip);
     /// Called after [`crate::EpochRounds::get_requested_round`] has grown. Must not block.
     fn send_requested_round(&self);
     /// False while it is known that no copy can confirm a batch or a round.
@@ -115,9 +114,11 @@ impl Replication {
         self.replicator.has_members()
     }
 
-    pub fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
+    /// Returns [`Self::has_members`].
+    pub fn send_batch(&self, tip: LogTip, bytes: &[u8], synced_tip: LogTip) -> bool {
         self.sent_sequence.store(tip.sequence, Ordering::SeqCst);
-        self.replicator.send_batch(tip, bytes);
+        self.replicator.send_batch(tip, bytes, synced_tip);
+        self.has_members()
     }
 }
 
@@ -127,7 +128,7 @@ pub(crate) struct UnconfirmedBatches {
     /// The tip after each batch, and its length.
     batches: VecDeque<(LogTip, usize)>,
     byte_count: usize,
-    /// May be ahead of the local sync by one batch.
+    /// May be ahead of the local sync.
     confirmed_tip: Option<LogTip>,
     /// See [`Log::stop_writing`].
     is_stopped: bool,
@@ -139,9 +140,14 @@ impl UnconfirmedBatches {
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_stopped
-            || self.batches.len() >= MAX_UNCONFIRMED_BATCH_COUNT
-            || self.byte_count >= MAX_UNCONFIRMED_BYTES
+        !self.has_capacity(std::iter::empty())
+    }
+
+    /// Whether another batch may follow these, and unsynced ones of `unsynced_lengths`.
+    pub fn has_capacity(&self, unsynced_lengths: impl ExactSizeIterator<Item = usize>) -> bool {
+        !self.is_stopped
+            && self.batches.len() + unsynced_lengths.len() < MAX_UNCONFIRMED_BATCH_COUNT
+            && self.byte_count + unsynced_lengths.sum::<usize>() < MAX_UNCONFIRMED_BYTES
     }
 
     /// Returns whether the batch is unconfirmed. If not, it is durable.
@@ -173,24 +179,29 @@ impl Log {
         self.0.replication.get_or_init(|| Replication { replicator, sent_sequence });
     }
 
-    /// Reports that another copy has every batch up to `tip`.
-    pub fn confirm_batches(&self, tip: LogTip) {
-        let mut state = self.0.state.lock();
-        let was_full = state.unconfirmed.is_full();
-        let durable_sequence = state.unconfirmed.remove_through(tip);
-        if was_full && state.can_begin_write() {
-            self.0.hand_over(&state);
-        }
-        drop(state);
+    /// Reports that the followers which have every batch up to `tip` are a write quorum together with this directory, and
+    /// that those at `follower_quorum_tip` are one without it.
+    pub fn confirm_batches(&self, tip: LogTip, follower_quorum_tip: Option<LogTip>) {
+        let shared = &*self.0;
+        let durable_sequence = shared.state.lock().unconfirmed.remove_through(tip);
         if let Some(sequence) = durable_sequence {
-            self.0.durable.advance_to(sequence);
+            shared.advance_durable_sequence(sequence);
+        }
+        if let Some(tip) = follower_quorum_tip {
+            shared.committed.advance_to(tip.sequence);
+        }
+        let state = shared.state.lock();
+        if shared.can_send_ahead(&state) {
+            shared.send_ahead(state);
+        } else if state.can_begin_write() {
+            shared.hand_over(&state);
         }
     }
 
     /// Returns the final tip. The records that are not being written yet never will be.
     pub async fn stop_writing(&self) -> LogTip {
         self.0.state.lock().unconfirmed.is_stopped = true;
-        while self.0.state.lock().is_writing && !self.0.is_closing() {
+        while self.0.state.lock().is_busy() && !self.0.is_closing() {
             sleep(WRITE_POLL_INTERVAL).await;
         }
         self.get_tip()
@@ -207,7 +218,7 @@ impl Log {
 
     /// The last batch that is synced in this directory.
     pub fn get_tip(&self) -> LogTip {
-        self.0.state.lock().tip.expect("starting the log writes a batch")
+        self.0.state.lock().get_tip()
     }
 
     /// Repairs a synced batch with an intact copy. A failed write or sync fails the log, like any other: the

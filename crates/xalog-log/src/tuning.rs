@@ -10,6 +10,8 @@ pub const MAX_BATCH_BODY_LENGTH: usize = 4 << 20;
 pub const PENDING_BYTES_STEP: u64 = 64 << 10;
 /// A request thread syncs a batch of up to this size itself. A larger one would delay its reads.
 pub const MAX_INLINE_BODY_LENGTH: usize = 32 << 10;
+/// A thread other than the writer sends a batch of up to this size, which takes it under a millisecond.
+pub const MAX_DIRECT_SEND_BODY_LENGTH: usize = 256 << 10;
 /// The longest that reads on the syncing thread should normally have to wait.
 pub const MAX_INLINE_SYNC_LATENCY: Duration = Duration::from_millis(10);
 /// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,

@@ -16,10 +16,12 @@ use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder, SegmentTag, copy},
     error::{IoAction, IoContext, LogError},
+    follower::record_write_start,
     head_allocation::run_allocator,
     log::{Shared, WriterState},
-    replication::{LogTip, Replication},
+    replication::LogTip,
     segment::{Location, SegmentId},
+    sending::UnsyncedBatch,
     tuning::{
         MAX_RATE_BASED_SEGMENT_SIZE, MAX_REUSED_BUFFER_SIZE, MIN_BUSY_WRITE_RATE, MIN_SEGMENT_COUNT,
         SEGMENT_POLL_INTERVAL, SYNCED_POSITION_INTERVAL, TIMER_INTERVAL,
@@ -76,7 +78,7 @@ impl HeadFile {
     }
 }
 
-fn compute_tip(shared: &Shared, batch: &BatchBuilder, sequence: u64) -> LogTip {
+pub(crate) fn compute_tip(shared: &Shared, batch: &BatchBuilder, sequence: u64) -> LogTip {
     let length = batch.get_end_offset(0) - batch.start.offset as usize;
     let next_batch = batch.start.skip_batch(length, batch.ends_segment);
     LogTip { incarnation: shared.incarnation, last_batch: batch.start, next_batch, sequence }
@@ -121,6 +123,13 @@ pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
 async fn run_writer(shared: &Shared) -> Result<(), LogError> {
     shared.directory.environment.scheduler.set_worker_priority(ThreadPriority::Foreground);
     loop {
+        let head = shared.state.lock().take_head_for_sent_batches();
+        if let Some(mut head) = head {
+            replace_if_hard_linked(shared, &mut head).await?;
+            write_sent_batches(shared, &mut head, false).await?;
+            shared.state.lock().end_write(head);
+            continue;
+        }
         let next_batch = {
             let mut state = shared.state.lock();
             let is_closing = shared.is_closing();
@@ -135,7 +144,7 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
                 state.handed_batch.take()
             } else if !state.can_begin_write() || !(is_closing || state.queue.has_due_batch()) {
                 None
-            } else if shared.is_left_to_waiters(&state) {
+            } else if shared.is_synced_by_waiters(&state) {
                 shared.hand_over(&state);
                 None
             } else if is_closing && state.queue.is_empty() {
@@ -154,9 +163,7 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
             Some(head) => head,
             None => open_next_head(shared, &mut batch).await?,
         };
-        if head.is_hard_linked(shared) {
-            head = HeadFile { copy_range: head.copy_range, ..open_head(shared, head.segment).await? };
-        }
+        replace_if_hard_linked(shared, &mut head).await?;
         // After an error `is_writing` stays set, so no waiter writes either.
         write_batch(shared, &mut head, batch, last_sequence, false).await?;
         shared.state.lock().end_write(head);
@@ -176,20 +183,35 @@ async fn run_recorder(shared: &Shared) -> Result<(), LogError> {
 }
 
 impl WriterState {
+    pub fn get_tip(&self) -> LogTip {
+        self.tip.expect("starting the log writes a batch")
+    }
+
+    /// Whether a batch has left the queue and is not synced yet.
+    pub fn is_busy(&self) -> bool {
+        self.is_writing || self.is_sending || !self.unsynced_batches.is_empty()
+    }
+
     pub fn can_begin_write(&self) -> bool {
-        !self.is_writing && !self.unconfirmed.is_full()
+        !self.is_busy() && !self.unconfirmed.is_full()
     }
 
     /// In a mirrored log, a marker also records that a mirror has confirmed every batch before it.
     fn is_marker_due(&self) -> bool {
-        self.needs_marker && !self.is_writing && self.unconfirmed.is_empty()
+        self.needs_marker && !self.is_busy() && self.unconfirmed.is_empty()
     }
 
-    /// Takes the oldest batch, with the last sequence number that its sync makes durable.
+    /// [`Self::begin_send`] for a thread that also writes the batch.
     pub fn begin_write(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
-        let (batch, last_sequence) = self.queue.pop_batch(|segment| shared.get_segment_length(segment))?;
-        (self.is_writing, self.needs_marker) = (true, batch.get_body_length() > 0);
-        Some((batch, last_sequence))
+        self.begin_send(shared).inspect(|_| self.is_writing = true)
+    }
+
+    /// Returns `None` unless a batch that was sent ahead waits for the writer thread.
+    fn take_head_for_sent_batches(&mut self) -> Option<HeadFile> {
+        if self.unsynced_batches.is_empty() || self.has_failed || mem::replace(&mut self.is_writing, true) {
+            return None;
+        }
+        Some(self.head.take().expect("head_extent describes an open file"))
     }
 
     pub fn end_write(&mut self, head: HeadFile) {
@@ -217,6 +239,13 @@ async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<Hea
     }
     let staged_range = batch.staged_payload.clone().filter(|_| is_staged).map(|(range, _)| range);
     Ok(HeadFile { staged_range, ..open_head(shared, segment).await? })
+}
+
+async fn replace_if_hard_linked(shared: &Shared, head: &mut HeadFile) -> Result<(), LogError> {
+    if head.is_hard_linked(shared) {
+        *head = HeadFile { copy_range: head.copy_range.clone(), ..open_head(shared, head.segment).await? };
+    }
+    Ok(())
 }
 
 /// Waits for the space to copy a hard-linked file. A copy that lacks it has no effect.
@@ -266,21 +295,45 @@ pub(crate) async fn write_batch(
     last_sequence: u64,
     is_inline: bool,
 ) -> Result<(), LogError> {
-    let yield_at =
-        |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
-    let (offset, body_length, end_offset) =
-        (batch.start.offset, batch.get_body_length(), batch.get_end_offset(0) as u64);
+    let end_offset = batch.get_end_offset(0) as u64;
     if end_offset > head.length {
         extend_head(shared, head, end_offset).await?;
     }
-    let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
-    let bytes = Arc::new(batch.finish(shared.incarnation, shared.directory.get_active_format()));
-    shared.state.lock().unsynced_batch = Some((tip.last_batch, bytes.clone()));
-    if let Some(replication) = replication {
-        replication.send_batch(tip, &bytes);
-    }
-    // Until the next batch is synced, only the extra writes below protect this one. A mirror's copy is better.
-    let is_only_copy = body_length > 0 && !replication.is_some_and(Replication::has_members);
+    shared.send_batch(batch, last_sequence);
+    write_sent_batches(shared, head, is_inline).await
+}
+
+/// Returns the first of `unsynced_batches` that can share a write, and their concatenation.
+fn merge_sent_batches(shared: &Shared) -> (usize, UnsyncedBatch) {
+    let batches: Vec<_> = {
+        let batches = &shared.state.lock().unsynced_batches;
+        let batch_count = batches.iter().take_while(|batch| !batch.is_only_copy).count();
+        if batch_count <= 1 {
+            return (1, batches[0].clone());
+        }
+        batches.range(..batch_count).cloned().collect()
+    };
+    let (tips, parts): (Vec<_>, Vec<_>) = batches.iter().map(|batch| (batch.tip, &batch.bytes[..])).unzip();
+    let (start, bytes) = (tips[0].last_batch, parts.concat());
+    let tag = SegmentTag::new(shared.directory.identity.salt, start.segment);
+    let merged_batch = UnsyncedBatch {
+        tip: LogTip { last_batch: start, ..tips[tips.len() - 1] },
+        bytes: Arc::new(record_write_start(&bytes, &tips, tag).into_owned()),
+        body_length: batches.iter().map(|batch| batch.body_length).sum(),
+        ..batches[0]
+    };
+    (batches.len(), merged_batch)
+}
+
+/// Writes and syncs at least the first of `unsynced_batches`.
+async fn write_sent_batches(shared: &Shared, head: &mut HeadFile, is_inline: bool) -> Result<(), LogError> {
+    let yield_at =
+        |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
+    // Until the next batch is synced, only the extra writes below protect an only copy.
+    let (batch_count, UnsyncedBatch { tip, bytes, body_length, is_only_copy, .. }) =
+        merge_sent_batches(shared);
+    let (offset, last_sequence) = (tip.last_batch.offset, tip.sequence);
+    let end_offset = u64::from(offset) + bytes.len() as u64;
     yield_at("log.before_write").await;
     if head.is_copy_overwritten(end_offset) {
         // A torn write of this batch could destroy both the stamp and the copy of the previous one.
@@ -310,30 +363,34 @@ pub(crate) async fn write_batch(
         shared.directory.persist_synced_position()?;
     }
     yield_at("log.after_sync").await;
-    let mut unused_buffer = None;
-    let is_unconfirmed = {
+    let (mut unused_buffer, mut durable_sequence) = (None, None);
+    {
         let mut state = shared.state.lock();
         state.pending_bytes -= body_length as u64;
         shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         state.statistics.record_batch(bytes.len(), latency);
-        state.unsynced_batch = None;
-        let length = bytes.len();
+        for _ in 0..batch_count {
+            let UnsyncedBatch { tip, bytes, is_replicated, .. } =
+                state.unsynced_batches.pop_front().expect("it was written");
+            let previous = state.tip.replace(tip).expect("starting the log writes a batch");
+            assert!(
+                previous.next_batch == tip.last_batch && previous.sequence <= tip.sequence,
+                "{tip:?} does not follow {previous:?}, so a replay would not reach it"
+            );
+            if !(is_replicated && state.unconfirmed.add_synced_batch(tip, bytes.len())) {
+                durable_sequence = Some(tip.sequence);
+            }
+        }
         if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
             state.queue.spare_buffer = Arc::into_inner(bytes).unwrap_or_default();
         } else {
             unused_buffer = Some(bytes);
         }
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
-        let previous = state.tip.replace(tip).expect("starting the log writes a batch");
-        assert!(
-            previous.next_batch == tip.last_batch && previous.sequence <= tip.sequence,
-            "{tip:?} does not follow {previous:?}, so a replay would not reach it"
-        );
         state.last_sync_latency = latency;
-        replication.is_some() && state.unconfirmed.add_synced_batch(tip, length)
-    };
-    if !is_unconfirmed {
-        shared.durable.advance_to(last_sequence);
+    }
+    if let Some(sequence) = durable_sequence {
+        shared.advance_durable_sequence(sequence);
     }
     if unused_buffer.is_some() {
         // Returning 64 MiB to the operating system takes as long as many syncs.
@@ -358,7 +415,7 @@ async fn run_timer(shared: Arc<Shared>) {
         }
         let written_bytes = {
             let mut state = shared.state.lock();
-            let is_idle = state.statistics.written_bytes == previous_bytes && !state.is_writing;
+            let is_idle = state.statistics.written_bytes == previous_bytes && !state.is_busy();
             // Closing a batch also flushes records for which no inline waiter came.
             if is_idle
                 && state.queue.get_only_batch().is_some()

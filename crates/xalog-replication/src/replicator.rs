@@ -29,13 +29,13 @@ struct LogHook {
 }
 
 impl Replicator for LogHook {
-    fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
+    fn send_batch(&self, tip: LogTip, bytes: &[u8], synced_tip: LogTip) {
         let bytes = Bytes::copy_from_slice(bytes);
         self.state.modify(|state| {
             for sender in state.followers.values().filter_map(|follower| follower.sender.upgrade()) {
                 sender.lock().offer_batch(&bytes, tip);
             }
-            state.sent_tip = tip;
+            (state.sent_tip, state.synced_tip) = (tip, synced_tip);
             state.queue_bytes += bytes.len();
             state.queue.push_back((tip, bytes));
             state.trim_queue();
@@ -173,12 +173,19 @@ impl LeaderReplicator {
 
     /// Runs on the thread of the sessions, so a confirmation wakes only the threads of its requests.
     async fn report_confirmations(self: Arc<Self>) {
-        let mut reported_tip = None;
+        let (mut reported_tip, mut follower_quorum_tip) = (None, None);
         loop {
-            self.state.wait_until(move |state| state.get_confirmed_tip() > reported_tip).await;
-            reported_tip = self.state.lock().advance_durable_tip();
+            let has_news = move |state: &ReplicatorState| {
+                state.get_confirmed_tip() > reported_tip
+                    || state.get_follower_quorum_tip() > follower_quorum_tip
+            };
+            self.state.wait_until(has_news).await;
+            (reported_tip, follower_quorum_tip) = {
+                let mut state = self.state.lock();
+                (state.advance_durable_tip(), state.get_follower_quorum_tip())
+            };
             if let Some(tip) = reported_tip {
-                self.engine.get_log().confirm_batches(tip);
+                self.engine.get_log().confirm_batches(tip, follower_quorum_tip);
             }
         }
     }

@@ -145,7 +145,7 @@ struct MultiplexStream {
     held_replies: VecDeque<HeldReply>,
     /// These join `held_replies` once their epoch round is confirmed.
     unconfirmed_replies: UnconfirmedReplies<HeldReply>,
-    durable_sequence: u64,
+    committed_sequence: u64,
     /// Waits for the first of `held_replies`.
     durable_waiter: Option<DurableWaiter>,
     /// The memory of the last request that did not wait, which is still in the processor's cache.
@@ -178,7 +178,7 @@ impl MultiplexStream {
             tasks: JoinSet::new(),
             task_spreader: TaskSpreader::new(node.request_threads.get().map_or(&[], Vec::as_slice)),
             held_replies: VecDeque::new(),
-            durable_sequence: engine.get_durable_sequence(),
+            committed_sequence: engine.get_log().get_committed_sequence(),
             unconfirmed_replies: UnconfirmedReplies::new(),
             durable_waiter: None,
             spare_future: None,
@@ -277,15 +277,15 @@ impl MultiplexStream {
 
     fn take_durable_reply(&mut self) -> Option<MultiplexResponse> {
         let durable_at = self.held_replies.front()?.reply.durable_at;
-        if durable_at > self.durable_sequence {
-            self.durable_sequence = self.session.engine.get_durable_sequence();
+        if durable_at > self.committed_sequence {
+            self.committed_sequence = self.session.engine.get_log().get_committed_sequence();
         }
         let HeldReply { header, mut reply, .. } =
-            self.held_replies.pop_front_if(|_| durable_at <= self.durable_sequence)?;
+            self.held_replies.pop_front_if(|_| durable_at <= self.committed_sequence)?;
         let create_response = |response| MultiplexResponse {
             request_id: header.request_id,
             response: Some(response),
-            synced_position: self.durable_sequence,
+            synced_position: self.committed_sequence,
         };
         // The watch starts before the addresses are read, so it misses no change.
         if header.watches_members {
@@ -373,7 +373,7 @@ impl MultiplexStream {
             let session = self.session.clone();
             // The wait may sync on this thread, so it is a task that runs after the transport has written.
             let wait = tokio::spawn(async move {
-                session.engine.get_log().wait_with_mode(sequence, sync_mode).await.is_ok()
+                session.engine.get_log().wait_until_committed(sequence, sync_mode).await.is_ok()
             });
             let is_durable = wait.map(|result| result.unwrap_or(false)).boxed();
             DurableWaiter { sequence, sync_mode, is_durable }

@@ -175,7 +175,7 @@ impl Node {
             find_transaction(
                 &node.state,
                 &node.log.get_manifest(),
-                node.log.get_durable_sequence(),
+                node.log.get_committed_sequence(),
                 &first_id,
             )
         };

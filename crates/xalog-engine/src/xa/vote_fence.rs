@@ -105,7 +105,7 @@ impl Node {
             || !manifest.contains_point(
                 point.incarnation,
                 point.synced_position,
-                self.log.get_durable_sequence(),
+                self.log.get_committed_sequence(),
             )
     }
 

@@ -31,7 +31,7 @@ fn check_sync_delay(trigger: impl AsyncFn(&Log, u64), expected_delay_ms: u128) {
             let (start_time, start_tip) = (Instant::now(), log.get_tip());
             let sequence = append_record(&log, SyncMode::Deferred);
             let measure_delay = async {
-                log.wait_with_mode(sequence, SyncMode::Deferred).await.unwrap();
+                log.wait_until_committed(sequence, SyncMode::Deferred).await.unwrap();
                 assert!(log.get_tip().sequence >= sequence, "the wait ended before the sync");
                 start_time.elapsed().as_millis()
             };

@@ -146,7 +146,7 @@ async fn a_file_that_is_too_long_for_a_head_segment_is_deleted() {
 struct SilentReplicator;
 
 impl Replicator for SilentReplicator {
-    fn send_batch(&self, _: LogTip, _: &[u8]) {}
+    fn send_batch(&self, _: LogTip, _: &[u8], _: LogTip) {}
     fn send_requested_round(&self) {}
     fn has_members(&self) -> bool {
         true

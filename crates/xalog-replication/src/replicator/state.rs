@@ -61,6 +61,8 @@ pub struct ReplicatorState {
     pub queue: VecDeque<(LogTip, Bytes)>,
     pub(super) queue_bytes: usize,
     pub sent_tip: LogTip,
+    /// The leader's directory had this batch when the last was sent. Sessions can read later ones only from `queue`.
+    pub(super) synced_tip: LogTip,
     pub(super) awaits_first_batch: bool,
     /// The furthest that a write quorum has confirmed, in any sessions.
     pub durable_tip: Option<LogTip>,
@@ -75,6 +77,7 @@ impl ReplicatorState {
             queue: VecDeque::new(),
             queue_bytes: 0,
             sent_tip,
+            synced_tip: sent_tip,
             awaits_first_batch: false,
             durable_tip: None,
         }
@@ -127,6 +130,18 @@ impl ReplicatorState {
         self.find_confirmed_value(Some(self.sent_tip), |follower| follower.confirmed_tip)?
     }
 
+    /// `LEADER_SYNC`: no batch up to the returned tip has to wait for the leader's own sync either.
+    pub(super) fn get_follower_quorum_tip(&self) -> Option<LogTip> {
+        let followers = self.followers.values().filter(|follower| follower.can_confirm());
+        let is_confirmed = |tip: &LogTip| {
+            let has_confirmed = |id| {
+                followers.clone().any(|follower| follower.id == id && follower.confirmed_tip >= Some(*tip))
+            };
+            !self.plan.needs_second_voter && self.plan.membership.is_write_quorum(has_confirmed)
+        };
+        followers.clone().filter_map(|follower| follower.confirmed_tip).filter(is_confirmed).max()
+    }
+
     /// Nobody waits for the result.
     pub(super) fn advance_durable_tip(&mut self) -> Option<LogTip> {
         self.durable_tip = self.durable_tip.max(self.get_confirmed_tip());
@@ -151,7 +166,7 @@ impl ReplicatorState {
                 .followers
                 .values()
                 .any(|follower| follower.confirmed_tip.is_some_and(|confirmed| confirmed < *tip));
-            if self.queue.len() == 1 || (is_needed && self.queue_bytes <= MAX_QUEUE_BYTES) {
+            if *tip > self.synced_tip || (is_needed && self.queue_bytes <= MAX_QUEUE_BYTES) {
                 break;
             }
             self.queue_bytes -= bytes.len();

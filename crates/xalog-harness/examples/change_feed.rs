@@ -54,11 +54,16 @@ async fn main() -> Result<()> {
             }
             commit_probe(&client, &last_value).await?;
             let (arrival_times, commit_count, _) = consumer.await??;
-            let mut lags = Vec::from_iter(arrival_times.into_iter().zip(commit_times).map(|(arrival, commit)| arrival - commit));
+            let mut lags = Vec::from_iter(
+                arrival_times.into_iter().zip(commit_times).map(|(arrival, commit)| arrival - commit),
+            );
             lags.sort_unstable();
             let [p50, p99, max] = [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100]);
             let rate = commit_count as u64 / seconds;
-            println!("lag of {} probes among {rate} commits/s: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", lags.len());
+            println!(
+                "lag of {} probes among {rate} commits/s: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}",
+                lags.len()
+            );
         }
         Arguments::CatchUp { endpoint, position } => {
             let start_time = commit_probe(&Client::new(&endpoint, options.clone())?, &last_value).await?;
@@ -66,7 +71,9 @@ async fn main() -> Result<()> {
             let (_, commit_count, byte_count) = read_until_probe(feed, last_value).await?;
             let (seconds, megabytes) = (start_time.elapsed().as_secs_f64(), byte_count as f64 / 1e6);
             let rate = megabytes / seconds;
-            println!("catch-up of {commit_count} commits, {megabytes:.0} MB, in {seconds:.2} s: {rate:.0} MB/s");
+            println!(
+                "catch-up of {commit_count} commits, {megabytes:.0} MB, in {seconds:.2} s: {rate:.0} MB/s"
+            );
         }
     }
     Ok(())

@@ -11,7 +11,7 @@ use tokio::{
 };
 use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryError, HistoryPosition};
 use xalog_platform::Environment;
-use xalog_proto::{Request, Response};
+use xalog_proto::{RecoverRequest, Request, Response};
 
 use crate::{HistorySource, StreamError};
 
@@ -59,7 +59,9 @@ pub struct BatchStream<D> {
 /// Returns the last durable record if `source` leads. Fails if its store is stale, or it has been deposed.
 async fn confirm_leadership(source: &dyn HistorySource) -> Result<Option<u64>, StreamError> {
     let Some(engine) = source.get_leading_engine() else { return Ok(None) };
-    match engine.handle_durably(Request::GetStoreInfo(Default::default()), &Arc::default()).await {
+    // Unlike `GetStoreInfo`, it waits until a quorum has confirmed the epoch.
+    let request = Request::Recover(RecoverRequest { page_size: 1, ..Default::default() });
+    match engine.handle_durably(request, &Arc::default()).await {
         Ok(Response::Error(error)) => Err(StreamError::Refused(error.into())),
         Ok(_) => Ok(Some(engine.get_durable_sequence())),
         Err(_) => Err(StreamError::NoLeader),

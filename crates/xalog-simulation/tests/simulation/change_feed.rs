@@ -22,7 +22,7 @@ const UNLIMITED: HistoryRetention = HistoryRetention { max_age: Duration::MAX, m
 
 #[test]
 fn a_consumer_has_the_rows_of_each_snapshot_while_members_fail() {
-    let coverage = run_campaign(Topology::Feed, "--feed", 0..24);
+    let coverage = run_campaign(Topology::Feed, "--feed", 0..28);
     for name in [
         "from a leader",
         "from a follower",
@@ -246,8 +246,8 @@ async fn the_history_is_given_up_before_a_write_is_refused() {
     for _ in 0..60 {
         store.write_and_clean().await;
         sleep(Duration::from_millis(200)).await;
+        assert!((1..=free_bytes / 2).contains(&store.measure_history()), "{}", store.measure_history());
     }
-    assert!((1..=free_bytes / 2).contains(&store.measure_history()), "{}", store.measure_history());
     store.assert_expired(start.position).await;
 }
 

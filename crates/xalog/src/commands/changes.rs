@@ -7,11 +7,13 @@ use std::{
 };
 
 use clap::Args;
-use serde::{Serialize, Serializer, ser::SerializeMap};
 use xalog_client::ChangeFeed;
-use xalog_proto::{CommittedBranch, RowChange};
+use xalog_proto::CommittedBranch;
 
-use crate::{arguments::ConnectionArguments, output::escape_bytes};
+use crate::{
+    arguments::ConnectionArguments,
+    output::{append_json_bytes, escape_bytes},
+};
 
 /// Print a store's commits in order, until interrupted
 ///
@@ -34,46 +36,30 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-/// Has the fields of a row of `export`, and a null value for a delete.
-struct JsonChange<'a>(&'a RowChange);
-
-impl Serialize for JsonChange<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let RowChange { key, value, is_value_damaged } = self.0;
-        let mut map = serializer.serialize_map(None)?;
-        let mut add_bytes = |name, hex_name, bytes| match str::from_utf8(bytes) {
-            Ok(text) => map.serialize_entry(name, text),
-            Err(_) => map.serialize_entry(hex_name, &hex::encode(bytes)),
-        };
-        add_bytes("key", "key_hex", key)?;
-        match value {
-            _ if *is_value_damaged => map.serialize_entry("is_value_damaged", &true)?,
-            Some(value) => add_bytes("value", "value_hex", value)?,
-            None => map.serialize_entry("value", &())?,
+/// A change has the members of a row of `export`, and a null value for a delete.
+fn append_json_commit(output: &mut Vec<u8>, commit: CommittedBranch) -> anyhow::Result<()> {
+    output.push(b'{');
+    append_json_bytes(output, "position", commit.position.as_bytes())?;
+    output.push(b',');
+    append_json_bytes(output, "xid", commit.xid.unwrap_or_default().to_string().as_bytes())?;
+    write!(output, r#","commit_time_unix_ms":{},"changes":["#, commit.commit_time_unix_ms)?;
+    for (index, change) in commit.changes.iter().enumerate() {
+        output.extend(if index == 0 { "{" } else { ",{" }.as_bytes());
+        append_json_bytes(output, "key", &change.key)?;
+        output.push(b',');
+        match &change.value {
+            _ if change.is_value_damaged => output.extend(br#""is_value_damaged":true"#),
+            Some(value) => append_json_bytes(output, "value", value)?,
+            None => output.extend(br#""value":null"#),
         }
-        map.end()
+        output.push(b'}');
     }
+    Ok(writeln!(output, "]}}")?)
 }
 
-#[derive(Serialize)]
-struct JsonCommit<'a> {
-    position: &'a str,
-    xid: String,
-    commit_time_unix_ms: i64,
-    changes: Vec<JsonChange<'a>>,
-}
-
-fn write_commit(output: &mut Vec<u8>, commit: CommittedBranch, is_json: bool) -> io::Result<()> {
-    let CommittedBranch { position, xid, commit_time_unix_ms, changes } = commit;
+fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Result<()> {
+    let CommittedBranch { position, xid, changes, .. } = commit;
     let xid = xid.unwrap_or_default().to_string();
-    if is_json {
-        let changes = changes.iter().map(JsonChange).collect();
-        serde_json::to_writer(
-            &mut *output,
-            &JsonCommit { position: &position, xid, commit_time_unix_ms, changes },
-        )?;
-        return writeln!(output);
-    }
     changes.iter().try_for_each(|change| {
         let key = escape_bytes(&change.key);
         match &change.value {
@@ -94,7 +80,11 @@ pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments)
     while remaining_count > 0 {
         let mut output = Vec::new();
         for commit in feed.read_commits().await?.into_iter().take(remaining_count) {
-            write_commit(&mut output, commit, json)?;
+            if json {
+                append_json_commit(&mut output, commit)?
+            } else {
+                append_change_lines(&mut output, commit)?
+            }
             remaining_count -= 1;
         }
         io::stdout().write_all(&output)?;

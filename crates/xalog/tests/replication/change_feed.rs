@@ -108,10 +108,14 @@ async fn changes_continues_an_export_and_refuses_a_position_that_it_cannot_conti
     let get_refusal = async |endpoint: String| {
         ChangeFeed::subscribe(&endpoint, build_client_options(), Some(position), "").await.err()?.get_code()
     };
-    write_rows(&client, 0..40).await;
-    group.run_command(0, &["clean"]).assert_success();
-    // Until then the files may wait to be recycled, and can still be read.
-    group.start_members().await;
+    // A removed segment can still be read until its file is recycled.
+    for round in 0..100 {
+        if get_refusal(group.members[0].get_endpoint()).await.is_some() {
+            break;
+        }
+        write_rows(&client, 40 * round..40 * (round + 1)).await;
+        group.run_command(0, &["clean"]).assert_success();
+    }
     assert_eq!(get_refusal(group.members[0].get_endpoint()).await, Some(ErrorCode::HistoryExpired));
     group.serve_alone(0);
     assert_eq!(get_refusal(group.members[0].get_endpoint()).await, Some(ErrorCode::HistoryDiverged));

@@ -48,3 +48,6 @@ A fleet's snapshot shows branches whose commits are not in the cut, so the feed 
 | The same on a follower | | p50 30 ms, p99 55 ms |
 | Catch-up of 485 MB, mostly the initial load's large commits, from the page cache | 200 MB/s | 576 MB/s |
 | Peak branches/s without and with `xalog changes --json` on the same cores | Under 10% less | 63,300 and 46,800; 40,900 and 38,600; 63,400 and 44,400 |
+| The same in runs of 4 s, with the consumer on other cores | Under 10% less | 62,200 and 65,000; 40,700 and 44,200; 33,700 and 39,600; 27,000 and 39,600 |
+
+The disk's other users changed the peak rate by more than a factor of two, so the cost needs an idle machine. On shared cores the consumer itself is the likely cost; it has since lost an allocation for each binary value.

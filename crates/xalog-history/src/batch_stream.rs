@@ -56,14 +56,18 @@ pub struct BatchStream<D> {
     error: Option<HistoryError>,
 }
 
-/// Returns the last durable record if `source` leads. Fails if its store is stale, or it has been deposed.
+/// Returns the last committed record if `source` leads. Fails if its store is stale, or it has been deposed.
 async fn confirm_leadership(source: &dyn HistorySource) -> Result<Option<u64>, StreamError> {
     let Some(engine) = source.get_leading_engine() else { return Ok(None) };
     // Unlike `GetStoreInfo`, it waits until a quorum has confirmed the epoch.
     let request = Request::Recover(RecoverRequest { page_size: 1, ..Default::default() });
     match engine.handle_durably(request, &Arc::default()).await {
         Ok(Response::Error(error)) => Err(StreamError::Refused(error.into())),
-        Ok(_) => Ok(Some(engine.get_durable_sequence())),
+        Ok(_) => {
+            // A reply can precede the leader's own sync.
+            let sequence = engine.get_log().get_committed_sequence();
+            engine.wait_until_durable(sequence).await.map(|()| Some(sequence)).or(Err(StreamError::NoLeader))
+        }
         Err(_) => Err(StreamError::NoLeader),
     }
 }

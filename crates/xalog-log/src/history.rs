@@ -78,6 +78,8 @@ pub(crate) struct History {
     pending_segments: BTreeSet<SegmentId>,
     /// In the order of their removal.
     files: VecDeque<HistoryFile>,
+    /// Strictly ascending, also after `files` was empty, so that names keep the order and no recycled one repeats.
+    last_removal_time_ms: u64,
     /// The first files were found at startup, which does not wait for their lengths.
     unmeasured_count: usize,
     byte_count: u64,
@@ -101,6 +103,7 @@ impl History {
         Self {
             pending_segments,
             unmeasured_count: entries.len(),
+            last_removal_time_ms: entries.last().map_or(0, |(time_ms, _)| *time_ms),
             files: entries.into_iter().map(to_file).collect(),
             ..Self::default()
         }
@@ -209,15 +212,15 @@ impl LogDirectory {
         is_recyclable: bool,
     ) -> bool {
         let _guard = self.history_files_lock.lock();
-        let (is_needed, last_file) = {
-            let history = self.history.lock();
+        let (is_needed, removal_time_ms) = {
+            let mut history = self.history.lock();
+            history.last_removal_time_ms =
+                self.get_time_ms().max(history.last_removal_time_ms.saturating_add(1));
             (
                 history.retention.is_enabled() && history.pending_segments.contains(&segment),
-                history.files.back().copied(),
+                history.last_removal_time_ms,
             )
         };
-        // Unique and ascending, so that the names keep the order.
-        let removal_time_ms = self.get_time_ms().max(last_file.map_or(0, |file| file.removal_time_ms + 1));
         // A sealed segment's number may be used again, and its old batches would then parse.
         let is_recyclable = is_recyclable && segment.is_head();
         let mut file = HistoryFile { removal_time_ms, segment, length: 0, is_recyclable };

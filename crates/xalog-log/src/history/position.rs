@@ -3,7 +3,7 @@ use std::{fmt, str::FromStr};
 use crate::manifest::Manifest;
 
 /// The point after one confirmed record. It is the same on every member, and no other history has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct HistoryPosition {
     pub timeline_id: u64,
     /// The one that wrote the record, or 0 before the first record.

@@ -1,0 +1,112 @@
+//! A chunk is consecutive batches of one store, markers included: the first one's location, then the batches without
+//! their padding.
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use xalog_log::{
+    Batch, Location, LogTip,
+    batch::{SegmentTag, padding::restore_padding},
+};
+
+use crate::{
+    Archive, ArchiveError, Base, Result, Round, StoreEntry,
+    layout::{get_chunk_path, get_round_path},
+    storage::encode_value,
+};
+
+pub(crate) const CONCURRENT_CHUNK_READ_COUNT: usize = 8;
+
+/// Verified batches, as the log had them.
+pub struct Chunk {
+    salt: u64,
+    bytes: Vec<u8>,
+    /// Each batch's offset in `bytes`, and the tip after it.
+    batches: Vec<(usize, LogTip)>,
+    path: Path,
+}
+
+impl Chunk {
+    fn decode(path: Path, salt: u64, body: &[u8]) -> Option<Self> {
+        let (mut location, unpadded_bytes) = postcard::take_from_bytes::<Location>(body).ok()?;
+        let bytes = restore_padding(unpadded_bytes, u32::MAX as usize)?;
+        let (mut batches, mut offset) = (Vec::<(usize, LogTip)>::new(), 0);
+        while offset < bytes.len() {
+            let batch = Batch::parse(&bytes[offset..], SegmentTag::new(salt, location.segment), location)?;
+            let is_consecutive =
+                batches.last().is_none_or(|(_, tip)| tip.sequence + 1 == batch.header.first_sequence);
+            let tip = batch.check_records().ok().filter(|_| is_consecutive && batch.is_intact())?;
+            batches.push((offset, tip));
+            (location, offset) = (tip.next_batch, offset + batch.bytes.len());
+        }
+        Some(Self { salt, bytes, batches, path })
+    }
+
+    /// They may span segments.
+    pub fn list_batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        self.batches.iter().map(|&(offset, LogTip { last_batch, .. })| {
+            Batch::parse(&self.bytes[offset..], SegmentTag::new(self.salt, last_batch.segment), last_batch)
+                .expect("decode has parsed the batch")
+        })
+    }
+
+    /// Drops the batches before `tip`, checks that the rest continue it, and advances it.
+    pub(crate) fn continue_from(&mut self, tip: &mut LogTip) -> Result<()> {
+        self.batches.retain(|(_, end)| end.last_batch >= tip.next_batch || end.sequence > tip.sequence);
+        let expected_start = (tip.next_batch, tip.sequence + 1);
+        let start = self.list_batches().next().map(|batch| (batch.location, batch.header.first_sequence));
+        if start.is_some_and(|start| start != expected_start) {
+            let reason = format!("does not continue the log after record {}", tip.sequence);
+            return Err(ArchiveError::from_damage(&self.path, reason));
+        }
+        *tip = self.batches.last().map_or(*tip, |(_, end)| *end);
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Writes the chunk that follows `store.chunk_count` others in `round`, and starts at `store.next_batch`.
+    pub async fn write_chunk(
+        &self,
+        round: &Round,
+        store: &StoreEntry,
+        unpadded_batches: &[u8],
+    ) -> Result<()> {
+        let body = [&encode_value(&store.next_batch), unpadded_batches].concat();
+        self.write_object(&get_chunk_path(round, store, store.chunk_count), body.into()).await
+    }
+
+    pub(crate) async fn read_chunk(&self, path: Path, salt: u64) -> Result<Chunk> {
+        let (body, job_path) = (self.read_object(&path).await?, path.clone());
+        let chunk = tokio::task::spawn_blocking(move || Chunk::decode(job_path, salt, &body)).await;
+        chunk
+            .expect("the job is not cancelled")
+            .ok_or_else(|| ArchiveError::from_damage(&path, "has an invalid batch"))
+    }
+
+    /// Yields exactly the batches after `base.tip`, up to the store's position in round `last_round_number`. A gap
+    /// is an error, after which the caller must stop. A chunk may be empty.
+    pub fn stream_chunks(
+        &self,
+        base: Base,
+        last_round_number: u64,
+    ) -> impl Stream<Item = Result<Chunk>> + Send {
+        let list_reads = move |round: Result<Round>| {
+            let round = round?;
+            let store = round.find_store(base.store_id);
+            let Some(store) = store.filter(|store| store.chain_round_number <= base.round_number).cloned()
+            else {
+                let reason = format!("follows a gap in the log of store {}", base.store_id);
+                return Err(ArchiveError::from_damage(&get_round_path(round.number), reason));
+            };
+            let indexes = stream::iter(0..store.chunk_count);
+            Ok(indexes
+                .map(move |index| Ok(self.read_chunk(get_chunk_path(&round, &store, index), store.salt))))
+        };
+        let reads =
+            self.stream_rounds(base.round_number + 1..=last_round_number).map(list_reads).try_flatten();
+        let mut tip = base.tip;
+        reads.try_buffered(CONCURRENT_CHUNK_READ_COUNT).map(move |chunk: Result<Chunk>| {
+            chunk.and_then(|mut chunk| chunk.continue_from(&mut tip).map(|()| chunk))
+        })
+    }
+}

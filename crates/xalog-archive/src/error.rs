@@ -1,0 +1,45 @@
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// Also for an object that is missing.
+    #[error("archive object {object} {reason}")]
+    Damaged { object: String, reason: String },
+    #[error("archive object {object} has version {version}, which needs a later release")]
+    UnsupportedVersion { object: String, version: u32 },
+    #[error("cannot access the archive: {0}")]
+    Storage(Box<object_store::Error>),
+    #[error("cannot access {0:?}: {1}")]
+    LocalFile(PathBuf, io::Error),
+}
+
+impl ArchiveError {
+    pub(crate) fn from_damage(object: &impl ToString, reason: impl Into<String>) -> Self {
+        Self::Damaged { object: object.to_string(), reason: reason.into() }
+    }
+
+    pub(crate) fn for_file(path: &Path) -> impl Fn(io::Error) -> Self + Copy {
+        move |error| Self::LocalFile(path.into(), error)
+    }
+}
+
+impl From<object_store::Error> for ArchiveError {
+    fn from(error: object_store::Error) -> Self {
+        Self::Storage(error.into())
+    }
+}
+
+/// Separates damage, which is permanent, from errors that say nothing about the object.
+pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(error) if !matches!(error, ArchiveError::Damaged { .. }) => Err(error),
+        result => Ok(result),
+    }
+}

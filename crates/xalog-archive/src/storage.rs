@@ -1,0 +1,118 @@
+//! Checksummed, versioned objects in a directory or a bucket.
+//!
+//! An object is [`MAGIC`], a checksum (8 bytes), a version (4) and the body. The checksum also covers the version and
+//! the object's name, so neither damage nor a misplaced object passes for anything else.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use object_store::{
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, aws::AmazonS3Builder,
+    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{ArchiveError, Result, layout::parse_round_number};
+
+const MAGIC: &[u8] = b"XALOGARC";
+const HEADER_SIZE: usize = MAGIC.len() + 8 + 4;
+const VERSION: u32 = 1;
+/// Callers report a longer outage, and the archiver then starts its round again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+}
+
+fn compute_checksum(path: &Path, version: u32, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, xxh3_64_with_seed(path.as_ref().as_bytes(), version.into()))
+}
+
+pub(crate) fn encode_object(path: &Path, version: u32, body: Bytes) -> PutPayload {
+    let header = [MAGIC, &compute_checksum(path, version, &body).to_le_bytes(), &version.to_le_bytes()];
+    PutPayload::from_iter([header.concat().into(), body])
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("every collection has a known length").into()
+}
+
+impl Archive {
+    /// `url` is an existing directory, `file://DIRECTORY` or `s3://BUCKET[/PREFIX]`. S3 is configured by the
+    /// `AWS_*` environment variables.
+    pub fn open(url: &str) -> Result<Self> {
+        let to_error = |reason: &dyn std::fmt::Display| {
+            ArchiveError::InvalidArgument(format!("cannot open the archive {url:?}: {reason}"))
+        };
+        let objects: Arc<dyn ObjectStore> = match url.split_once("://").unwrap_or(("file", url)) {
+            ("file", directory) if !std::path::Path::new(directory).is_dir() => {
+                return Err(to_error(&"it is not an existing directory"));
+            }
+            ("file", directory) => Arc::new(
+                LocalFileSystem::new_with_prefix(directory)?.with_fsync(true).with_automatic_cleanup(true),
+            ),
+            ("s3", location) => {
+                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+                if bucket.is_empty() {
+                    return Err(to_error(&"the bucket name is empty"));
+                }
+                // Fails only if a provider is installed already.
+                #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
+                let _ = rustls::crypto::ring::default_provider().install_default();
+                let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
+                let prefix = Path::parse(prefix).map_err(|error| to_error(&error))?;
+                Arc::new(PrefixStore::new(bucket.map_err(|error| to_error(&error))?, prefix))
+            }
+            _ => return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX")),
+        };
+        Ok(Self { objects })
+    }
+
+    pub(crate) async fn write_object(&self, path: &Path, body: Bytes) -> Result<()> {
+        Ok(self.objects.put(path, encode_object(path, VERSION, body)).await.map(drop)?)
+    }
+
+    /// Returns `false` if the object exists. After a lost response, that may be the caller's own.
+    pub(crate) async fn create_object(&self, path: &Path, body: Bytes) -> Result<bool> {
+        match self.objects.put_opts(path, encode_object(path, VERSION, body), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    pub(crate) async fn read_object(&self, path: &Path) -> Result<Bytes> {
+        let mut bytes = match self.objects.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                return Err(ArchiveError::from_damage(path, "is missing"));
+            }
+            result => result?.bytes().await?,
+        };
+        if bytes.len() < HEADER_SIZE || bytes.split_to(MAGIC.len()) != MAGIC {
+            return Err(ArchiveError::from_damage(path, "has no valid header"));
+        }
+        match (bytes.get_u64_le(), bytes.get_u32_le()) {
+            (checksum, version) if checksum != compute_checksum(path, version, &bytes) => {
+                Err(ArchiveError::from_damage(path, "fails its checksum"))
+            }
+            (_, VERSION) => Ok(bytes),
+            (_, version) => Err(ArchiveError::UnsupportedVersion { object: path.to_string(), version }),
+        }
+    }
+
+    pub(crate) async fn read_value<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+        postcard::from_bytes(&self.read_object(path).await?)
+            .map_err(|error| ArchiveError::from_damage(path, format!("cannot be decoded: {error}")))
+    }
+
+    /// Returns the objects and prefixes directly under `prefix` that start with a round number, in its order.
+    pub(crate) async fn list_numbered_children(&self, prefix: &Path) -> Result<Vec<(u64, Path)>> {
+        let listing = self.objects.list_with_delimiter(Some(prefix)).await?;
+        let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
+        let mut children = Vec::from_iter(paths.filter_map(|path| Some((parse_round_number(&path)?, path))));
+        children.sort();
+        Ok(children)
+    }
+}

@@ -93,7 +93,8 @@ public final class BookingBenchmark {
             Files.writeString(settings.resultsFile, results.formatJson() + "\n",
                     StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         }
-        return (settings.endpoints.isEmpty() ? "" : totals.timeline.formatSeconds() + "\n") + results.formatSummary();
+        boolean isSteady = settings.endpoints.isEmpty() && settings.burstSeconds == 0;
+        return (isSteady ? "" : totals.timeline.formatSeconds() + "\n") + results.formatSummary();
     }
 
     private void runLoad() throws Exception {

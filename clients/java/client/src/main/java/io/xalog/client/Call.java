@@ -32,6 +32,7 @@ final class Call {
     private final CompletableFuture<MultiplexResponse> result = new CompletableFuture<>();
     /** Null while no node can have acted on the request. */
     private MultiplexStream stream;
+    private volatile long sendNanos;
 
     private Call(Connection connection, MultiplexRequest.Builder request, Duration timeout) {
         this.connection = connection;
@@ -67,6 +68,7 @@ final class Call {
             }
             stream = openStream;
         }
+        sendNanos = System.nanoTime();
         try {
             openStream.sendRequest(request).whenComplete(this::receiveResult);
         } catch (XalogException oversizeFailure) {
@@ -82,6 +84,9 @@ final class Call {
             clearStream();
             sendToLeader();
         } else {
+            if (response.hasExecute() || response.hasPrepare()) {
+                connection.getLatency().recordLatency(System.nanoTime() - sendNanos);
+            }
             result.complete(response);
         }
     }

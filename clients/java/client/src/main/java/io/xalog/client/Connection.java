@@ -15,6 +15,7 @@ final class Connection {
     private final ChannelFactory channelFactory;
     private final StreamOpener opener;
     private final PendingDecisions pendingDecisions = new PendingDecisions();
+    private final StoreLatency latency = new StoreLatency();
     /** The latest stream whose handshake succeeded. */
     private volatile MultiplexStream currentStream;
     /** The responses of the streams before currentStream. */
@@ -37,6 +38,10 @@ final class Connection {
 
     StreamOpener getOpener() {
         return opener;
+    }
+
+    StoreLatency getLatency() {
+        return latency;
     }
 
     PendingDecisions getPendingDecisions() {

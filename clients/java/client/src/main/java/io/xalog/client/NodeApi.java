@@ -61,6 +61,10 @@ final class NodeApi {
         operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
     }
 
+    StoreLatency getLatency() {
+        return connection.getLatency();
+    }
+
     /** Keeps the store's ID and history in log, and refuses a store that contradicts it. */
     void rememberStore(DecisionLog log, String resourceName) {
         StoreMemory memory = new StoreMemory(log, resourceName);

@@ -6,43 +6,82 @@ import java.util.function.Function;
 
 /** One request on each of several branches, with one wait for all of them. Requires their execution locks. */
 final class ParallelRequests {
-    private final List<Branch.Request> requests = new ArrayList<>(4);
+    private final List<Branch> branches;
+    private final Branch.Request[] requests;
     /** The first one caused the others. */
     private final List<XalogException> failures = new ArrayList<>(0);
     private boolean hasUnsentRequest;
 
-    private ParallelRequests() {
+    private ParallelRequests(List<Branch> branches) {
+        this.branches = branches;
+        requests = new Branch.Request[branches.size()];
     }
 
     /** Returns at the first failure, so that the other branches can give up their locks at once. */
     static ParallelRequests runRequests(List<Branch> branches, Function<Branch, Branch.Request> starter) {
-        ParallelRequests result = new ParallelRequests();
-        List<Call> calls = new ArrayList<>(branches.size());
+        ParallelRequests result = new ParallelRequests(branches);
+        for (List<Branch> stage : planStages(branches)) {
+            if (result.failures.isEmpty()) {
+                result.runStage(stage, starter);
+            } else {
+                result.recordUnsentRequest();
+            }
+        }
+        return result;
+    }
+
+    /**
+     * The branches on a much slower store go first, because their siblings' locks would delay transactions that never
+     * use that store. JVMs may disagree on the order, so this applies only under Retries.
+     */
+    private static List<List<Branch>> planStages(List<Branch> branches) {
+        long maxLatencyNanos = 0;
+        for (Branch branch : branches) {
+            if (!branch.usesRetries() || branch.mayHoldLocks()) {
+                return List.of(branches);
+            }
+            maxLatencyNanos = Math.max(maxLatencyNanos, branch.getClient().getNode().getLatency().getAverageNanos());
+        }
+        List<Branch> slow = new ArrayList<>(branches.size());
+        List<Branch> fast = new ArrayList<>(0);
+        for (Branch branch : branches) {
+            (branch.getClient().getNode().getLatency().isMuchFaster(maxLatencyNanos) ? fast : slow).add(branch);
+        }
+        return fast.isEmpty() ? List.of(branches) : List.of(slow, fast);
+    }
+
+    private void recordUnsentRequest() {
+        hasUnsentRequest = true;
+        branches.forEach(branch -> branch.markRollbackOnly(failures.get(0)));
+    }
+
+    private void runStage(List<Branch> stage, Function<Branch, Branch.Request> starter) {
+        List<Branch.Request> stageRequests = new ArrayList<>(stage.size());
+        List<Call> calls = new ArrayList<>(stage.size());
         int failedIndex = -1;
         try {
-            for (Branch branch : branches) {
+            for (Branch branch : stage) {
                 Branch.Request request = starter.apply(branch);
-                result.requests.add(request);
+                requests[branches.indexOf(branch)] = request;
+                stageRequests.add(request);
                 calls.add(request.getCall());
             }
             failedIndex = Call.waitForFirstFailure(calls);
         } catch (XalogException failure) {
-            result.hasUnsentRequest = true;
-            result.failures.add(failure);
-            branches.forEach(branch -> branch.markRollbackOnly(failure));
-            branches.get(calls.size()).reportToAttempt(failure);
+            failures.add(failure);
+            recordUnsentRequest();
+            stage.get(calls.size()).reportToAttempt(failure);
         } finally {
             calls.forEach(Call::abandonCall);
         }
         // The cause is read first, so that it becomes the transaction's failure.
         for (int offset = 0; offset < calls.size(); offset++) {
             try {
-                result.requests.get((Math.max(failedIndex, 0) + offset) % calls.size()).getResponse();
+                stageRequests.get((Math.max(failedIndex, 0) + offset) % calls.size()).getResponse();
             } catch (XalogException failure) {
-                result.failures.add(failure);
+                failures.add(failure);
             }
         }
-        return result;
     }
 
     /** Whether one of the requests is certain never to produce a vote. */
@@ -55,6 +94,6 @@ final class ParallelRequests {
         if (!failures.isEmpty()) {
             throw failures.get(0);
         }
-        return requests;
+        return List.of(requests);
     }
 }

@@ -1,0 +1,72 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.xalog.client.RequestProxy.Fault;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.Operation;
+import io.xalog.v1.OperationResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The second store is slow. */
+class SlowStoreTest extends FleetFixture {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final List<OperationResult> results = new ArrayList<>();
+
+    private int countExecutes(int storeIndex) {
+        return proxies.get(storeIndex).listRequests(MultiplexRequest::hasExecute).size();
+    }
+
+    @BeforeEach
+    void delayOneResponse() throws Exception {
+        useFleet(TIMEOUT);
+        proxies.get(1).setFault(MultiplexRequest::hasExecute, Fault.DELAY_RESPONSE);
+        Future<?> read = runInBackground(() -> {
+            runWork(xid, (first, second) -> second.get(KEY));
+            resource.rollback(xid);
+            return null;
+        });
+        waitUntil("the read is sent", () -> countExecutes(1) == 1);
+        Thread.sleep(300);
+        proxies.get(1).endFaults();
+        read.get();
+    }
+
+    private Void runBooking(Operation slowOperation) throws Exception {
+        return Retries.callTransaction(TIMEOUT, () -> {
+            Xid attemptXid = createXid();
+            runWork(attemptXid, (first, second) -> results.addAll(new OperationBatch()
+                    .addOperations(first, Operations.add(KEY, 1)).addOperations(second, slowOperation).execute()));
+            resource.commit(attemptXid, true);
+            return null;
+        });
+    }
+
+    @Test
+    void bookingLocksNothingElsewhereWhileItWaits() throws Exception {
+        proxies.get(1).setFault(MultiplexRequest::hasExecute, Fault.DELAY_RESPONSE);
+        Future<?> booking = runInBackground(() -> runBooking(Operations.add(KEY, 2)));
+        waitUntil("the slow branch is sent", () -> countExecutes(1) == 2);
+        Thread.sleep(100);
+        assertEquals(0, countExecutes(0));
+        proxies.get(1).endFaults();
+        booking.get();
+        assertEquals(List.of(1L, 2L),
+                results.stream().map(result -> result.getValue().asReadOnlyByteBuffer().getLong()).toList());
+    }
+
+    @Test
+    void failureOfTheSlowBranchSendsNoOther() {
+        assertThrows(ConditionFailedException.class, () -> runBooking(Operations.add(KEY, -1, 0)));
+        assertEquals(0, countExecutes(0));
+    }
+}

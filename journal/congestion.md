@@ -1,0 +1,55 @@
+# Overload control from many processes
+
+## Problem
+
+Two loads that should only have cost time cost nearly everything.
+
+| Load | Symptom | Cause |
+|---|---|---|
+| Twice the peak for 30 s, with a deadline of 1 s | Goodput was 8% of the peak, and p50 was 25 s after the load had halved | A coordinator's window queued oldest first for `request_timeout`, so it served only work whose deadline had passed |
+| A burst on skewed keys with shared locks, from eight processes | 2.3 retries for each commit, 40% of the peak, and failed bookings | The whole backlog was in flight. Conflicts grow with its square, and retries kept it there |
+
+## The deadline
+
+Work leaves a client's queue after half of its remaining time, and is not retried. Admitted work then has time to finish, and a backlog is never older than half a deadline. Retrying it would not do: a retry keeps its
+age, so it would pass all others with almost no time left. We did not build newest-first service, which would lower p50 during the overload but give up the order that keeps retries from starving.
+
+## Where to limit the transactions in flight
+
+7771e9d9 has both designs, and 8d0c6332 removes the first.
+
+- **In the node** (`XALOG_SHED`). It refuses a share of new branches, which it adjusts to hold the share that meets congestion at a target. Every node refuses by the same hash of the global transaction ID, so that siblings are refused together. No client has to change.
+- **In the clients** (`XALOG_INCREMENT`). The node sets `Error.is_congested`, and each retry helper limits its attempts in flight.
+
+`quote-and-book.toml` with 10,000 keys, Zipf 0.5, ten reads and two updates; 4,096 in flight from eight processes; eight nodes on tmpfs. Each cell is one run of 5 s on six cores of a busy 32-core AMD EPYC VM, without LTO. **Runs differed by a factor of two, so only the retries rank the variants well.**
+
+| Variant | Bookings/s | Retries for each commit | Failed |
+|---|---|---|---|
+| No control | 2,559 | 2.34 | 255 |
+| The node, with a target of 4%; 10%; 20% | 1,123; 3,158; 3,031 | 7.78; 3.64; 2.93 | 50; 17; 252 |
+| The clients, with an increment of 0.02 | 7,911 | 0.07 | 0 |
+| 0.05 | 7,386, 10,246 | 0.12, 0.11 | 0 |
+| **0.1** | 7,025 | 0.22 | 0 |
+| 0.25 | 6,931 | 0.51 | 0 |
+
+The node's refusals replace conflicts one for one, and each still costs the client an attempt. A client's queue costs nothing. We took 0.1 over 0.05 because a saturated Narayana benchmark with 64 threads meets congestion in 2.5% of its attempts, and a trace showed that 0.05 then set a limit every few seconds.
+
+## The signal
+
+[An earlier limit](load-control.md#the-limit) failed because a client cannot tell which conflicts a lower load would prevent. The node can.
+
+| Conflict | Congestion? | Why |
+|---|---|---|
+| Its key had another of the node's last 16 refusals | No | A hot key conflicts at any load, and its turns already pace it |
+| The holder is older than 200 ms and eight hold times | No | It has stalled |
+| The holder is a range lock | No | Its age is unknown. We first took it as 0, and the existing test of a stalled scan failed |
+| The attempt took over four times the client's 33rd percentile | No; the client decides this | Otherwise one slow store would limit a whole process. That is an argument with a test; we did not measure it alone |
+
+The limit is for a process and not for each store. With 500 JVMs and 100 stores, a JVM has less than one transaction in flight on a store, so such a limit would have no resolution. It also applies before a JTA transaction begins, where no other resource holds a lock.
+It doubles after each 100 ms without congestion, which replaces the earlier limit's lapsing permits.
+
+The first Java version woke threads inside its monitor. With 2,000 threads on six cores and an increment of 0.05 it committed 1,368 and 2,125 bookings/s, against 3,961 and 4,368 without a limit, and 6,488 with 0.15. Those JVMs were still compiling, so we do not know how much was the monitor.
+
+## Limits
+
+Java and Python have no window. Without lock conflicts, only their threads bound their work in flight.

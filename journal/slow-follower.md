@@ -32,15 +32,16 @@ Optimized builds without LTO, on a shared machine with 32 cores, one virtual dis
 | Before, one run | 10 | 0% |
 | The cleaner waits only for a write quorum, with the limit on pins, one run | 3 | 0% |
 | The earlier design, four runs | 0, 0, 9 and 0 | 80%, 93%, 0% and 94% |
+| The decision above, three runs with the loop devices in memory | 0, 0 and 0 | 98%, 99% and 99% |
 
-The target is no such second, and the third run missed it. Seven of its nine were in the last 17 s. Other work shared the disk, and there was no control run, so the cause is unknown. Repeat it on an idle machine, and record `xalog_throttles_total`.
+The target is no such second, and the earlier design's third run missed it. Seven of its nine were in the last 17 s. Other work shared the disk, and there was no control run, so the cause is unknown. The last row excludes that disk, so it does not show which of the two changes ended the pauses.
 
 The three seconds of the second row were consecutive, with over 1.4 GB free, at about the time at which the first run deleted its volumes from the same disk. Their cause was not established. The two parts of the change were not measured separately.
 
 ## What failed
 
 - The first attempt to wait only for a write quorum made a follower with transfers of 0.8 s discard its copy. It was abandoned until the discard cost no vote.
-- `can_spare_follower` first required the others to be within their cleaning budgets. On half-live volumes of 2 MiB a healthy follower often is not, for a moment, so the slow one's pin escaped its limit and filled the leader. Writes took 16% longer in the simulation; with the comparison of the two followers, at most 1%.
+- `can_spare_follower` first required the others to be within their cleaning budgets. On half-live volumes of 2 MiB a healthy follower often is not, for a moment, so the slow one's pin escaped its limit and filled the leader. Writes took 16% longer in the simulation; with the comparison of the two followers, less than 5%.
 
 ## Costs
 

@@ -34,6 +34,8 @@
     <agroal.version>3.2</agroal.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Generated code refuses an older runtime, which an application's dependency management may select. -->
+    <protoc.version>4.33.2</protoc.version>
     <!-- Unlike maven.test.skip, it leaves the tests to run. -->
     <xalog.skipTestCompile>false</xalog.skipTestCompile>
   </properties>

@@ -125,6 +125,14 @@ pub const MAX_EXPECTED_LOCK_WAIT: Duration = Duration::from_millis(100);
 pub const MIN_DEFAULT_WAITER_COUNT: usize = 8;
 /// A caller that retries waits for one hold time, or for this many if it is older than the holder.
 pub const OLDER_WAIT_HOLD_COUNT: u32 = 8;
+/// While conflicts are rare, this many callers that retry may wait for a key, for this many further hold times.
+pub const LONG_QUEUE_WAITER_COUNT: usize = 4;
+pub const LONG_WAIT_HOLD_COUNT: u32 = 7;
+/// Conflicts are rare while the node has this many commits for each wait or refusal, and for each long timeout.
+pub const CONFLICT_COST: i32 = 8;
+pub const LONG_WAIT_TIMEOUT_COST: i32 = 512;
+/// Covers the waiters behind a client that has paused once.
+pub const MAX_CONFLICT_BALANCE: i32 = 16 * LONG_WAIT_TIMEOUT_COST;
 /// The resolution of timers.
 pub const MIN_LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
 /// A slow holder lengthens a turn by at most this many hold times.

@@ -16,10 +16,11 @@ use tokio::time::Instant;
 use xalog_proto::ExecuteRequest;
 
 use crate::{
-    locks::{LockMode, WaitLimit},
+    locks::{LockMode, WaitLimit, conflict_budget::ConflictBudget},
     tuning::{
-        DEFAULT_LOCK_TIMEOUT_MS, EXTENSION_PERIOD_RATIO, HOLD_SAMPLE_INTERVAL, HOT_KEY_REFUSAL_INTERVAL,
-        INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_READER_TURN_HOLD_COUNT,
+        CONFLICT_COST, DEFAULT_LOCK_TIMEOUT_MS, EXTENSION_PERIOD_RATIO, HOLD_SAMPLE_INTERVAL,
+        HOT_KEY_REFUSAL_INTERVAL, INITIAL_HOLD_TIME_US, LONG_QUEUE_WAITER_COUNT, LONG_WAIT_HOLD_COUNT,
+        LONG_WAIT_TIMEOUT_COST, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_READER_TURN_HOLD_COUNT,
         MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
         MIN_STARVING_AGE, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME,
         TURN_LENGTH_PERCENT,
@@ -66,6 +67,7 @@ impl WaitParameters {
 
 pub struct ContentionPolicy {
     start_time: Instant,
+    conflict_budget: ConflictBudget,
     /// A running 20th percentile of the time from a branch's start to its commit.
     hold_time_us: AtomicU32,
     /// For each key, the last time at which a refused request was told to return, since `start_time`.
@@ -81,6 +83,7 @@ impl Default for ContentionPolicy {
     fn default() -> Self {
         Self {
             start_time: Instant::now(),
+            conflict_budget: ConflictBudget::default(),
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
             next_extension_time: Instant::now().into(),
             refusal_count: AtomicU32::new(0),
@@ -124,6 +127,7 @@ impl ContentionPolicy {
     /// The median would include waits for locks, so longer timeouts would lengthen it without bound.
     pub fn record_commit(&self, branch_start_time: Instant, sequence: u64) {
         if sequence.is_multiple_of(HOLD_SAMPLE_INTERVAL) {
+            self.conflict_budget.change_balance(HOLD_SAMPLE_INTERVAL as i32);
             let time_us = self.hold_time_us.load(Ordering::Relaxed);
             let is_longer = branch_start_time.elapsed().as_micros() > time_us.into();
             // Four steps up balance one step down.
@@ -137,9 +141,33 @@ impl ContentionPolicy {
         Duration::from_micros(self.hold_time_us.load(Ordering::Relaxed).into())
     }
 
+    /// What a long wait adds to [`Self::get_wait_timeout`].
+    pub fn get_long_wait_time(&self) -> Duration {
+        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * LONG_WAIT_HOLD_COUNT
+    }
+
+    pub fn permits_long_wait(&self, parameters: &WaitParameters) -> bool {
+        static MODE: std::sync::LazyLock<Option<bool>> =
+            std::sync::LazyLock::new(|| std::env::var("XALOG_LONG_WAITS").ok()?.parse().ok());
+        parameters.retry_period.is_some() && MODE.unwrap_or(self.conflict_budget.is_available())
+    }
+
+    pub fn record_long_wait_timeout(&self) {
+        self.conflict_budget.change_balance(-LONG_WAIT_TIMEOUT_COST);
+    }
+
+    /// For each wait and each refusal.
+    pub fn record_conflict(&self) {
+        self.conflict_budget.change_balance(-CONFLICT_COST);
+    }
+
     pub fn get_wait_limit(&self, parameters: &WaitParameters) -> WaitLimit {
         match parameters.retry_period {
-            Some((start_time, _)) => WaitLimit { max_exclusive_count: 1, retry_start_time: Some(start_time) },
+            Some((start_time, _)) => {
+                let max_exclusive_count =
+                    if self.permits_long_wait(parameters) { LONG_QUEUE_WAITER_COUNT } else { 1 };
+                WaitLimit { max_exclusive_count, retry_start_time: Some(start_time) }
+            }
             None if parameters.permits_unlimited_queue => WaitLimit::UNLIMITED,
             None => {
                 let count = MAX_EXPECTED_LOCK_WAIT.div_duration_f32(self.get_hold_time()) as usize;

@@ -12,6 +12,7 @@ pub mod contention;
 pub mod escrow;
 
 mod bucket;
+mod conflict_budget;
 mod key_lock;
 mod partitions;
 mod range_table;

@@ -124,8 +124,18 @@ impl OperationExecutor<'_> {
     /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
         let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
-        let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
-        self.wait_with_timeout(key, future, wait_timeout).await
+        let contention = &self.node.contention;
+        contention.record_conflict();
+        let wait_timeout = contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
+        if !contention.permits_long_wait(&self.wait_parameters) {
+            return self.wait_with_timeout(key, future, wait_timeout).await;
+        }
+        let (start_time, long_timeout) = (Instant::now(), wait_timeout + contention.get_long_wait_time());
+        let result = self.wait_with_timeout(key, future, long_timeout).await;
+        if result.is_none() && start_time.elapsed() >= long_timeout {
+            contention.record_long_wait_timeout();
+        }
+        result
     }
 
     async fn wait_with_timeout<T>(
@@ -167,6 +177,7 @@ impl OperationExecutor<'_> {
     pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> RequestError {
         let node = self.node;
         node.counters.add_lock_conflict();
+        node.contention.record_conflict();
         let blocker = node.locks.find_blocker(key, self.owner, mode);
         let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
         let reason =

@@ -146,7 +146,9 @@ impl Node {
             }
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
+                let (sequence, is_heuristic) =
+                    self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
+                Ok((if request.responds_before_sync && !is_heuristic { 0 } else { sequence }, is_heuristic))
             }
             BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))

@@ -44,6 +44,38 @@ async fn oldest_attempt_is_the_only_waiter_and_the_others_get_successive_turns()
     assert!(0 < delays_us[1] && delays_us[1] < delays_us[2] && delays_us[2] < delays_us[3], "{delays_us:?}");
 }
 
+/// Returns how many of six attempts get the key from a holder that commits after `hold_time`.
+async fn count_served_attempts(node: &TestNode, round: u32, hold_time: Duration) -> usize {
+    let holder = format!("holder {round}");
+    node.execute(build_write(&holder)).await.unwrap();
+    let run_attempt = async |index: u32| {
+        let name = format!("{round}/{index}");
+        node.execute(build_attempt(&name, 0, 60_000)).await?;
+        node.commit(&name).await
+    };
+    let (results, _) = tokio::join!(biased; join_all((0..6).map(run_attempt)), async {
+        sleep(hold_time).await;
+        node.commit(&holder).await
+    });
+    results.iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_is_longer_until_conflicts_or_long_timeouts_are_frequent() {
+    for (hold_time, round_count) in [(Duration::ZERO, 20), (Duration::from_secs(1), 1)] {
+        let node = TestNode::create(get_small_options());
+        for name in (0..300).map(|index| format!("cold {index}")) {
+            node.execute(build_write(&name)).await.unwrap();
+            node.commit(&name).await.unwrap();
+        }
+        assert_eq!(count_served_attempts(&node, 0, Duration::ZERO).await, 4);
+        for round in 1..=round_count {
+            count_served_attempts(&node, round, hold_time).await;
+        }
+        assert_eq!(count_served_attempts(&node, round_count + 1, Duration::ZERO).await, 1, "{hold_time:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn attempts_that_cannot_finish_in_time_take_no_turn() {
     let node = create_holder().await;

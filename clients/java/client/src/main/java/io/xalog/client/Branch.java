@@ -29,6 +29,8 @@ import java.util.function.Supplier;
  * waits inside one blocks its carrier.
  */
 final class Branch extends XaBranch {
+    /** A trial: the serial syncs of the second phase. 0 is unsafe, because the manager forgets its decision early. */
+    static final int COMMIT_SYNC_COUNT = Integer.getInteger("xalog.commitSyncs", 1);
     private static final AtomicLong NEXT_LOCK_RANK = new AtomicLong();
 
     private final XalogClient client;
@@ -410,14 +412,19 @@ final class Branch extends XaBranch {
         return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request));
     }
 
+    boolean canStartCommit() {
+        return earlyCommit == null && mayCommit() && !hasFailed();
+    }
+
     /** Sends the request of {@link #startCommit}. Requires the manager's decision, so a duplicate is harmless. */
     void startEarlyCommit() {
-        if (mayCommit() && !hasFailed()) {
-            earlyCommit = startCommit();
-        }
+        earlyCommit = startCommit();
     }
 
     NodeApi.Decision startCommit() {
+        if (earlyCommit == null && COMMIT_SYNC_COUNT == 0) {
+            return client.getNode().startUnsyncedCommit(getXid());
+        }
         return earlyCommit == null ? client.getNode().startCommit(getXid()) : earlyCommit;
     }
 

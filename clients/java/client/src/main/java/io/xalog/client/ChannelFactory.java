@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 
 /** Creates one client's gRPC channels by HOST:PORT, with mutual TLS if tlsFiles is not null. */
 final class ChannelFactory {
+    static volatile java.util.concurrent.Executor trialLoop;
     private static final int MAX_PORT = 65_535;
     private static final int MAX_HOST_COUNT = 100;
     private static final Pattern ENDPOINT_PATTERN =
@@ -57,6 +58,10 @@ final class ChannelFactory {
                 .directExecutor()
                 .disableRetry()
                 .maxInboundMessageSize(Integer.MAX_VALUE);
+        if (Boolean.getBoolean("xalog.fixedWindow")) {
+            builder.flowControlWindow(8 << 20);
+        }
+        trialLoop = getEventLoops().next();
         return (tlsFiles == null ? builder.usePlaintext() : builder.sslContext(tlsFiles.getLatestContext())).build();
     }
 

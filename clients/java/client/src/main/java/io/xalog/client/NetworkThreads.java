@@ -1,8 +1,7 @@
 package io.xalog.client;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashSet;
 import java.util.Set;
@@ -28,10 +27,10 @@ final class NetworkThreads {
     }
 
     /** Idempotent, as is {@link #removeUser}. Only the first user's threadCount applies. */
+    @SuppressWarnings("deprecation") // Spring Boot 4.1.0 selects a gRPC whose Netty lacks the replacement.
     synchronized EventLoopGroup addUser(Object user, int threadCount) {
         if (eventLoops == null) {
-            eventLoops = new MultiThreadIoEventLoopGroup(
-                    threadCount, new DefaultThreadFactory("xalog-network", true), NioIoHandler.newFactory());
+            eventLoops = new NioEventLoopGroup(threadCount, new DefaultThreadFactory("xalog-network", true));
         }
         users.add(user);
         return eventLoops;

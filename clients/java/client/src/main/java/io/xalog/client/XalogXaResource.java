@@ -113,11 +113,24 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
-        NodeApi.Decision decision = branch == null ? startCommitWithoutBranch(xid) : branch.startCommit();
-        new XaDecisions(xid, true, branch != null).waitForResults(List.of(decision));
-        if (branch != null) {
-            SiblingRequests.startCommits(branch);
+        XaDecisions results = new XaDecisions(xid, true, branch != null);
+        if (branch == null) {
+            results.waitForResults(List.of(startCommitWithoutBranch(xid)));
+            return;
         }
+        List<Branch> siblings = SiblingRequests.listUnsentCommits(branch);
+        if (!siblings.isEmpty() && Branch.COMMIT_SYNC_COUNT != 1) {
+            results.waitForResults(List.of(branch.startCommit()));
+            siblings.forEach(Branch::startEarlyCommit);
+            return;
+        }
+        if (!siblings.isEmpty()) {
+            // If its first commit finds a rollback, Narayana rolls back the rest. Once this response has excluded that,
+            // results reports a later rollback as a mixed outcome.
+            results.waitForResults(List.of(branch.getClient().getNode().startUnsyncedCommit(xid)));
+            siblings.forEach(Branch::startEarlyCommit);
+        }
+        results.waitForResults(List.of(branch.startCommit()));
     }
 
     private NodeApi.Decision startCommitWithoutBranch(XalogXid xid) throws XAException {

@@ -13,21 +13,28 @@ import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
-import org.springframework.boot.autoconfigure.jdbc.DataSourceTransactionManagerAutoConfiguration;
-import org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration;
-import org.springframework.boot.autoconfigure.transaction.TransactionAutoConfiguration;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.util.Assert;
 
-/** Provides {@link XalogNodes}, {@link RetryTransaction} and, unless the application has one, a JTA manager. */
-@AutoConfiguration(before = {TransactionAutoConfiguration.class, HibernateJpaAutoConfiguration.class,
-    DataSourceTransactionManagerAutoConfiguration.class})
+/**
+ * Provides {@link XalogNodes}, {@link RetryTransaction} and, unless the application has one, a JTA manager. Spring Boot
+ * 3 and 4 have different packages for the configurations that must follow it.
+ */
+@AutoConfiguration(beforeName = {
+    TransactionConfiguration.BOOT_3_CLASS_NAME,
+    TransactionConfiguration.BOOT_4_CLASS_NAME,
+    "org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration",
+    "org.springframework.boot.hibernate.autoconfigure.HibernateJpaAutoConfiguration",
+    "org.springframework.boot.autoconfigure.jdbc.DataSourceTransactionManagerAutoConfiguration",
+    "org.springframework.boot.jdbc.autoconfigure.DataSourceTransactionManagerAutoConfiguration"})
+@Import(TransactionConfiguration.class)
 @EnableConfigurationProperties(XalogProperties.class)
 public class XalogAutoConfiguration {
     /** Outside the transaction interceptor, whatever order the application gives that. */

@@ -4,15 +4,12 @@
 //! its streams. So a live client needs no heartbeat of its own. Silence closes nothing, because a paused
 //! client would lose the responses to its prepares and commits.
 
-use std::{
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use tokio::{task::AbortHandle, time::Instant};
+use tokio::task::AbortHandle;
 use xalog_engine::StreamPresence;
 
 use crate::tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
@@ -47,18 +44,11 @@ impl Drop for PresenceMonitor {
     }
 }
 
-/// The checks of all streams coincide, so that hundreds of idle clients wake a thread only once.
-fn get_next_check_delay() -> Duration {
-    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-    let phase_ns = Instant::from_std(*ORIGIN).elapsed().as_nanos() % PRESENCE_CHECK_INTERVAL.as_nanos();
-    PRESENCE_CHECK_INTERVAL - Duration::from_nanos(phase_ns as u64)
-}
-
 async fn detect_unresponsive_client(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) {
     let mut unresponsive_check_count = 0;
     loop {
         let previous_read_count = socket_read_count.load(Relaxed);
-        tokio::time::sleep(get_next_check_delay()).await;
+        tokio::time::sleep(PRESENCE_CHECK_INTERVAL).await;
         let is_unresponsive = socket_read_count.load(Relaxed) == previous_read_count;
         unresponsive_check_count = if is_unresponsive { unresponsive_check_count + 1 } else { 0 };
         presence.set_absent(unresponsive_check_count >= MAX_UNRESPONSIVE_CHECK_COUNT);

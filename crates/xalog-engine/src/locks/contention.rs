@@ -147,9 +147,7 @@ impl ContentionPolicy {
     }
 
     pub fn permits_long_wait(&self, parameters: &WaitParameters) -> bool {
-        static MODE: std::sync::LazyLock<Option<bool>> =
-            std::sync::LazyLock::new(|| std::env::var("XALOG_LONG_WAITS").ok()?.parse().ok());
-        parameters.retry_period.is_some() && MODE.unwrap_or(self.conflict_budget.is_available())
+        parameters.retry_period.is_some() && self.conflict_budget.is_available()
     }
 
     pub fn record_long_wait_timeout(&self) {

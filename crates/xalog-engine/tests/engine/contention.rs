@@ -62,9 +62,9 @@ async fn count_served_attempts(node: &TestNode, round: u32, hold_time: Duration)
 
 #[tokio::test(start_paused = true)]
 async fn queue_is_longer_until_conflicts_or_long_timeouts_are_frequent() {
-    for (hold_time, round_count) in [(Duration::ZERO, 20), (Duration::from_secs(1), 1)] {
+    for (hold_time, round_count) in [(Duration::ZERO, 50), (Duration::from_secs(1), 1)] {
         let node = TestNode::create(get_small_options());
-        for name in (0..300).map(|index| format!("cold {index}")) {
+        for name in (0..1500).map(|index| format!("cold {index}")) {
             node.execute(build_write(&name)).await.unwrap();
             node.commit(&name).await.unwrap();
         }

@@ -29,8 +29,6 @@ import java.util.function.Supplier;
  * waits inside one blocks its carrier.
  */
 final class Branch extends XaBranch {
-    /** A trial: the serial syncs of the second phase. 0 is unsafe, because the manager forgets its decision early. */
-    static final int COMMIT_SYNC_COUNT = Integer.getInteger("xalog.commitSyncs", 1);
     private static final AtomicLong NEXT_LOCK_RANK = new AtomicLong();
 
     private final XalogClient client;
@@ -422,9 +420,6 @@ final class Branch extends XaBranch {
     }
 
     NodeApi.Decision startCommit() {
-        if (earlyCommit == null && COMMIT_SYNC_COUNT == 0) {
-            return client.getNode().startUnsyncedCommit(getXid());
-        }
         return earlyCommit == null ? client.getNode().startCommit(getXid()) : earlyCommit;
     }
 

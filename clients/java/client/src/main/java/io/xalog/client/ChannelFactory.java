@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 
 /** Creates one client's gRPC channels by HOST:PORT, with mutual TLS if tlsFiles is not null. */
 final class ChannelFactory {
-    static volatile java.util.concurrent.Executor trialLoop;
+    /** To size the window itself, gRPC would send a ping in almost every round trip. */
+    private static final int RECEIVE_WINDOW_SIZE = 8 << 20;
     private static final int MAX_PORT = 65_535;
     private static final int MAX_HOST_COUNT = 100;
     private static final Pattern ENDPOINT_PATTERN =
@@ -57,11 +58,8 @@ final class ChannelFactory {
                 .channelType(NioSocketChannel.class)
                 .directExecutor()
                 .disableRetry()
+                .flowControlWindow(RECEIVE_WINDOW_SIZE)
                 .maxInboundMessageSize(Integer.MAX_VALUE);
-        if (Boolean.getBoolean("xalog.fixedWindow")) {
-            builder.flowControlWindow(8 << 20);
-        }
-        trialLoop = getEventLoops().next();
         return (tlsFiles == null ? builder.usePlaintext() : builder.sslContext(tlsFiles.getLatestContext())).build();
     }
 

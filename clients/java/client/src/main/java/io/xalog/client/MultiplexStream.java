@@ -26,8 +26,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private final ManagedChannel channel;
     private final ClientCall<MultiplexRequest, MultiplexResponse> call;
     /** Serializes the sends without blocking: a thread that finds it busy leaves its request to the busy one. */
-    private final java.util.concurrent.Executor sender =
-            Boolean.getBoolean("xalog.loopSends") ? ChannelFactory.trialLoop :
+    private final SynchronizationContext sender =
             new SynchronizationContext((thread, failure) -> close(Status.INTERNAL.withCause(failure)));
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =

@@ -119,11 +119,6 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
             return;
         }
         List<Branch> siblings = SiblingRequests.listUnsentCommits(branch);
-        if (!siblings.isEmpty() && Branch.COMMIT_SYNC_COUNT != 1) {
-            results.waitForResults(List.of(branch.startCommit()));
-            siblings.forEach(Branch::startEarlyCommit);
-            return;
-        }
         if (!siblings.isEmpty()) {
             // If its first commit finds a rollback, Narayana rolls back the rest. Once this response has excluded that,
             // results reports a later rollback as a mixed outcome.

@@ -51,6 +51,42 @@ A saves about 40 µs, and one loop about 150. NIO is within epoll's noise and ne
 
 No rate changed beyond the noise. The single JVM's median fell by 7%, and one thread is a limit that did not exist before, so `xalog.networkThreads` can raise it. No run has shown a gain from that; one JVM with TLS or large scans is unmeasured.
 
+## A second profile
+
+After those changes, one warm JVM with TLS took 337 µs at 4,000 bookings/s, on six cores of a busy VM.
+
+| Work | Share of 7,089 samples |
+|---|---|
+| Parking and waking threads, the open loop's own sleep included | 32% |
+| Socket writes, with loopback delivery | 11% |
+| gRPC, HTTP/2 and Netty's buffers | about 18% |
+| TLS records, in BoringSSL rather than the JDK's engine | 3% |
+| Compilation | 3% |
+
+A library's HTTP/2 codec would keep much of that 18%, so the transport stays. Two alternating runs of 10 s at 5,000/s gave these µs, which only rank the options:
+
+| Variant | All processes | The JVM | Kept |
+|---|---|---|---|
+| Before | 612, 635 | 271, 272 | |
+| A fixed receive window, which ends gRPC's pings for its size | 517, 567 | 254, 257 | Yes |
+| That, and the loop serializes the requests | 544, 574 | 245, 263 | No |
+
+A booking allocates 40 KB. Young collections took 10 ms, although only 4 MB survived. One worker took most of that, probably in the linked queue of finished transactions, so they now enter their range at once.
+
+## Idle connections
+
+One JVM with 500 clients, each with a fleet, stood for 500 JVMs on one idle group with TLS. Cells are percent of a core in samples of 10 s, on a VM with a load average of 17 to 76. A leader without clients took 3%.
+
+| Client | Leader | JVM, for 100 stores |
+|---|---|---|
+| Before | 30 to 38 | 14 to 20 |
+| After | 18 to 27 | 5 to 9 |
+| After, without fleets, and so without scans | 14 to 16 | 2 to 3 |
+
+Each stream had a thread that woke every 50 ms, and asked for the members every second. The checks now share the network thread and one wake-up, and the node pushes the members. A resolver whose scan was skipped omits its next round, because the one that got the listing keeps its interval. That leaves 0.7 requests a second on a connection instead of 2.3.
+
+Most of the rest is probably the node's pings, which only a connection that is idle for 500 ms gets. Aligning the node's presence timers gained nothing. A long poll was not built: an idle JVM must still notice a silent leader within about 2 s, to finish a dead JVM's commits in 5 s.
+
 ## What remains
 
 - The nodes take 410 to 420 µs at 20,000/s, which is half of the total, and 240 to 252 µs in saturated runs of 60 s. At 20,000/s, no change of the client alone reaches 500 µs. On the busy VM, their request threads had about three quarters of it.

@@ -50,3 +50,11 @@ Recovery presumes a rollback only for a number in a range of its log. Each batch
 The clock only sizes the reservation. `TransactionRangesTest` covers its size, its withdrawal and the race with a shrinking batch.
 
 The zeros change no format. A block of zeros was never a valid batch, and the synced length still reveals a lost one.
+
+## Three syncs
+
+The first commit had to be answered before the others were sent, only to learn that no operator had rolled its branch back. That needs no sync. It now has `responds_before_sync`; the client then repeats it beside the siblings' commits, and awaits them all as before. So Narayana still forgets its decision only after every commit is durable.
+
+If the node loses that commit, and an operator rolls the branch back before the repetition, the siblings commit and the caller gets `HeuristicMixedException`. A node that is down for its first commit has always let the siblings commit too. `NarayanaTest` covers both results of the repetition. No model or simulation has the new field.
+
+The other attempt answers every commit before its sync, which leaves two. It would have to keep Narayana's record until later acknowledgements, and even then a reported booking could have no durable commit if a zone lost both the JVM's disk and the leaders. The commit "Try longer lock queues, overlapped commits and transport options" has it, without that record, as `xalog.commitSyncs=0`.

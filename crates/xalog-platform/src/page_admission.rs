@@ -12,9 +12,11 @@ use std::{
 
 /// One miss in this many enters a full cache.
 const ADMISSION_INTERVAL: u32 = 32;
-/// The cache counts as full until this many consecutive misses have found no trace of an eviction. The kernel
+/// The cache counts as full until this many consecutive reads have found no trace of an eviction. The kernel
 /// keeps such traces for several times as many pages as it caches.
-const FULL_CACHE_MISS_COUNT: u32 = 4096;
+const FULL_CACHE_READ_COUNT: u32 = 4096;
+/// A read that `RWF_NOWAIT` starts replaces its own trace, so this many following bytes are searched.
+const TRACE_SEARCH_LENGTH: usize = 256 << 10;
 /// `cachestat`, which has this number on every architecture but Alpha and MIPS.
 const SYS_CACHESTAT: libc::c_long = 451;
 
@@ -41,24 +43,36 @@ pub fn count_pages(file: &fs::File, offset: u64, length: usize) -> Option<PageCo
 
 pub struct PageAdmission {
     /// Until the cache no longer counts as full.
-    remaining_miss_count: AtomicU32,
+    remaining_read_count: AtomicU32,
 }
 
 impl PageAdmission {
     pub const fn new() -> Self {
-        Self { remaining_miss_count: AtomicU32::new(0) }
+        Self { remaining_read_count: AtomicU32::new(0) }
     }
 
-    /// `counts` are those of a range that a read has missed. Returns whether the cache is full.
-    pub fn record_miss(&self, counts: PageCounts) -> bool {
-        let count_miss =
-            |count: u32| if counts.evicted > 0 { Some(FULL_CACHE_MISS_COUNT) } else { count.checked_sub(1) };
-        self.remaining_miss_count.fetch_update(Relaxed, Relaxed, count_miss).is_ok()
+    /// While this is false, a cached read saves the system call of [`count_pages`].
+    pub fn is_cache_full(&self) -> bool {
+        self.remaining_read_count.load(Relaxed) > 0
+    }
+
+    /// `counts` are those of a range that is read. Returns whether the cache is full.
+    pub fn record_read(&self, counts: PageCounts) -> bool {
+        let count_read =
+            |count: u32| if counts.evicted > 0 { Some(FULL_CACHE_READ_COUNT) } else { count.checked_sub(1) };
+        self.remaining_read_count.fetch_update(Relaxed, Relaxed, count_read).is_ok()
+    }
+
+    /// Follows a read with `RWF_NOWAIT` that has missed at `offset`.
+    pub fn record_admitted_miss(&self, file: &fs::File, offset: u64) {
+        if !self.is_cache_full() {
+            self.record_read(count_pages(file, offset, TRACE_SEARCH_LENGTH).unwrap_or_default());
+        }
     }
 
     /// `counts` are those of the range that is about to be read.
     pub fn should_bypass_cache(&self, counts: PageCounts) -> bool {
-        counts.cached == 0 && self.record_miss(counts) && !rand::random_ratio(1, ADMISSION_INTERVAL)
+        self.record_read(counts) && counts.cached == 0 && !rand::random_ratio(1, ADMISSION_INTERVAL)
     }
 }
 
@@ -70,9 +84,9 @@ mod tests {
     fn most_misses_bypass_the_cache_only_while_pages_are_being_evicted() {
         let (admission, miss) = (PageAdmission::new(), PageCounts::default());
         let count_bypasses = |counts| {
-            (0..FULL_CACHE_MISS_COUNT).filter(|_| admission.should_bypass_cache(counts)).count() as u32
+            (0..FULL_CACHE_READ_COUNT).filter(|_| admission.should_bypass_cache(counts)).count() as u32
         };
-        let most = FULL_CACHE_MISS_COUNT / 2..FULL_CACHE_MISS_COUNT;
+        let most = FULL_CACHE_READ_COUNT / 2..FULL_CACHE_READ_COUNT;
         assert_eq!(count_bypasses(miss), 0);
         assert!(most.contains(&count_bypasses(PageCounts { evicted: 1, ..miss })));
         assert_eq!(count_bypasses(PageCounts { cached: 1, evicted: 1, ..miss }), 0);

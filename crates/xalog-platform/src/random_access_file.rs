@@ -143,13 +143,17 @@ impl File for RandomAccessFile {
         let (file, length) = (&*self.0.buffered, buffer.len());
         let kind = if mode == ReadMode::CachedOnly
             && length <= MAX_LOAD_LENGTH
+            && PAGE_ADMISSION.is_cache_full()
             && count_pages(file, offset, length)
                 .is_some_and(|counts| PAGE_ADMISSION.should_bypass_cache(counts))
         {
             LoadKind::Direct
         } else {
             match file.read_at(buffer, offset, mode) {
-                Err(error) if Errno::from_io_error(&error) == Some(Errno::AGAIN) => LoadKind::Buffered,
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::AGAIN) => {
+                    PAGE_ADMISSION.record_admitted_miss(file, offset);
+                    LoadKind::Buffered
+                }
                 result => return result,
             }
         };
@@ -182,7 +186,7 @@ impl File for RandomAccessFile {
         let direct_file = match count_pages(&self.0.buffered, offset, length) {
             Some(counts) if counts.cached == page_count => return None,
             counts => counts
-                .filter(|counts| PAGE_ADMISSION.record_miss(*counts))
+                .filter(|counts| PAGE_ADMISSION.record_read(*counts))
                 .and_then(|_| self.0.get_direct_file()),
         };
         if direct_file.is_none() {
@@ -228,7 +232,7 @@ mod tests {
         };
         let mut counts = PageCounts::default();
         counts.evicted = 1;
-        PAGE_ADMISSION.record_miss(counts);
+        PAGE_ADMISSION.record_read(counts);
         file.sync().and_then(|()| file.drop_cache()).unwrap();
 
         let ranges = [(5, 100_000), (contents.len() - 10, 10)];

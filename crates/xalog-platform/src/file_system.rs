@@ -22,7 +22,6 @@ use rustix::{
 pub use crate::random_access_file::{DirectRead, LoadedRange, MissedRead, with_loaded_ranges};
 use crate::{
     descriptor_wait::{open_with_retries, wait_for_descriptor},
-    page_loader,
     random_access_file::{self, RandomAccessFile},
 };
 
@@ -143,7 +142,7 @@ pub trait FileSystem: Send + Sync {
     fn take_missed_read(&self) -> Option<MissedRead> {
         None
     }
-    /// The number of such reads whose loads are waiting for the device.
+    /// The number of such reads that are taken and not yet loaded.
     fn count_pending_reads(&self) -> usize {
         0
     }
@@ -367,7 +366,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn count_pending_reads(&self) -> usize {
-        page_loader::count_loads()
+        random_access_file::count_pending_reads()
     }
 }
 

@@ -115,11 +115,6 @@ trait ReadQueue: AsRawFd + Sized + Send + Sync + 'static {
     fn visit_completions(&mut self, visitor: impl FnMut(usize, i64)) -> io::Result<()>;
 }
 
-/// The number of loads in flight in the process.
-pub fn count_loads() -> usize {
-    MAX_QUEUE_DEPTH - QUEUE_PERMITS.available_permits()
-}
-
 /// Returns `None` unless the whole range was read, for any reason: a blocking read then reports the error.
 /// Must be called inside a Tokio runtime with its I/O driver.
 pub async fn load_range(kind: LoadKind, file: Arc<fs::File>, offset: u64, length: usize) -> Option<Pages> {

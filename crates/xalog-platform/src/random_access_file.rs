@@ -18,6 +18,7 @@ use crate::{
 };
 
 static PAGE_ADMISSION: PageAdmission = PageAdmission::new();
+static PENDING_READS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 /// Bounds the second descriptors of all files. A file without one is read through the page cache.
 static DIRECT_DESCRIPTOR_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(OsFileSystem.get_max_cached_file_count() / 2));
@@ -57,6 +58,8 @@ pub struct MissedRead {
     offset: u64,
     length: usize,
     kind: LoadKind,
+    /// A clone of [`PENDING_READS`], once a request has taken the read.
+    _counter: Option<Arc<()>>,
 }
 
 /// The pages of a [`MissedRead`] or a [`DirectRead`].
@@ -98,7 +101,12 @@ impl DirectRead {
 
 /// See [`FileSystem::take_missed_read`].
 pub(crate) fn take_missed_read() -> Option<MissedRead> {
-    MISSED_READ.take()
+    Some(MissedRead { _counter: Some(PENDING_READS.clone()), ..MISSED_READ.take()? })
+}
+
+/// See [`FileSystem::count_pending_reads`].
+pub(crate) fn count_pending_reads() -> usize {
+    Arc::strong_count(&PENDING_READS) - 1
 }
 
 /// Runs `read`, whose reads within `ranges` return the bytes as of their load. So no 4 KiB page of a file may
@@ -157,7 +165,13 @@ impl File for RandomAccessFile {
                 result => return result,
             }
         };
-        MISSED_READ.set(Some(MissedRead { file: Arc::downgrade(&self.0), offset, length, kind }));
+        MISSED_READ.set(Some(MissedRead {
+            file: Arc::downgrade(&self.0),
+            offset,
+            length,
+            kind,
+            _counter: None,
+        }));
         Err(Errno::AGAIN.into())
     }
 

@@ -57,7 +57,7 @@ pub const READ_ROW_COUNT: usize = 128;
 pub const MAX_VALUE_GAP_BYTES: usize = 2 << 10;
 /// Keeps the buffer of one read in the processor's cache.
 pub const MAX_ADJACENT_READ_BYTES: usize = 32 << 10;
-/// A cold scan keeps at most this many reads and bytes on the device. A log sync queues behind them.
+/// A cold scan gives the disk this many reads at once, or as many as reach this size. A log sync queues behind them.
 pub const MAX_SCAN_READ_COUNT: usize = 4;
 pub const MAX_SCAN_READ_BYTES: usize = 128 << 10;
 /// A connection's thread encodes and encrypts a page in one step, while its other requests wait.

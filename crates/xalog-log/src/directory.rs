@@ -18,7 +18,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use xalog_platform::{
-    file_system::{File, FileSystem, ReadMode},
+    file_system::{DirectRead, File, FileSystem, ReadMode},
     scheduler::Environment,
 };
 
@@ -517,11 +517,11 @@ impl LogDirectory {
         }
     }
 
-    /// [`Self::prefetch_range`], which blocks to open the file. Returns whether the range needed the device.
-    pub fn prefetch_if_missing(&self, segment: SegmentId, range: Range<u32>) -> bool {
-        let (file, offset) = (self.get_segment_file(segment, ReadMode::Blocking).ok(), range.start.into());
-        let file = file.filter(|file| !file.is_range_cached(offset, range.len()));
-        file.inspect(|file| file.prefetch_range(offset, range.len() as u64)).is_some()
+    /// See [`File::plan_direct_read`]. Blocks to open the file.
+    pub fn plan_direct_read(&self, segment: SegmentId, range: Range<u32>) -> Option<DirectRead> {
+        self.get_segment_file(segment, ReadMode::Blocking)
+            .ok()?
+            .plan_direct_read(range.start.into(), range.len())
     }
 
     fn get_segment_file(&self, segment: SegmentId, mode: ReadMode) -> io::Result<Arc<dyn File>> {

@@ -19,7 +19,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-pub use crate::random_access_file::{LoadedRange, MissedRead, with_loaded_ranges};
+pub use crate::random_access_file::{DirectRead, LoadedRange, MissedRead, with_loaded_ranges};
 use crate::{
     descriptor_wait::{open_with_retries, wait_for_descriptor},
     random_access_file::{self, RandomAccessFile},
@@ -68,9 +68,11 @@ pub trait File: Send + Sync {
     fn drop_cache(&self) -> io::Result<()>;
     /// Hints that `length` bytes at `offset` will be read soon. Does not wait for the device.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
-    /// False if that is unknown. Starts no read.
-    fn is_range_cached(&self, _offset: u64, _length: usize) -> bool {
-        false
+    /// [`Self::prefetch_range`] for bytes that should evict nothing from the page cache. If that is full and
+    /// lacks them, returns the read that loads them instead.
+    fn plan_direct_read(&self, offset: u64, length: usize) -> Option<DirectRead> {
+        self.prefetch_range(offset, length as u64);
+        None
     }
 }
 

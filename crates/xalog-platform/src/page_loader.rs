@@ -7,7 +7,7 @@ mod aio_context;
 mod ring;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     fs, io,
     mem::ManuallyDrop,
     ops::Range,
@@ -51,6 +51,8 @@ type LoadSender = (runtime::Id, mpsc::UnboundedSender<Load>);
 thread_local! {
     /// By [`LoadKind`].
     static LOAD_SENDERS: RefCell<[Option<LoadSender>; 2]> = const { RefCell::new([None, None]) };
+    /// For [`read_directly`].
+    static IDLE_CONTEXT: Cell<Option<AioContext>> = const { Cell::new(None) };
 }
 
 /// Whole pages of a file, or fewer bytes at its end.
@@ -135,6 +137,35 @@ pub async fn load_range(kind: LoadKind, file: Arc<fs::File>, offset: u64, length
         sender.as_ref()?.1.send(Load { file, pages, responder, _permit: permit }).ok()
     })?;
     result.await.ok().filter(|pages| pages.get_bytes(offset, length).is_some())
+}
+
+/// Reads all `ranges` of `O_DIRECT` files at once, and blocks until they are done. The pages of a failed read
+/// have no bytes.
+pub fn read_directly(ranges: &[(Arc<fs::File>, u64, usize)]) -> Option<Vec<Pages>> {
+    if ranges.is_empty() || ranges.len() > MAX_QUEUE_DEPTH || !is_available(LoadKind::Direct) {
+        return None;
+    }
+    let read_all = || {
+        let mut context = IDLE_CONTEXT.take().map_or_else(AioContext::create_queue, Ok)?;
+        let buffers = ranges.iter().map(|(_, offset, length)| Pages::allocate_for_range(*offset, *length));
+        let mut buffers = ManuallyDrop::new(Vec::from_iter(buffers));
+        let reads = buffers
+            .iter_mut()
+            .enumerate()
+            .map(|(index, pages)| pages.build_submission(index, &ranges[index].0));
+        // SAFETY: the buffers are leaked unless every completion is visited.
+        unsafe { context.submit_reads(&Vec::from_iter(reads)) }?;
+        let mut pending_count = ranges.len();
+        while pending_count > 0 {
+            context.wait_for_completions(pending_count, |index, result| {
+                buffers[index].apply_result(result);
+                pending_count -= 1;
+            })?;
+        }
+        IDLE_CONTEXT.set(Some(context));
+        Ok(ManuallyDrop::into_inner(buffers))
+    };
+    read_all().inspect_err(|error| report_queue_error(LoadKind::Direct, error)).ok()
 }
 
 pub fn is_available(kind: LoadKind) -> bool {

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::{
     file_system::{File, FileSystem, OsFileSystem, ReadMode},
     page_admission::{PageAdmission, count_pages},
-    page_loader::{LoadKind, MAX_LOAD_LENGTH, PAGE_SIZE, Pages, is_available, load_range},
+    page_loader::{LoadKind, MAX_LOAD_LENGTH, PAGE_SIZE, Pages, is_available, load_range, read_directly},
 };
 
 static PAGE_ADMISSION: PageAdmission = PageAdmission::new();
@@ -62,7 +62,7 @@ pub struct MissedRead {
     _counter: Option<Arc<()>>,
 }
 
-/// The pages of a [`MissedRead`].
+/// The pages of a [`MissedRead`] or a [`DirectRead`].
 pub struct LoadedRange {
     file: Weak<Descriptors>,
     pages: Pages,
@@ -81,6 +81,21 @@ impl MissedRead {
             pages = load_range(LoadKind::Buffered, file.buffered.clone(), self.offset, self.length).await;
         }
         Some(LoadedRange { file: self.file, pages: pages? })
+    }
+}
+
+/// A read that bypasses the page cache.
+pub struct DirectRead {
+    file: Weak<Descriptors>,
+    range: (Arc<fs::File>, u64, usize),
+}
+
+impl DirectRead {
+    /// Gives the device all `reads` at once, and blocks. One that fails is left to [`File::read_at`].
+    pub fn load_all(reads: impl Iterator<Item = Self>) -> Vec<LoadedRange> {
+        let (files, ranges): (Vec<_>, Vec<_>) = reads.map(|read| (read.file, read.range)).unzip();
+        let buffers = read_directly(&ranges).unwrap_or_default();
+        files.into_iter().zip(buffers).map(|(file, pages)| LoadedRange { file, pages }).collect()
     }
 }
 
@@ -180,9 +195,18 @@ impl File for RandomAccessFile {
         self.0.buffered.drop_cache()
     }
 
-    fn is_range_cached(&self, offset: u64, length: usize) -> bool {
+    fn plan_direct_read(&self, offset: u64, length: usize) -> Option<DirectRead> {
         let page_count = (offset as usize % PAGE_SIZE + length).div_ceil(PAGE_SIZE) as u64;
-        count_pages(&self.0.buffered, offset, length).is_some_and(|counts| counts.cached == page_count)
+        let direct_file = match count_pages(&self.0.buffered, offset, length) {
+            Some(counts) if counts.cached == page_count => return None,
+            counts => counts
+                .filter(|counts| PAGE_ADMISSION.record_read(*counts))
+                .and_then(|_| self.0.get_direct_file()),
+        };
+        if direct_file.is_none() {
+            self.prefetch_range(offset, length as u64);
+        }
+        Some(DirectRead { file: Arc::downgrade(&self.0), range: (direct_file?, offset, length) })
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {
@@ -225,7 +249,13 @@ mod tests {
         PAGE_ADMISSION.record_read(counts);
         file.sync().and_then(|()| file.drop_cache()).unwrap();
 
-        assert!(!file.is_range_cached(0, 1));
+        let ranges = [(5, 100_000), (contents.len() - 10, 10)];
+        let reads =
+            ranges.iter().filter_map(|(offset, length)| file.plan_direct_read(*offset as u64, *length));
+        let mut loaded_ranges = DirectRead::load_all(reads);
+        ranges.iter().for_each(|(offset, length)| check_read(*offset, *length, &mut loaded_ranges));
+        assert_eq!(count_cached_pages().unwrap_or(0), 0);
+
         for offset in (7..contents.len()).step_by(PAGE_SIZE) {
             if file.read_at(&mut [0; 300], offset as u64, ReadMode::CachedOnly).is_err() {
                 check_read(offset, 300, &mut Vec::from_iter(take_missed_read().unwrap().load_pages().await));

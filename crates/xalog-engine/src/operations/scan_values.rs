@@ -3,11 +3,11 @@
 //! Rows that were loaded or moved together are adjacent in the log, and one read fetches many of them.
 //! They bypass the value cache, which would be no faster, and which a long scan would flush.
 
-use std::{collections::VecDeque, iter, ops::Range};
+use std::{iter, ops::Range};
 
 use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, ReadError, SegmentId};
-use xalog_platform::file_system::ReadMode;
+use xalog_platform::file_system::{DirectRead, ReadMode, with_loaded_ranges};
 use xalog_proto::{Bytes, KeyValue};
 
 use crate::{
@@ -115,9 +115,7 @@ impl ValueReader<'_> {
                 let long_groups = groups.filter(|group| group.values.len() >= MIN_ADJACENT_COUNT);
                 self.read_groups(rows, long_groups, mode, &mut output)?;
             }
-            ReadMode::Blocking => {
-                self.read_groups(rows, self.prefetch_groups(&synced_values), mode, &mut output)?
-            }
+            ReadMode::Blocking => self.read_cold_values(rows, &synced_values, &mut output)?,
         }
         self.read_remaining_values(rows, mode, &mut output)?;
         let bytes = Bytes::from(output.bytes);
@@ -130,23 +128,37 @@ impl ValueReader<'_> {
         Ok(rows.iter().zip(output.value_ranges).map(slice_row).collect())
     }
 
-    /// Keeps several reads on the device, and meanwhile yields the groups that are cached.
-    fn prefetch_groups<'a>(&self, values: &'a [StoredValue]) -> impl Iterator<Item = ValueGroup<'a>> {
-        let mut groups = group_adjacent_values(values, MAX_SCAN_READ_BYTES / 2);
-        let mut pending_groups = VecDeque::<ValueGroup>::new();
-        iter::from_fn(move || {
-            while pending_groups.len() < MAX_SCAN_READ_COUNT
-                && pending_groups.iter().map(|group| group.offsets.len()).sum::<usize>()
-                    <= MAX_SCAN_READ_BYTES / 2
-                && let Some(group) = groups.next()
+    /// Gives the disk several reads at once. A snapshot's bypass a full page cache, which a report would flush.
+    fn read_cold_values(
+        &self,
+        rows: &[PlannedRow],
+        values: &[StoredValue],
+        output: &mut RowBuffer,
+    ) -> Result<(), ReadFailure> {
+        let mut groups = group_adjacent_values(values, MAX_SCAN_READ_BYTES).peekable();
+        while let Some(first_group) = groups.next() {
+            let (mut byte_count, mut batch) = (first_group.offsets.len(), vec![first_group]);
+            while batch.len() < MAX_SCAN_READ_COUNT
+                && let Some(group) =
+                    groups.next_if(|group| byte_count + group.offsets.len() <= MAX_SCAN_READ_BYTES)
             {
-                if !self.log.prefetch_if_missing(group.segment, group.offsets.clone()) {
-                    return Some(group);
-                }
-                pending_groups.push_back(group);
+                byte_count += group.offsets.len();
+                batch.push(group);
             }
-            pending_groups.pop_front()
-        })
+            let ranges = batch.iter().map(|group| (group.segment, group.offsets.clone()));
+            let mut loaded_ranges = if self.is_for_snapshot {
+                DirectRead::load_all(
+                    ranges.filter_map(|(segment, offsets)| self.log.plan_direct_read(segment, offsets)),
+                )
+            } else {
+                ranges.skip(1).for_each(|(segment, offsets)| self.log.prefetch_range(segment, offsets));
+                Vec::new()
+            };
+            with_loaded_ranges(&mut loaded_ranges, || {
+                self.read_groups(rows, batch, ReadMode::Blocking, output)
+            })?;
+        }
+        Ok(())
     }
 
     /// Leaves out each value that is moved, unreadable or damaged. Reading it alone finds out which,

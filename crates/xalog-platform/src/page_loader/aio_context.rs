@@ -35,6 +35,37 @@ fn check_result(result: c_long) -> io::Result<usize> {
 }
 
 impl AioContext {
+    /// [`ReadQueue::visit_completions`], after a wait for `min_count` of them or for a signal.
+    pub fn wait_for_completions(
+        &mut self,
+        min_count: usize,
+        mut visitor: impl FnMut(usize, i64),
+    ) -> io::Result<()> {
+        let mut events = [const { MaybeUninit::<IoEvent>::uninit() }; MAX_QUEUE_DEPTH];
+        let timeout = ptr::null::<libc::timespec>();
+        // SAFETY: the call writes at most `MAX_QUEUE_DEPTH` events.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_io_getevents,
+                self.id,
+                min_count,
+                MAX_QUEUE_DEPTH,
+                events.as_mut_ptr(),
+                timeout,
+            )
+        };
+        let event_count = match check_result(result) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
+            result => result?,
+        };
+        for event in &events[..event_count] {
+            // SAFETY: the kernel has written this event.
+            let event = unsafe { event.assume_init_ref() };
+            visitor(event.data as usize, event.result);
+        }
+        Ok(())
+    }
+
     fn build_control_block(&self, read: &Submission) -> libc::iocb {
         // SAFETY: the structure has only integers.
         let mut block: libc::iocb = unsafe { mem::zeroed() };
@@ -79,30 +110,8 @@ impl ReadQueue for AioContext {
         Ok(())
     }
 
-    fn visit_completions(&mut self, mut visitor: impl FnMut(usize, i64)) -> io::Result<()> {
-        let mut events = [const { MaybeUninit::<IoEvent>::uninit() }; MAX_QUEUE_DEPTH];
-        let (min_count, timeout) = (0_usize, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-        // SAFETY: the call writes at most `MAX_QUEUE_DEPTH` events.
-        let result = unsafe {
-            libc::syscall(
-                libc::SYS_io_getevents,
-                self.id,
-                min_count,
-                MAX_QUEUE_DEPTH,
-                events.as_mut_ptr(),
-                &raw const timeout,
-            )
-        };
-        let event_count = match check_result(result) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
-            result => result?,
-        };
-        for event in &events[..event_count] {
-            // SAFETY: the kernel has written this event.
-            let event = unsafe { event.assume_init_ref() };
-            visitor(event.data as usize, event.result);
-        }
-        Ok(())
+    fn visit_completions(&mut self, visitor: impl FnMut(usize, i64)) -> io::Result<()> {
+        self.wait_for_completions(0, visitor)
     }
 }
 

@@ -34,7 +34,7 @@ cached reads: a submission while the device's queue is full, and a sync behind 1
 
 | Not built | Why not |
 |---|---|
-| `O_DIRECT` reads | They would save the page cache's allocation, reclaim and second read, but the node would need its own cache for all of memory. |
+| Only `O_DIRECT` reads | The node would need its own cache for all of memory. [Some reads](#bypassing-a-full-page-cache) are direct now. |
 | Repeat the cached read on a timer | It relies on `RWF_NOWAIT` starting the read, and adds a millisecond to each. |
 | One thread with one ring | At about 18 µs a submission it would stop near 55,000 reads a second. |
 
@@ -51,3 +51,48 @@ On a disk capped at 4,000 operations a second the node reaches 95% of the bound,
 saturated. The eight cores are 70 to 75% busy. A branch costs 150 to 230 µs, depending on the host, and no function takes more than a
 few percent of that; the kernel's share is about half. The disk also takes 80 to 100 MB/s of writes and 2,500 flushes a second, which the bound does not count.
 Moving the generator to another VM gained nothing (43,000 reads a second), perhaps because the tunnel between VMs uses the cores that the generator freed.
+
+## Bypassing a full page cache
+
+One connection still committed only 5,500 to 11,000 branches/s, against a target of 25,000. Its thread spent 42% of its time in `RWF_NOWAIT`. Docker and containerd also deny io_uring (moby/moby#46762), but permit `io_submit`.
+
+| Option | Verdict |
+|---|---|
+| Every miss straight to io_uring | Not built: it fails in containers, and still pays for each page's allocation and eviction |
+| Loader threads that take batches | Not built: the same work, and two wake-ups for a lone read |
+| **`cachestat` as the probe, and `O_DIRECT` through `io_submit` once the cache is full** | Chosen. One miss in 32 still enters the cache, so hot pages do, and a store that fits in memory warms up as before |
+
+The repeated lookup stays, but takes its bytes from the load's buffer. Without `cachestat`, before Linux 6.5, every miss takes the old path. Nothing was run in a container or on such a kernel.
+
+These rank each change alone. A temporary switch changed it every 3 or 4 s under one load of 256 branches in flight, on 8 million rows of `cold-steady-state.toml` with 512 MiB. The machines were 32-core AMD EPYC VMs, and the builds had no LTO. A list has one figure for each round.
+
+| Change | Machine | Without, thousand branches/s | With |
+|---|---|---|---|
+| Direct reads, one connection | Idle | 5.4 | 9.1, 10.5, 14.7 |
+| The same | Busy | 7.3 | 10.3, 11.2, 11.9 |
+| Direct reads, four connections, no io_uring | Busy | 14.6, 11.5, 16.1 | 23.1, 22.1, 22.7 |
+| Direct reads, four connections, io_uring | Busy | 25.7, 21.4, 21.8 | 28.0, 15.2, 22.3 |
+| Lookahead, one connection | Idle | 9.1 | 9.1, 10.5, 14.7 |
+| Two more threads for one connection | Busy, and worse in each round | 9.6, 5.9, 9.2 | 17.2, 5.7, 12.4 |
+
+- io_uring stays, because the third and fourth rows show its gain wherever misses fill the cache.
+- The lookahead gains no clear throughput. At 2,250/s the median was 1.6 to 1.8 ms, and 2.0 without it and direct reads. It saves a disk latency for each further key, which a test counts. Its own gain in time was not isolated.
+- The guess was that the kernel was the whole limit. With direct reads, two thirds of the thread's 90 µs were user space, with no function above 5%. Hence the further threads. The connection's own then has half of the work.
+- The first version probed before every read, which cost a scan of cached, scattered rows 30%. It now probes only while the cache is full.
+- Four loads for a read instead of two gained nothing.
+
+All changes together, on the idle machine with a sync of 0.3 ms: 4 million rows, 384 MiB, a 64 MiB cache, alternating runs of 7 s, and every audit passed. The time ran out before the third new run, and the host delayed the last two old ones.
+
+```sh
+sudo benchmarks/cold/run DIRECTORY one-connection bookings-beside-scan --memory-mib 384 --cache-mib 64 \
+    --seconds 7 --warm-up-seconds 4 --workload FILE    # cold-steady-state.toml with 4,000,000 keys
+```
+
+| | 13b8a6d0 | After |
+|---|---|---|
+| One connection, branches/s | 7,735; 5,591; 5,991 | 24,180; 22,503 |
+| Its CPU time for a branch, µs | 171; 234; 230 | 103; 118 |
+| 32 connections at 2,250/s together: median of each second's p99, ms | 4.0; 18.8; 5.2 | 3.3; 3.9 |
+| Their cores | 1.50; 1.85; 1.85 | 1.43; 1.68 |
+
+The target is missed by 3 to 10%. About 50,000 reads a second are under half of the 117,000 that a scan reached on such a disk, so the connection's thread is probably still the limit. Many light connections gain nothing measurable.

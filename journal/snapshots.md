@@ -55,6 +55,7 @@ The simulation ran 100,065 crash schedules in 2,669 seeds without a violation, i
 |---|---|---|---|---|
 | Rust coordinator, marked and unmarked, 3 groups; 100,308 bookings, 13,806 cleaned segments | 1,000 of 1,000 | 12 | 50 leaders killed; the coordinator closed in mid-booking every 3 s | 35 expired |
 | Narayana, one resource and one for each store, 2 groups; 9,576 commits | 1,973 of 1,973 | 235 | 26 leaders and 14 JVMs killed | 4 expired, 9 refused, 14 unanswered |
+| The same with the cleaner run before each fault; 14,764 commits, 944 cleaned segments | 2,492 of 2,492 | 414 | The same | 5 expired, 8 refused, 7 unanswered |
 
 ```sh
 XALOG_SNAPSHOT_COUNT=1000 cargo test --workspace --test snapshots -- --nocapture
@@ -62,7 +63,7 @@ mvn -f clients/java -pl manager-tests -am test -Dtest=FleetSnapshotTest -Dxalog.
     -Dsurefire.failIfNoSpecifiedTests=false -Djunit.jupiter.execution.timeout.mode=disabled
 ```
 
-## First measurements: no target is met
+## First measurements
 
 A 32-core AMD EPYC VM with one disk, a 0.45 ms sync, and an optimized build without LTO. Other builds and tests kept its load average at 130 to 250, and the runs took seconds. These figures rank options and no more.
 
@@ -94,4 +95,44 @@ The prefetch stays. It reaches about 16% of the sequential limit and 37% of the 
 | One read at a time | 96, 63, 59 |
 | Prefetched | 114, 65, 55 |
 
-The first guess was that the prefetch floods the disk's queue, but the loss is the same without it. The cause is not known. Candidates are the encoding of 2 MiB pages on the connections' threads, and eight scan threads at normal priority. Next, on a quiet machine: smaller pages, background priority, and a limit on concurrent pages.
+The first guess was that the prefetch floods the disk's queue, but the loss is the same without it. That was a wrong conclusion from an overloaded machine.
+
+## On an idle machine
+
+The same kind of VM, with a sync of 0.3 ms and builds without LTO.
+
+**The hold** was the wait for a CPU, and needed no change. In one run of `benchmarks/cold/snapshot-hold --rate 10000`, with 2,000 rows on each of 40 single nodes, 50 snapshots held for a median of 4.3 ms, a p90 of 6.4 and at most 10.0. Groups were not measured.
+
+**The scan** put up to 8 times 4,096 reads in the disk's queue, and each of a booking's reads and syncs waited behind them. On a busy machine, with 2,250 bookings/s and a temporary switch every 4 s:
+
+| Reads in flight | Thousand reads/s of the disk | Bookings' median, ms |
+|---|---|---|
+| No scan | 7 | 1.5 to 3.8; once 9.2 |
+| 8 | 9 to 53 | 1.9 to 6.7 |
+| **16** | 17 to 64 | 2.3 to 4.4; once 8.7 |
+| 32 | 27 to 76 | 3.2 to 5.1; once 9.3 |
+| Up to 512 | 50 to 89 | 10 to 23 |
+
+Scans also took bookings' admission permits and blocking threads. They now have four permits and background threads of their own, and pages of 256 KiB. The gains of the last two were not isolated. The export no longer builds a JSON tree for each row.
+
+In the [runs of cold reads](cold-reads.md#bypassing-a-full-page-cache), with the median of each second's p99:
+
+| | 13b8a6d0 | After |
+|---|---|---|
+| p99 alone, ms | 4.0; 18.8; 5.2 | 3.3; 3.9 |
+| p99 beside the scan, ms | 19.3; 30.1; 76.3 | 4.0; 5.2 |
+| The node's reads, MB/s, about 35 of them for bookings | 376; 295; 218 | 307; 257 |
+| JSON written, MB/s | 331; 164; 98 | 51; 39 |
+
+Bookings keep their p99 within 1.2 to 1.3 times. The disk's best rate of random reads was 533 MB/s on another such VM, so the scan has 42 to 51% of it beside bookings. A store in key order was not measured.
+
+### The cost: fewer rows for each read
+
+The last row is the price of keeping a scan out of a full page cache. A commit sorts its rows, so a scan soon returns to each page of a large import, and a direct read fetches that page once for each row. Rows that bookings wrote one by one should have no such reuse.
+
+| With 16 reads in flight, on a busy machine | JSON without bookings, MB/s | Bookings' worst median of a second, ms |
+|---|---|---|
+| Through the page cache, commit 0d520d13 | 245, 273, 201 | 97, 12, 21, 6.8, 66 |
+| **Direct once the cache is full** | 123, 112, 110 | 4.2, 2.4; on the idle machine 2.8 and 3.5 |
+
+In both stalls the node read 400 to 520 MB/s and returned under 60, so its small page cache was probably thrashing. Other work disturbed all five runs. Bookings come first, so the direct reads stay. A bounded cache of pages for scans alone might give both, and was not tried.

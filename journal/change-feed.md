@@ -36,7 +36,8 @@ A fleet's snapshot shows branches whose commits are not in the cut, so the feed 
 ## What the simulation found
 
 - A deposed leader answered `HISTORY_DIVERGED` for its successor's position, in seed 24. The check of its leadership was `GetStoreInfo`, the one request that waits for no quorum. It is now `Recover`.
-- A member exited in seed 362. Two expired files had the same removal time, because the history had been empty in between, and so got one name while they waited to be recycled.
+- A member exited in seed 362. Two expired files had the same removal time, because the history had been empty in between, and so got one name while they waited to be recycled. The seed passes with the fix. A directed test passed without it too, and was removed.
+- Open: in seed 177 a leader refused a branch for the full volume of a follower that it had just removed.
 - The first test of the free-space rule passed without that rule, because the full volume's expiry deleted the history too. It now checks the size after each round.
 
 ## Figures

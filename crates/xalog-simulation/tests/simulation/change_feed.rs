@@ -226,15 +226,6 @@ async fn the_commits_of_one_batch_are_split_into_pages_of_bounded_size() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn files_that_pass_through_the_history_at_one_time_are_recycled_under_distinct_names() {
-    let mut store = Store::create(HistoryRetention { max_bytes: 1, ..UNLIMITED }, 0);
-    for _ in 0..20 {
-        store.write_and_clean().await;
-    }
-    store.engine.get_log().delete_recyclable_files().unwrap();
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_history_expires_by_age() {
     let mut store = Store::create(HistoryRetention { max_age: Duration::from_secs(60), ..UNLIMITED }, 0);
     let start = store.load_snapshot().await;

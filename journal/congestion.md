@@ -40,7 +40,8 @@ The node's refusals replace conflicts one for one, and each still costs the clie
 
 | Conflict | Congestion? | Why |
 |---|---|---|
-| Its key had another of the node's last 16 refusals | No | A hot key conflicts at any load, and its turns already pace it |
+| It is between writers, and its key had another of the node's last 16 refusals | No | A hot key conflicts at any load, and its turns already pace it |
+| It is between a reader and a writer of such a key | Yes | We first excluded it too, and [the writers starved](bugs/k44-hot-key-writers-starve.md#a-third-attempt) as before |
 | The holder is older than 200 ms and eight hold times | No | It has stalled |
 | The holder is a range lock | No | Its age is unknown. We first took it as 0, and the existing test of a stalled scan failed |
 | The attempt took over four times the client's 33rd percentile | No; the client decides this | Otherwise one slow store would limit a whole process. That is an argument with a test; we did not measure it alone |
@@ -49,6 +50,24 @@ The limit is for a process and not for each store. With 500 JVMs and 100 stores,
 It doubles after each 100 ms without congestion, which replaces the earlier limit's lapsing permits.
 
 The first Java version woke threads inside its monitor. With 2,000 threads on six cores and an increment of 0.05 it committed 1,368 and 2,125 bookings/s, against 3,961 and 4,368 without a limit, and 6,488 with 0.15. Those JVMs were still compiling, so we do not know how much was the monitor.
+
+## Result
+
+All runs had six cores of the same VM, beside a load average of 15 to 105 that changed their capacity by up to four times. **None has been repeated on an idle machine.** "Before" is 24cc62ff.
+
+| Load | Before | After |
+|---|---|---|
+| Twice the peak for 30 s: goodput, and the time until p50 is within 3x | 8%; over 15 s | 110% and 91%; 5 s and 2 s |
+| The 4,096 in flight above, with the final rules | 2,779/s; 2.25 retries; 239 failed | 4,741/s; 0.15; 0 |
+| Sixfold bursts of that workload on groups: retries for each commit | 0.60, 0.49 | 0.18, 0.14, 0.13 |
+| [One slow store](slow-store.md): p50 as a multiple of the fault-free one | 80 | 3.3 before the rule for slow attempts; then 2.0 and 0.6 |
+| Narayana, two JVMs of 1,000 threads, 18,000/s for 10 s with a deadline of 1 s: bookings/s in the burst | 5,150; 3,080 on a slower host | 5,410; 5,500 |
+| Narayana, two JVMs of 64 threads, closed loop | 9,011/s; p99 168 ms | 8,380/s; 184 ms |
+
+- No booking failed in those bursts, before or after. In one further run with the limit, 5,750 failed while the host's capacity fell below the base rate.
+- In the last run with a slow store, the healthy ones took 45 ms, and p50 was 2 s for the first 4 s of the fault. Presumably the slow store was not yet four times slower.
+- **Narayana shows no gain.** Its JVMs were short of CPU, goodput was about 60% of the closed loop's either way, and p99 was still 0.8 s or more 6 s after the burst. The base rate was near what 2,000 threads could do there. The command was `--jvms=2 --threads=1000 --rate=4500 --burst-seconds=10 --deadline=1000 --jvm-option=-XX:TieredStopAtLevel=1`, on unreplicated nodes.
+- **Hot keys gain nothing.** On `hot-keys.toml`, 16 processes commit 51% as much as one, against 50% before. Waits of three hold times for younger work did not help. At 7,000/s, which saturated the CPUs, the limit refused 628 bookings without a hot key, against none before, and their p99 was 598 ms against 311.
 
 ## Limits
 

@@ -14,7 +14,7 @@ With one of eight groups stopped for 120 of every 125 ms and Zipf 0.7 keys, the 
 
 Each client keeps a moving average of each store's latency. A branch waits for a sibling whose store takes at least 10 ms and four times as long as its own, so the order adds at most a quarter to that booking's time. This replaces the slow start's own comparison of latencies; a restart now forces the order for 3 s only.
 
-With this change alone, the median was 16.5 ms against 8.1 without the fault, which confirms the cause. Those are single runs on six cores of a busy VM; [congestion.md](congestion.md#result) has repeated ones.
+With this change alone, the median was 16.5 ms against 8.1 without the fault, which confirms the cause. Those are single runs on six cores of a busy VM; [congestion.md](congestion.md#result) has more.
 
 ## Limits
 

@@ -1,13 +1,13 @@
 # The writers of keys that many branches read can starve
 
-Status: open
+Status: open, in part
 Scripts: none (K44)
 
 - **Found by:** a model developer, while comparing [lock policies](../lock-policy.md).
 - **Symptom:** with `workloads/read-mostly.toml` beyond its capacity, the hottest keys took 0 to 2 updates a second. Nothing is lost, but `xalog.proto` says that older work goes first, so that none starves.
 - **Cause:** two, each shown by a test. A writer under a retry helper waits for at most eight of the node's hold times, so it never outlasts overlapping readers that hold longer. Refused readers take turns in the writers' schedule, so a writer is told to return after its deadline.
 - **Attempts:** 9f947df let the wait grow with the time for which later work had overtaken the writer, and gave readers no turns. 8df5035 kept only the longer wait. Each passed its tests and made the real workload worse, so both were undone. The likely reason is that a waiting writer keeps its other keys, on other nodes too, and blocks every later reader.
-- **Test:** `a_retrying_writer_gets_a_key_that_slow_readers_always_hold` and `refused_readers_leave_the_turns_to_the_writers` in `xalog-engine/tests/engine/contention.rs`, expected to fail.
+- **Test:** `a_retrying_writer_gets_a_key_that_slow_readers_always_hold` and `refused_readers_leave_the_turns_to_the_writers` in `xalog-engine/tests/engine/contention.rs`. The first passes; the second is expected to fail.
 
 `read-mostly.toml` from 16 processes, in alternating runs of 10 s on a 32-core AMD EPYC VM, built without LTO. Each attempt is under its own base.
 
@@ -19,3 +19,22 @@ Scripts: none (K44)
 | 8df5035 | 4,145, 6,659, 6,610 | 8.5, 13.7, 12.8 | 143, 152, 211 | 1.4, 24.0, 13.0 | 17,876, 9, 6,115 |
 
 In the closed loop, 9f947df did end the failures, at a third of the throughput. At the fixed rate it tripled them.
+
+## A third attempt
+
+| Change | Result |
+|---|---|
+| A conflict between a reader and a writer counts as [congestion](../congestion.md), even on a hot key | Kept. It is the whole measured gain: fewer readers overlap |
+| An old writer waits longer, but a node grants one such wait at a time, for an eighth of the time | Kept. It fixes the first cause. In pairs of runs it cost between -16% and 10%, except in two during which the host slowed sharply |
+| A refused reader takes no turn beyond 32 hold times (c2a5e8e3) | Removed. It fixed the second cause's test, but lowered goodput at a fixed rate, and gave the hottest key no more updates |
+
+The same workload with 100,000 keys on tmpfs, in alternating runs of 4 s on six cores of that VM, beside a load average of about 80. The kept pair has one run of its own in this series.
+
+| Build | 512 in flight: bookings/s | Hottest key's updates/s | p99, ms | 2,500/s for 1 s each: bookings/s | Updates/s |
+|---|---|---|---|---|---|
+| 24cc62ff | 728, 897, 941 | 0, 1, 1 | 4,686, 3,736, 3,686 | 1,190, 1,466, 1,667 | 0, 0, 0 |
+| Congestion alone | 828, 1,046, 1,160 | 2, 4, 4 | 2,310, 1,647, 1,573 | 1,222, 1,349, 1,548 | 2, 3, 1 |
+| All three | 828, 972, 1,292 | 4, 4, 6 | 2,179, 1,786, 1,303 | 863, 1,355, 1,110 | 0, 0, 0 |
+| The first two, against 24cc62ff | 1,330 against 1,104 | 6 against 1 | 1,229 against 3,441 | | |
+
+The price is that bookings without a hot key queue too: their p99 in the closed loop rose from 54 to 107 ms to 216 to 330.

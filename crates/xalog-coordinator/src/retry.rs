@@ -30,13 +30,16 @@ impl Coordinator {
         let shared = self.get_shared();
         let mut next_attempt = Attempt::new(shared.options.retry_timeout);
         let (mut priority, mut failure_policy) = (None, FailurePolicy::Abort);
+        // If a retry is not admitted, this is the better explanation of the failure.
+        let mut previous_error = None;
         loop {
             let retry_count = next_attempt.get_retry_count();
             let permit = match shared.concurrency_limit.acquire_permit(&next_attempt).await {
                 Ok(permit) => permit,
                 Err(timeout) => {
                     return Retried {
-                        result: Err(TransactionError::Overloaded(timeout.to_string())),
+                        result: Err(previous_error
+                            .unwrap_or_else(|| TransactionError::Overloaded(timeout.to_string()))),
                         retry_count,
                     };
                 }
@@ -56,11 +59,10 @@ impl Coordinator {
                     let message = format!("the attempt may have committed before it failed with: {error}");
                     return Retried { result: Err(TransactionError::OutcomeUnknown(message)), retry_count };
                 }
-                (Err(error), false)
-                    if error.is_retryable() && !matches!(error, TransactionError::Overloaded(_)) =>
-                {
-                    error
+                (Err(error @ TransactionError::Overloaded(_)), false) => {
+                    return Retried { result: Err(previous_error.unwrap_or(error)), retry_count };
                 }
+                (Err(error), false) if error.is_retryable() => error,
                 (result, _) => return Retried { result, retry_count },
             };
             if matches!(error, TransactionError::Unavailable { .. }) {
@@ -77,6 +79,7 @@ impl Coordinator {
             if !Box::pin(self.wait_for_failed_node(&error, next_attempt.get_remaining_time())).await {
                 sleep(delay).await;
             }
+            previous_error = Some(error);
         }
     }
 

@@ -147,8 +147,6 @@ pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
 pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
 /// Keys with equal hashes share a schedule.
 pub const RETRY_SCHEDULE_COUNT: usize = 4096;
-/// A refused reader takes no turn that is further ahead than this many hold times.
-pub const MAX_READER_TURN_HOLD_COUNT: u32 = 32;
 /// A writer of at least this age may wait for readers for half of its age, up to the maximum.
 pub const MIN_STARVING_AGE: Duration = Duration::from_millis(200);
 pub const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(1);

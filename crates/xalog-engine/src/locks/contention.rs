@@ -20,10 +20,9 @@ use crate::{
     tuning::{
         CONFLICT_COST, DEFAULT_LOCK_TIMEOUT_MS, EXTENSION_PERIOD_RATIO, HOLD_SAMPLE_INTERVAL,
         HOT_KEY_REFUSAL_INTERVAL, INITIAL_HOLD_TIME_US, LONG_QUEUE_WAITER_COUNT, LONG_WAIT_HOLD_COUNT,
-        LONG_WAIT_TIMEOUT_COST, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_READER_TURN_HOLD_COUNT,
-        MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
-        MIN_STARVING_AGE, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME,
-        TURN_LENGTH_PERCENT,
+        LONG_WAIT_TIMEOUT_COST, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_STALL_DELAY,
+        MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT, MIN_STARVING_AGE,
+        OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, STALLED_HOLD_TIME, TURN_LENGTH_PERCENT,
     },
 };
 
@@ -114,12 +113,13 @@ fn compute_key_index(key: &[u8]) -> usize {
 
 impl ContentionPolicy {
     /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would not prevent the
-    /// conflicts of a hot key, which has a large share of the refusals, or those of a stalled holder. Without a
-    /// `hold_age`, the holder is a range lock, which may have stalled.
-    pub fn record_refusal(&self, key: &[u8], hold_age: Option<Duration>) -> bool {
+    /// conflicts among the writers of a hot key, which has a large share of the refusals, or those of a stalled
+    /// holder. They would leave gaps between a hot key's readers. Without a `hold_age`, the holder is a range lock,
+    /// which may have stalled.
+    pub fn record_refusal(&self, key: &[u8], is_between_writers: bool, hold_age: Option<Duration>) -> bool {
         let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
         let last_number = self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed);
-        number.wrapping_sub(last_number) > HOT_KEY_REFUSAL_INTERVAL
+        (!is_between_writers || number.wrapping_sub(last_number) > HOT_KEY_REFUSAL_INTERVAL)
             && hold_age
                 .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()))
     }
@@ -216,8 +216,7 @@ impl ContentionPolicy {
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;
-        // Readers must not fill the schedule up to the writers' deadlines.
-        if has_turn && (mode == LockMode::Exclusive || turn - now < MAX_READER_TURN_HOLD_COUNT * hold_time) {
+        if has_turn {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
         match mode {

@@ -193,7 +193,8 @@ impl OperationExecutor<'_> {
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
-        refusal.error.is_congested = node.contention.record_refusal(key, hold_age);
+        let is_between_writers = mode.is_write() && node.locks.is_held_for_writing(key);
+        refusal.error.is_congested = node.contention.record_refusal(key, is_between_writers, hold_age);
         if refusal.error.is_congested {
             node.counters.add_congestion_conflict();
         }

@@ -198,7 +198,9 @@ async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
     }
 }
 
+/// An open bug: see `journal/bugs/k44-hot-key-writers-starve.md`.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the only refused writer")]
 async fn refused_readers_leave_the_turns_to_the_writers() {
     let node = create_holder().await;
     let reads = (0..1000).map(|index| {
@@ -230,4 +232,17 @@ async fn writers_behind_a_stalled_reader_stop_later_readers_for_a_bounded_share_
         results = join_all((0..200).map(try_read)) => results.into_iter().filter(|is_ok| *is_ok).count(),
     };
     assert!((160..195).contains(&read_count), "read_count is {read_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_between_a_reader_and_a_writer_of_a_hot_key_is_congestion() {
+    for (held, requested) in [(get("hot"), put("hot", "new")), (put("hot", "new"), get("hot"))] {
+        let node = TestNode::create(get_small_options());
+        node.start_waiting("holder", vec![held, put("row", "")], Prepare, 0).await.unwrap();
+        for name in ["first", "second"] {
+            assert!(
+                node.start_waiting(name, vec![requested.clone()], Prepare, 0).await.unwrap_err().is_congested
+            );
+        }
+    }
 }

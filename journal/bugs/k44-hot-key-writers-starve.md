@@ -25,7 +25,7 @@ In the closed loop, 9f947df did end the failures, at a third of the throughput. 
 | Change | Result |
 |---|---|
 | A conflict between a reader and a writer counts as [congestion](../congestion.md), even on a hot key | Kept. It is the whole measured gain: fewer readers overlap |
-| An old writer waits longer, but a node grants one such wait at a time, for an eighth of the time | Kept. It fixes the first cause. In pairs of runs it cost between -16% and 10%, except in two during which the host slowed sharply |
+| An old writer waits longer, but a node grants one such wait at a time, for an eighth of the time | Kept. It fixes the first cause. In pairs of runs it cost between -16% and 16%, except in two during which the host slowed sharply |
 | A refused reader takes no turn beyond 32 hold times (c2a5e8e3) | Removed. It fixed the second cause's test, but lowered goodput at a fixed rate, and gave the hottest key no more updates |
 
 The same workload with 100,000 keys on tmpfs, in alternating runs of 4 s on six cores of that VM, beside a load average of about 80. The kept pair has one run of its own in this series.

@@ -5,7 +5,7 @@ use prost::Message;
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=../../proto");
     let descriptors = protox::compile(
-        ["xalog/v1/xalog.proto", "xalog/v1/admin.proto", "xalog/v1/feed.proto"],
+        ["xalog/v1/xalog.proto", "xalog/v1/admin.proto", "xalog/v1/feed.proto", "xalog/v1/archive.proto"],
         ["../../proto"],
     )?;
     let output_directory = PathBuf::from(env::var("OUT_DIR")?);

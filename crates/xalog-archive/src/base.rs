@@ -25,8 +25,8 @@ pub struct Base {
     pub store_id: StoreId,
     /// Was written before the backup began, so later rounds have every batch after `tip`.
     pub round_number: u64,
+    /// The ID and the time of that round, whose writer starts at most one base.
     pub id: u64,
-    /// The time of that round.
     pub unix_time_ms: u64,
     pub tip: LogTip,
     /// Of the last record of `tip`.

@@ -18,6 +18,15 @@ pub enum ArchiveError {
     Storage(Box<object_store::Error>),
     #[error("cannot access {0:?}: {1}")]
     LocalFile(PathBuf, io::Error),
+    #[error(transparent)]
+    Client(#[from] xalog_client::ClientError),
+    #[error(transparent)]
+    Backup(#[from] xalog_replication::ReplicationError),
+    #[error("{0}")]
+    Store(String),
+    /// A store cannot continue its chain.
+    #[error("{0}")]
+    Gap(String),
 }
 
 impl ArchiveError {

@@ -34,6 +34,10 @@ pub fn get_round_path(number: u64) -> Path {
     format!("{ROUNDS_PREFIX}/{}.round", format_grouped_number(number)).into()
 }
 
+pub fn get_first_round_path(number: u64) -> Path {
+    format!("{FIRST_ROUND_PREFIX}/{number:012}.marker").into()
+}
+
 pub fn get_chunk_path(round: &Round, store: &StoreEntry, index: u32) -> Path {
     let prefix = format_timeline_prefix(store.store_id, store.position.timeline_id);
     format!("{prefix}/chunks/{}-{:016x}-{index}.chunk", format_grouped_number(round.number), round.id).into()

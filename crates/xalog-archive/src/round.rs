@@ -113,6 +113,10 @@ impl Archive {
         self.read_value(&get_round_path(number)).await
     }
 
+    pub(crate) async fn has_round(&self, number: u64, id: u64) -> Result<bool> {
+        Ok(catch_damage(self.read_round(number).await)?.is_ok_and(|round| round.id == id))
+    }
+
     /// Returns `false` if a round has that number already.
     pub async fn create_round(&self, round: &Round) -> Result<bool> {
         self.create_object(&get_round_path(round.number), encode_value(round)).await

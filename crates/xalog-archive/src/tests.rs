@@ -1,10 +1,16 @@
 use std::{fs, sync::Arc};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use xalog_log::{HistoryPosition, LogPosition, LogTip, StoreId};
 
-use crate::{base::PART_SIZE, layout::get_round_path, storage::encode_object, *};
+use crate::{
+    base::PART_SIZE,
+    layout::{get_file_list_path, get_round_path},
+    storage::encode_object,
+    *,
+};
 
 fn create_archive() -> Archive {
     Archive { objects: Arc::new(InMemory::new()) }
@@ -15,7 +21,7 @@ fn create_base(round_number: u64) -> Base {
     Base {
         store_id: StoreId([1; 16]),
         round_number,
-        id: 7,
+        id: round_number,
         unix_time_ms: 0,
         tip: LogTip { incarnation: 0, last_batch: location, next_batch: location, sequence: 0 },
         position: HistoryPosition { timeline_id: 0, incarnation: 0, sequence: 0 },
@@ -121,5 +127,43 @@ async fn a_downloaded_base_equals_the_uploaded_directory() {
         assert!(
             fs::read(source.path().join(name)).unwrap() == fs::read(destination.path().join(name)).unwrap()
         );
+    }
+}
+
+#[tokio::test]
+async fn pruning_keeps_every_later_time_and_the_latest_point() {
+    let archive = create_archive();
+    write_rounds(&archive, &format!(".b{0}b{0}b...sss", ".".repeat(1100))).await;
+    // The bases are named by rounds 2, 1103 and 2204.
+    for (unix_time_ms, first_number, object_count) in
+        [(1_102_000, 1, 2213), (1_103_000, 1102, 1213), (u64::MAX, 2203, 212)]
+    {
+        let expected_point = find_start_and_horizon(&archive, unix_time_ms).await.unwrap();
+        archive.prune_before(unix_time_ms).await.unwrap();
+        assert_eq!(find_start_and_horizon(&archive, unix_time_ms).await, Some(expected_point));
+        assert_eq!(find_start_and_horizon(&archive, first_number * 1000).await, None);
+        assert_eq!(archive.objects.list(None).count().await, object_count);
+        let report = archive.verify_objects(|_, _| ()).await.unwrap();
+        assert!(report.damage.is_empty());
+        assert_eq!(report.restorable_times, [(first_number + 1) * 1000..=2_206_000]);
+    }
+}
+
+#[tokio::test]
+async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap() {
+    let cases = [
+        (get_round_path(4), vec![2000..=2000, 6000..=7000, 10_000..=11_000]),
+        (get_file_list_path(&create_base(1)), vec![6000..=7000, 10_000..=11_000]),
+    ];
+    for (path, expected_times) in cases {
+        let archive = create_archive();
+        write_rounds(&archive, ".b...b..gb..").await;
+        archive.objects.delete(&path).await.unwrap();
+        let report = archive.verify_objects(|_, _| ()).await.unwrap();
+        assert!(
+            matches!(&report.damage[..], [(_, ArchiveError::Damaged { object, .. })] if object == path.as_ref())
+        );
+        assert!(matches!(&report.gaps[..], [gap] if gap.round.number == 9));
+        assert_eq!(report.restorable_times, expected_times);
     }
 }

@@ -150,6 +150,10 @@ impl<'a> StoreBackup<'a> {
         Ok(self.snapshot.insert(snapshot).summarize())
     }
 
+    pub fn get_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
     /// The node delays votes and commits until [`Self::take_cut`], [`Self::close`] or `hold_timeout`.
     pub async fn hold_commits(&self, hold_timeout: Duration) -> Result<()> {
         let response = self.node.call(Request::HoldCommits { timeout: hold_timeout });

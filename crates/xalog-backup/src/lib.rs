@@ -3,6 +3,7 @@
 mod backup;
 mod cut_restore;
 mod fleet_check;
+mod indexed_snapshot;
 mod rehearsal;
 
 pub use backup::{
@@ -11,4 +12,5 @@ pub use backup::{
 };
 pub use cut_restore::{StoreCut, restore_cut};
 pub use fleet_check::{CheckedStore, FleetCheckPlan, PlannedRecord, build_confirmation, plan_fleet_check};
+pub use indexed_snapshot::open_indexed_snapshot;
 pub use rehearsal::derive_rehearsal_id;

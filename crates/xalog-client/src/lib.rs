@@ -13,6 +13,7 @@
 //! ```
 
 mod admin;
+mod archive_source;
 mod branch;
 mod change_feed;
 mod client;
@@ -37,6 +38,7 @@ mod transport;
 mod tuning;
 
 pub use admin::AdminClient;
+pub use archive_source::ArchiveSource;
 pub use branch::Branch;
 pub use change_feed::ChangeFeed;
 pub use client::{Client, MAX_REQUEST_TIMEOUT, ResponseFuture, StreamProgress};

@@ -107,6 +107,11 @@ impl<D: BatchDecoder> BatchStream<D> {
         })
     }
 
+    /// Starts at `next_batch`, which follows the stream's position, and so skips no marker.
+    pub(crate) fn start_at_batch(&mut self, next_batch: xalog_log::Location) {
+        self.cursor = HistoryCursor::at_batch(self.cursor.get_sequence(), next_batch);
+    }
+
     /// Waits for the next page, and reads it with one of `read_permits`.
     pub async fn read_page(
         mut self,

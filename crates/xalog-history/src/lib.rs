@@ -3,11 +3,13 @@
 //! `xalog-log` retains and verifies the batches. A [`BatchStream`] follows them on any member, through its changes of
 //! role, and passes them to a [`BatchDecoder`]. That of the change feed is [`ChangeDecoder`].
 
+mod batch_range;
 mod batch_stream;
 mod change_decoder;
 mod error;
 mod source;
 
+pub use batch_range::{BatchRange, read_batch_range};
 pub use batch_stream::{BatchDecoder, BatchStream, Page};
 pub use change_decoder::{ChangeDecoder, Commits};
 pub use error::StreamError;

@@ -98,7 +98,9 @@ impl Service<http::Request<Body>> for AuthorizedRoutes {
             if let Err(denial) = caller.require_any_role(roles, path) {
                 return Either::Right(ok(convert_to_status(convert_denial(denial)).into_http()));
             }
-            if roles == [Role::Operator] {
+            if path.starts_with("/xalog.v1.ArchiveSource/") {
+                caller.log_repeated_operator_call("/xalog.v1.ArchiveSource");
+            } else if roles == [Role::Operator] {
                 caller.log_operator_call(path);
             }
             call.extensions_mut().insert(caller);

@@ -4,6 +4,7 @@
 
 mod acceptor;
 mod admin;
+mod archive_source;
 mod authorization;
 mod budget;
 mod change_feed;

@@ -142,6 +142,7 @@ fn build_router(node: &Arc<ServerState>) -> Router {
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
         .add_service(ChangeFeedServer::new(ChangeFeedService(node.clone())))
+        .add_service(crate::archive_source::create_service(node.clone()))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))

@@ -2,6 +2,7 @@
 
 use std::{fmt, io, process::ExitCode};
 
+use xalog_archive::ArchiveError;
 use xalog_client::ClientError;
 use xalog_engine::{Failure, StoreError};
 use xalog_log::LogError;
@@ -62,6 +63,17 @@ impl From<&ClientError> for ExitStatus {
     }
 }
 
+impl From<&ArchiveError> for ExitStatus {
+    fn from(error: &ArchiveError) -> Self {
+        match error {
+            ArchiveError::InvalidArgument(_) => Self::InvalidArgument,
+            ArchiveError::Damaged { .. } => Self::DamagedStore,
+            ArchiveError::UnsupportedVersion { .. } => Self::Refused,
+            _ => Self::Failure,
+        }
+    }
+}
+
 impl From<&ReplicationError> for ExitStatus {
     fn from(error: &ReplicationError) -> Self {
         match error {
@@ -96,6 +108,7 @@ pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
     let status = error.chain().find_map(|cause| {
         let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
         let status = status.or_else(|| cause.downcast_ref::<ReplicationError>().map(ExitStatus::from));
+        let status = status.or_else(|| cause.downcast_ref::<ArchiveError>().map(ExitStatus::from));
         status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
     });
     let is_corrupted = || {

@@ -123,6 +123,14 @@ impl ConfirmedLog {
         Ok((batch, tip))
     }
 
+    /// Returns the location after record `self.sequence`, or the log's end if that record's batch is gone. Blocks.
+    pub fn find_next_batch(&self) -> Result<Location, HistoryError> {
+        match self.visit_batch_of(self.sequence, |batch| Ok(batch.compute_tip().next_batch)) {
+            Err(HistoryError::Expired(_)) => Ok(self.synced_end),
+            result => result,
+        }
+    }
+
     /// Calls `visitor` with the batch of the confirmed record `sequence`, and reads nothing after it.
     pub(super) fn visit_batch_of<T>(
         &self,
@@ -150,6 +158,11 @@ impl HistoryCursor {
     /// Starts at the batch of record `sequence + 1`, which may have earlier records too.
     pub fn after_record(sequence: u64) -> Self {
         Self { sequence, next_batch: None }
+    }
+
+    /// Starts at `next_batch`, which follows record `sequence`, and so skips no marker.
+    pub fn at_batch(sequence: u64, next_batch: Location) -> Self {
+        Self { next_batch: Some(next_batch), ..Self::after_record(sequence) }
     }
 
     /// The last record that has been read.

@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
-use xalog_backup::{CopyReport, StoreBackup, restore_rehearsal_store, restore_store};
-use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
+use xalog_backup::{CopyReport, StoreBackup, open_indexed_snapshot, restore_rehearsal_store, restore_store};
+use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
     ReplicationError, SnapshotSummary, TransferProgress, accept_data_loss, grpc::GrpcTransport,
@@ -44,22 +44,6 @@ pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: im
         bar.set_length(transfers.iter().map(TransferProgress::get_total_bytes).sum());
         bar.set_position(transfers.iter().map(TransferProgress::get_completed_bytes).sum());
     }
-}
-
-/// A node has no checkpoint for a moment after its first start or a rebuild, and then writes one on request.
-pub async fn open_indexed_snapshot(
-    backup: &mut StoreBackup<'_>,
-    address: &str,
-    options: &ClientOptions,
-) -> Result<SnapshotSummary, ReplicationError> {
-    let summary = backup.open_snapshot().await?;
-    if summary.has_checkpoint {
-        return Ok(summary);
-    }
-    // If that fails, the snapshot still has every record, and the copy reports the missing index.
-    let write_checkpoint = async { AdminClient::new(address, options.clone())?.write_checkpoint().await };
-    let _ = timeout(options.request_timeout, write_checkpoint).await;
-    backup.open_snapshot().await
 }
 
 /// Says what a backup into `directory` has repaired, and what it lacks.

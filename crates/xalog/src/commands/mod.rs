@@ -1,6 +1,7 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
 mod accepted_loss;
+mod archive;
 mod backup;
 mod branches;
 mod changes;
@@ -65,6 +66,7 @@ pub enum Command {
     ReplaceMember(group::ReplaceArguments),
     AdmitMember(group::AdmitArguments),
     FinalizeUpgrade(group::FinalizeArguments),
+    Archive(archive::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     AcceptDataLoss(backup::AcceptArguments),
@@ -107,10 +109,11 @@ impl Command {
             Self::ReplaceMember(arguments) => block_on(group::run_replace(arguments)),
             Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),
             Self::FinalizeUpgrade(arguments) => block_on(group::run_finalize(arguments)),
+            Self::Archive(arguments) => archive::run(arguments),
             Self::Backup(arguments) => block_on(backup::run_backup(arguments)),
             Self::Restore(arguments) => block_on(backup::run_restore(arguments)),
             Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),
-            Self::Verify(arguments) => block_on(async { verify::run(arguments) }),
+            Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Dump(arguments) => block_on(async { dump::run(arguments) }),
             Self::Salvage(arguments) => block_on(async { salvage::run(arguments) }),
             Self::Import(arguments) => transfer::import::run(arguments),

@@ -35,11 +35,14 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 pub struct Arguments {
     /// A directory that no process has open
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
-    #[arg(required_unless_present = "backup_directory")]
+    #[arg(required_unless_present_any = ["backup_directory", "archive"])]
     data_directory: Option<PathBuf>,
     /// A backup of one store or of a fleet, instead of --data-directory
     #[arg(long, value_name = "DIRECTORY")]
     backup_directory: Option<PathBuf>,
+    /// An archive, instead of --data-directory. Prints the restorable times, and exits with 10 for a gap
+    #[arg(long, value_name = "URL", conflicts_with_all = ["backup_directory", "threads"])]
+    archive: Option<String>,
     /// Files to read at once [default: one for each core, at most 16]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
@@ -155,7 +158,12 @@ fn check_listed_branches(store: &OfflineStore, manifest: &FleetManifest, entry: 
     Err(ExitStatus::DamagedStore.with_message(message))
 }
 
-pub fn run(Arguments { data_directory, backup_directory, threads, json }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { data_directory, backup_directory, archive, threads, json }: Arguments,
+) -> Result<()> {
+    if let Some(url) = archive {
+        return super::archive::verify_archive(&url, json).await;
+    }
     let expected =
         if backup_directory.is_some() { ExpectedContent::Backup } else { ExpectedContent::AnyStore };
     let data_directory = backup_directory.or(data_directory).expect("clap requires one of them");

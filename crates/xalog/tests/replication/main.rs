@@ -1,5 +1,6 @@
 //! Followers and conversions on real processes. The simulation and `xalog chaos` cover the interleavings.
 
+mod archive;
 mod bookings;
 mod change_feed;
 mod conversion;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_backup::StoreBackup;
+use xalog_backup::{StoreBackup, open_indexed_snapshot};
 use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
 use xalog_replication::{SnapshotSummary, TransferProgress, grpc::GrpcTransport};
@@ -21,7 +21,7 @@ use super::{
     in_doubt::assess_in_doubt_transactions,
 };
 use crate::{
-    commands::backup::{open_indexed_snapshot, print_backup_warnings, run_with_progress_bar},
+    commands::backup::{print_backup_warnings, run_with_progress_bar},
     exit_status::ExitStatus,
     fleet::FleetArguments,
     output::print_line,

@@ -41,8 +41,11 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
         run_with_tls(&node, tls, &["status"]).assert_success();
     }
     run_with_tls(&node, &application, &backup).assert_failure(4, "OU=xalog-operator");
-    let transport =
-        ClientOptions { tls: Some(application), ..build_client_options() }.build_transport(&endpoint);
+    let options = ClientOptions { tls: Some(application), ..build_client_options() };
+    let mut source = xalog_client::ArchiveSource::new(&endpoint, options.clone()).unwrap();
+    assert_refused(source.get_log_end(false).await, ErrorCode::PermissionDenied);
+    assert_refused(source.read_batches(Default::default()).await, ErrorCode::PermissionDenied);
+    let transport = options.build_transport(&endpoint);
     let request = CommitRequest { heuristic_reason: Some(String::new()), ..create_commit("stuck") };
     assert_refused(client.commit(request.clone()).await, ErrorCode::PermissionDenied);
     let status = ResourceManagerClient::new(transport.unwrap().connect_lazy()).commit(request).await;

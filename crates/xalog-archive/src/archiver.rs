@@ -1,0 +1,308 @@
+//! Writes the rounds. The last one is all of an archiver's state, so a restart, an outage of the bucket and a race
+//! lost to another archiver are one case: read it again.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use tokio::{
+    runtime::Handle,
+    task::{JoinHandle, spawn_blocking},
+    time::{Instant, MissedTickBehavior, interval, sleep},
+};
+use xalog_client::ClientOptions;
+use xalog_log::{HistoryPosition, StoreId};
+
+use crate::{
+    Archive, ArchiveError, ArchiveMetrics, Base, Result, Round, StoreEntry,
+    base_job::{JobDirectory, take_base},
+    store_source::StoreSource,
+};
+
+/// Each holds one chunk in memory.
+const CONCURRENT_STORE_COUNT: usize = 32;
+/// Between the warnings about one subject.
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// The delay after a failed base doubles from one second up to this.
+const MAX_BASE_RETRY_DELAY: Duration = Duration::from_secs(600);
+const MAX_PRUNING_INTERVAL: Duration = Duration::from_secs(600);
+
+pub struct ArchiverOptions {
+    /// One for each store.
+    pub endpoints: Vec<String>,
+    /// Enrolled stores for which rounds stop waiting.
+    pub retired_store_ids: Vec<StoreId>,
+    pub client_options: ClientOptions,
+    pub staging_directory: PathBuf,
+    pub retention: Duration,
+    pub base_interval: Duration,
+    pub round_interval: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct BaseBackoff {
+    next_attempt_time: Instant,
+    delay: Duration,
+}
+
+struct Archiver<'a> {
+    archive: &'a Archive,
+    options: Arc<ArchiverOptions>,
+    metrics: &'a ArchiveMetrics,
+    sources: Vec<StoreSource>,
+    /// By the index in `sources`.
+    base_backoffs: Vec<BaseBackoff>,
+    /// One at a time, so the staging directory needs space for the largest store only.
+    base_job: Option<(usize, JoinHandle<Result<Base>>)>,
+    has_checked_conditional_put: bool,
+    warning_times: BTreeMap<String, Instant>,
+}
+
+fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// A damaged last round ends every chain, because nothing else lists its chunks.
+async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
+    let numbers = archive.find_round_numbers().await?;
+    Ok((*numbers.end(), archive.find_last_intact_round(numbers).await?.unwrap_or_default()))
+}
+
+/// Returns the store's entry, and whether that has `target`.
+async fn advance_store(
+    (archive, metrics): (&Archive, &ArchiveMetrics),
+    round: &Round,
+    source: &mut StoreSource,
+    (store_id, target): (StoreId, HistoryPosition),
+) -> (Option<StoreEntry>, Result<bool>) {
+    let mut entry = round.find_store(store_id).cloned();
+    if let Some(store) = &mut entry {
+        let count_bytes = |byte_count| _ = metrics.chunk_bytes.inc_by(byte_count);
+        match source.copy_batches(archive, round, store, target, count_bytes).await {
+            Err(ArchiveError::Gap(reason)) => {
+                metrics.gaps.inc();
+                tracing::error!(%store_id, reason, "the archive has a gap; later times are restorable after a new base");
+            }
+            result => return (entry, result.map(|()| true)),
+        }
+    }
+    match source.start_chain(round.number).await {
+        Ok(store) => {
+            tracing::info!(%store_id, endpoint = source.endpoint, position = %store.position, "archiving a store");
+            (Some(store), Ok(false))
+        }
+        Err(error) => (entry, Err(error)),
+    }
+}
+
+impl Archiver<'_> {
+    fn report_error(&mut self, subject: String, error: &ArchiveError) {
+        self.metrics.errors.inc();
+        if self.warning_times.get(&subject).is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            tracing::warn!(%error, "{subject}");
+            self.warning_times.insert(subject, Instant::now());
+        }
+    }
+
+    /// Returns the stores that have answered, by their index in `sources`.
+    async fn read_positions(&mut self) -> Result<Vec<Option<(StoreId, HistoryPosition)>>> {
+        let mut positions = Vec::<Option<(StoreId, HistoryPosition)>>::new();
+        for result in join_all(self.sources.iter_mut().map(StoreSource::read_position)).await {
+            let endpoint = &self.options.endpoints[positions.len()];
+            let reason = match &result {
+                Ok((id, _)) if self.options.retired_store_ids.contains(id) => {
+                    format!("{id}, which is in --retire-store")
+                }
+                Ok((id, _)) if positions.iter().flatten().any(|(other_id, _)| other_id == id) => {
+                    format!("{id}, like an earlier one of --endpoints; join a group's members by +")
+                }
+                _ => {
+                    let subject = format!("cannot read the position of {endpoint}");
+                    positions.push(result.inspect_err(|error| self.report_error(subject, error)).ok());
+                    continue;
+                }
+            };
+            return Err(ArchiveError::InvalidArgument(format!("{endpoint} serves store {reason}")));
+        }
+        Ok(positions)
+    }
+
+    /// Reads the positions, and writes the chunks up to them.
+    async fn build_round(&mut self, number: u64, previous: &Round) -> Result<Round> {
+        let positions = self.read_positions().await?;
+        let unix_time_ms = get_unix_time_ms().max(previous.unix_time_ms);
+        let mut stores = previous.stores.clone();
+        stores.retain(|store| !self.options.retired_store_ids.contains(&store.store_id));
+        for store in &mut stores {
+            store.chunk_count = 0;
+            if number != previous.number + 1 {
+                (store.chain_round_number, store.base) = (number, None);
+            }
+        }
+        let mut round = Round { number, id: rand::random(), unix_time_ms, stores, ..Round::default() };
+        let (context, shared_round) = ((self.archive, self.metrics), &round);
+        let copies = self.sources.iter_mut().zip(&positions).filter_map(|(source, position)| {
+            position.map(|position| async move {
+                (position.0, advance_store(context, shared_round, source, position).await)
+            })
+        });
+        let results: Vec<_> = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect().await;
+
+        let mut stores = BTreeMap::from_iter(round.stores.drain(..).map(|store| (store.store_id, store)));
+        if results.len() == positions.len() {
+            for store_id in stores.keys().filter(|store_id| results.iter().all(|(id, _)| id != *store_id)) {
+                let error =
+                    ArchiveError::Store("add it, or pass --retire-store if it is gone for good".into());
+                self.report_error(format!("the archived store {store_id} is not in --endpoints"), &error);
+            }
+        }
+        let mut current_store_count = 0;
+        for (store_id, (entry, result)) in results {
+            stores.extend(entry.map(|entry| (store_id, entry)));
+            match result {
+                Ok(is_current) => current_store_count += usize::from(is_current),
+                Err(error) => self.report_error(format!("the archive lags behind store {store_id}"), &error),
+            }
+        }
+        let lagging_store_count = stores.len().max(positions.len()) - current_store_count;
+        self.metrics.lagging_stores.set(lagging_store_count as i64);
+        (round.is_complete, round.stores) = (lagging_store_count == 0, stores.into_values().collect());
+        round.derive_points(previous);
+        Ok(round)
+    }
+
+    /// Returns the new last round, unless another archiver has written it.
+    async fn write_round(&mut self, last_round: Option<Round>) -> Result<Option<Round>> {
+        let (last_number, previous) = match last_round {
+            Some(round) => (round.number, round),
+            None => load_last_round(self.archive).await?,
+        };
+        self.metrics.record_round(&previous);
+        // Before the positions are read, because a restore needs a base that precedes its round on every store.
+        self.finish_base_job().await;
+        let round = self.build_round(last_number + 1, &previous).await?;
+        // During a long pause, another archiver may have pruned both rounds. A volume may also have been unmounted.
+        if last_number > 0
+            && previous.number == last_number
+            && !self.archive.has_round(last_number, previous.id).await?
+        {
+            return Err(ArchiveError::Store(format!("the archive has lost round {last_number}")));
+        }
+        if !self.archive.create_round(&round).await? {
+            return Ok(None);
+        }
+        if !self.has_checked_conditional_put && self.archive.create_round(&round).await? {
+            let message =
+                "the archive's server ignores If-None-Match, so two archivers could overwrite a round";
+            return Err(ArchiveError::InvalidArgument(message.into()));
+        }
+        self.has_checked_conditional_put = true;
+        self.metrics.record_round(&round);
+        self.start_base_job(&round);
+        Ok(Some(round))
+    }
+
+    async fn finish_base_job(&mut self) {
+        let Some((index, job)) = self.base_job.take_if(|(_, job)| job.is_finished()) else { return };
+        let mut delay = Duration::ZERO;
+        match job.await.expect("the job is not cancelled") {
+            Ok(base) => {
+                tracing::info!(store_id = %base.store_id, position = %base.position, base.byte_count, "uploaded a base");
+                self.sources[index].new_base = Some(base);
+            }
+            Err(error) => {
+                self.report_error(format!("cannot take a base of {}", self.sources[index].endpoint), &error);
+                delay =
+                    (2 * self.base_backoffs[index].delay).clamp(Duration::from_secs(1), MAX_BASE_RETRY_DELAY);
+            }
+        }
+        self.base_backoffs[index] = BaseBackoff { next_attempt_time: Instant::now() + delay, delay };
+    }
+
+    /// Prefers a store without a base, and then the one that has waited longest for an attempt.
+    fn start_base_job(&mut self, round: &Round) {
+        let candidates = self.sources.iter().enumerate().filter_map(|(index, source)| {
+            let (store, address) = (round.find_store(source.store_id?)?, source.client.get_leader_address()?);
+            let get_age = |base: Base| Duration::from_millis(round.unix_time_ms - base.unix_time_ms);
+            let attempt_time = self.base_backoffs[index].next_attempt_time;
+            let is_due = attempt_time <= Instant::now()
+                && source.new_base.is_none()
+                && store.base.is_none_or(|base| get_age(base) >= self.options.base_interval);
+            is_due.then_some((store.base.is_some(), attempt_time, index, store.store_id, address))
+        });
+        let Some((.., index, store_id, address)) = candidates.min().filter(|_| self.base_job.is_none())
+        else {
+            return;
+        };
+        let (archive, options, address) = (self.archive.clone(), self.options.clone(), address.to_owned());
+        let round = round.clone();
+        let job =
+            move || Handle::current().block_on(take_base(&archive, &options, &address, store_id, &round));
+        self.base_job = Some((index, spawn_blocking(job)));
+    }
+
+    async fn write_rounds(&mut self) -> Result<Infallible> {
+        let mut ticks = interval(self.options.round_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut last_round = None;
+        loop {
+            ticks.tick().await;
+            match self.write_round(last_round.take()).await {
+                Ok(round) => last_round = round,
+                Err(error @ (ArchiveError::InvalidArgument(_) | ArchiveError::UnsupportedVersion { .. })) => {
+                    return Err(error);
+                }
+                Err(error) => self.report_error("cannot write a round".into(), &error),
+            }
+        }
+    }
+}
+
+async fn prune_periodically(
+    archive: &Archive,
+    retention: Duration,
+    metrics: &ArchiveMetrics,
+) -> Result<Infallible> {
+    loop {
+        let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
+        if let Err(error) = archive.prune_before(get_unix_time_ms().saturating_sub(retention_ms)).await {
+            metrics.errors.inc();
+            tracing::warn!(%error, "cannot prune the archive");
+        }
+        sleep(MAX_PRUNING_INTERVAL.min(retention / 4)).await;
+    }
+}
+
+/// Fails only for invalid options or an archive of a later release. Every other error is logged and retried.
+pub async fn run_archiver(
+    archive: &Archive,
+    options: ArchiverOptions,
+    metrics: &ArchiveMetrics,
+) -> Result<Infallible> {
+    let sources =
+        options.endpoints.iter().map(|endpoint| StoreSource::new(endpoint, &options.client_options));
+    let (sources, retention) = (sources.collect::<Result<Vec<_>>>()?, options.retention);
+    JobDirectory::create(&options.staging_directory)?;
+    let mut archiver = Archiver {
+        archive,
+        options: options.into(),
+        metrics,
+        base_backoffs: vec![
+            BaseBackoff { next_attempt_time: Instant::now(), delay: Duration::ZERO };
+            sources.len()
+        ],
+        sources,
+        base_job: None,
+        has_checked_conditional_put: false,
+        warning_times: BTreeMap::new(),
+    };
+    tokio::select! {
+        result = archiver.write_rounds() => result,
+        result = prune_periodically(archive, retention, metrics) => result,
+    }
+}

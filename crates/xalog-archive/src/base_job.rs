@@ -1,0 +1,83 @@
+//! Takes one base: a verified backup into a temporary directory, and then its upload.
+
+use std::{
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use xalog_backup::{StoreBackup, open_indexed_snapshot};
+use xalog_log::StoreId;
+use xalog_platform::Environment;
+use xalog_replication::{TransferProgress, grpc::GrpcTransport};
+
+use crate::{Archive, ArchiveError, ArchiverOptions, Base, Result, Round};
+
+const DIRECTORY_PREFIX: &str = "xalog-staged-base-";
+
+/// Is locked while its job runs.
+pub(crate) struct JobDirectory {
+    directory: tempfile::TempDir,
+    _lock: File,
+}
+
+impl JobDirectory {
+    /// First removes the directories of archivers that have stopped during a job.
+    pub fn create(staging_directory: &Path) -> Result<Self> {
+        let create_directory = || -> io::Result<Self> {
+            for entry in fs::read_dir(staging_directory)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().starts_with(DIRECTORY_PREFIX)
+                    && entry.file_type()?.is_dir()
+                    && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
+                {
+                    // It may be another user's.
+                    let _ = fs::remove_dir_all(entry.path());
+                }
+            }
+            let mut builder = tempfile::Builder::new();
+            builder.prefix(DIRECTORY_PREFIX).permissions(Permissions::from_mode(0o700));
+            let directory = builder.tempdir_in(staging_directory)?;
+            let lock = File::open(directory.path())?;
+            lock.lock().map(|()| Self { directory, _lock: lock })
+        };
+        create_directory().map_err(ArchiveError::for_file(staging_directory))
+    }
+}
+
+/// `round` has been written, and `address` leads the store. Blocks at times.
+pub(crate) async fn take_base(
+    archive: &Archive,
+    options: &ArchiverOptions,
+    address: &str,
+    store_id: StoreId,
+    round: &Round,
+) -> Result<Base> {
+    let job_directory = JobDirectory::create(&options.staging_directory)?;
+    let backup_directory = job_directory.directory.path().join("backup");
+    let (environment, transport) = (Environment::from_os(), GrpcTransport(options.client_options.clone()));
+    let mut backup =
+        StoreBackup::new(&environment, &transport, address, transport.0.request_timeout, &backup_directory)?;
+    let copy_store = async {
+        let summary = open_indexed_snapshot(&mut backup, address, &transport.0).await?;
+        if summary.store_id != store_id {
+            return Err(ArchiveError::Store(format!("{address} serves store {} now", summary.store_id)));
+        }
+        backup.copy_snapshot(&TransferProgress::default()).await?;
+        let snapshot = backup.get_snapshot().expect("the snapshot is open");
+        Ok(Base {
+            store_id,
+            round_number: round.number,
+            id: round.id,
+            unix_time_ms: round.unix_time_ms,
+            tip: snapshot.tip,
+            position: snapshot.manifest.get_history_position(snapshot.tip.sequence),
+            byte_count: summary.total_bytes,
+        })
+    };
+    let result = copy_store.await;
+    backup.close().await;
+    let base = result?;
+    archive.upload_base(&base, &backup_directory).await.map(|()| base)
+}

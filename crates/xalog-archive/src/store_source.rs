@@ -1,0 +1,158 @@
+//! One store's part of a round.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use xalog_client::{ArchiveSource, ClientError, ClientOptions};
+use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
+use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse};
+
+use crate::{Archive, ArchiveError, Base, Result, Round, StoreEntry, error::catch_damage};
+
+/// How long a round waits for a store's position. It covers a failover.
+const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A store with a longer backlog continues in the next round, so that the others' history does not expire.
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct StoreSource {
+    pub endpoint: String,
+    pub client: ArchiveSource,
+    /// Set by the first answer. `client` then refuses any other store.
+    pub store_id: Option<StoreId>,
+    /// Uploaded, but perhaps not named by a round yet.
+    pub new_base: Option<Base>,
+}
+
+fn parse_position(text: &str) -> Result<HistoryPosition> {
+    text.parse().map_err(|_| ArchiveError::Store(format!("the store sent the invalid position {text:?}")))
+}
+
+fn parse_cursor(cursor: Option<BatchCursor>) -> Result<(HistoryPosition, Location)> {
+    let BatchCursor { position, segment_id, offset } = cursor.unwrap_or_default();
+    Ok((parse_position(&position)?, Location { segment: SegmentId(segment_id), offset }))
+}
+
+fn parse_store_id(log_end: &LogEnd) -> Result<StoreId> {
+    let bytes = log_end.store_id[..].try_into();
+    bytes.map(StoreId).map_err(|_| ArchiveError::Store("the store sent an ID that is not 16 bytes".into()))
+}
+
+fn convert_read_error(error: ClientError) -> ArchiveError {
+    match error.get_code() {
+        Some(ErrorCode::HistoryExpired | ErrorCode::HistoryDiverged | ErrorCode::DataCorrupted) => {
+            ArchiveError::Gap(error.to_string())
+        }
+        _ => error.into(),
+    }
+}
+
+impl StoreSource {
+    pub fn new(endpoint: &str, options: &ClientOptions) -> Result<Self> {
+        let client = ArchiveSource::new(endpoint, options.clone());
+        let client = client.map_err(|error| ArchiveError::InvalidArgument(error.to_string()))?;
+        Ok(Self { endpoint: endpoint.into(), client, store_id: None, new_base: None })
+    }
+
+    async fn get_log_end(&mut self, includes_cursor: bool) -> Result<LogEnd> {
+        let mut last_error = ArchiveError::Store(format!("no leader answered within {POSITION_TIMEOUT:?}"));
+        let attempts = async {
+            loop {
+                match self.client.get_log_end(includes_cursor).await {
+                    Ok(log_end) => return log_end,
+                    Err(error) => last_error = error.into(),
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(POSITION_TIMEOUT, attempts).await.map_err(|_| last_error)
+    }
+
+    /// Is linearizable.
+    pub async fn read_position(&mut self) -> Result<(StoreId, HistoryPosition)> {
+        let log_end = self.get_log_end(false).await?;
+        Ok((*self.store_id.insert(parse_store_id(&log_end)?), parse_position(&log_end.position)?))
+    }
+
+    /// A chain starts at the present, before its first base, because the history may expire while that is copied.
+    pub async fn start_chain(&mut self, chain_round_number: u64) -> Result<StoreEntry> {
+        let log_end = self.get_log_end(true).await?;
+        let (store_id, salt) = (parse_store_id(&log_end)?, log_end.salt);
+        let (position, next_batch) = parse_cursor(log_end.cursor)?;
+        Ok(StoreEntry {
+            store_id,
+            salt,
+            chain_round_number,
+            position,
+            next_batch,
+            chunk_count: 0,
+            base: None,
+        })
+    }
+
+    async fn read_batches(
+        &mut self,
+        (position, Location { segment, offset }): (HistoryPosition, Location),
+        last_sequence: u64,
+    ) -> Result<ReadBatchesResponse> {
+        let cursor = Some(BatchCursor { position: position.to_string(), segment_id: segment.0, offset });
+        self.client
+            .read_batches(ReadBatchesRequest { cursor, last_sequence })
+            .await
+            .map_err(convert_read_error)
+    }
+
+    /// Advances `store` to `target`. After an error, it has the chunks that were written.
+    pub async fn copy_batches(
+        &mut self,
+        archive: &Archive,
+        round: &Round,
+        store: &mut StoreEntry,
+        target: HistoryPosition,
+        count_bytes: impl Fn(u64),
+    ) -> Result<()> {
+        let deadline = Instant::now() + COPY_TIMEOUT;
+        while store.position.sequence < target.sequence {
+            if Instant::now() >= deadline {
+                let record_count = target.sequence - store.position.sequence;
+                return Err(ArchiveError::Store(format!("{record_count} records remain to be copied")));
+            }
+            let response = self.read_batches((store.position, store.next_batch), target.sequence).await?;
+            if response.batches.is_empty() {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+            let cursor = parse_cursor(response.cursor)?;
+            archive.write_chunk(round, store, &response.batches).await?;
+            count_bytes(response.batches.len() as u64);
+            ((store.position, store.next_batch), store.chunk_count) = (cursor, store.chunk_count + 1);
+        }
+        if store.position != target {
+            let position = store.position;
+            return Err(ArchiveError::Gap(format!(
+                "the store is at {target}, and lacks the archived position {position}"
+            )));
+        }
+        self.adopt_base(archive, store).await
+    }
+
+    /// The store has just confirmed `store.position`. If it has the base's position too, both are of one history.
+    async fn adopt_base(&mut self, archive: &Archive, store: &mut StoreEntry) -> Result<()> {
+        let lowest_round_number = store.base.map_or(store.chain_round_number, |base| base.round_number + 1);
+        self.new_base.take_if(|base| {
+            base.round_number < lowest_round_number || base.position.sequence > store.position.sequence
+        });
+        let Some(base) = self.new_base else { return Ok(()) };
+        if !archive.has_round(base.round_number, base.id).await?
+            || catch_damage(archive.open_base(base).await)?.is_err()
+        {
+            self.new_base = None;
+            return Ok(());
+        }
+        match self.read_batches((base.position, base.tip.next_batch), 0).await {
+            Err(ArchiveError::Gap(_)) => self.new_base = None,
+            result => store.base = result.map(|_| Some(base))?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! Reads every retained object, and finds the times that a restore can reach without the damaged ones.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use xalog_log::{HistoryPosition, LogTip, StoreId};
+
+use crate::{
+    Archive, ArchiveError, Base, RestorePoint, Result, Round, RoundTime, StoreEntry,
+    chunk::CONCURRENT_CHUNK_READ_COUNT,
+    error::catch_damage,
+    layout::{get_chunk_path, get_round_path},
+};
+
+/// Restore points that are further apart are reported as separate ranges.
+const MAX_POINT_DISTANCE_MS: u64 = 15_000;
+const WINDOW_ROUND_COUNT: u64 = 128;
+
+/// The archive lacks a store's records between two positions.
+pub struct Gap {
+    pub store_id: StoreId,
+    pub last_position: HistoryPosition,
+    pub next_position: HistoryPosition,
+    /// The first one after the gap.
+    pub round: RoundTime,
+}
+
+#[derive(Default)]
+pub struct VerificationReport {
+    pub round_count: u64,
+    /// Each [`ArchiveError::Damaged`], with the round number in its object's name.
+    pub damage: Vec<(u64, ArchiveError)>,
+    pub gaps: Vec<Gap>,
+    /// In Unix milliseconds, oldest first.
+    pub restorable_times: Vec<RangeInclusive<u64>>,
+}
+
+#[derive(Default)]
+struct Verifier {
+    report: VerificationReport,
+    first_number: u64,
+    last_damaged_round_number: u64,
+    /// The last round with a damaged chunk.
+    damaged_chunk_round_numbers: BTreeMap<StoreId, u64>,
+    checked_base_ids: BTreeSet<u64>,
+    intact_base_ids: BTreeSet<u64>,
+    previous_round: Round,
+    last_complete_round: Round,
+    last_horizon_round_number: u64,
+}
+
+async fn check_base(archive: &Archive, base: Base) -> Result<()> {
+    archive.open_base(base).await?.1.map_ok(drop).try_collect().await
+}
+
+/// Checks that the store's chunks lead from its entry in `previous_round`, if that is known, to this one.
+async fn check_chunks(
+    archive: &Archive,
+    previous_round: Option<&Round>,
+    round: &Round,
+    store: &StoreEntry,
+) -> Result<()> {
+    let get_tip = |&StoreEntry { next_batch, position, .. }: &StoreEntry| LogTip {
+        incarnation: position.incarnation,
+        last_batch: next_batch,
+        next_batch,
+        sequence: position.sequence,
+    };
+    let previous_store = previous_round.and_then(|round| round.find_store(store.store_id));
+    let mut tip = previous_store.filter(|_| store.chain_round_number != round.number).map(get_tip);
+    for index in 0..store.chunk_count {
+        let mut chunk = archive.read_chunk(get_chunk_path(round, store, index), store.salt).await?;
+        tip.as_mut().map_or(Ok(()), |tip| chunk.continue_from(tip))?;
+    }
+    if tip.is_some_and(|tip| (tip.next_batch, tip.sequence) != (store.next_batch, store.position.sequence)) {
+        let reason = format!("has a position of store {} at which its chunks do not end", store.store_id);
+        return Err(ArchiveError::from_damage(&get_round_path(round.number), reason));
+    }
+    Ok(())
+}
+
+impl Verifier {
+    /// Returns whether `result` is intact.
+    fn record_result(&mut self, round_number: u64, result: Result<()>) -> Result<bool> {
+        Ok(catch_damage(result)?.map_err(|error| self.report.damage.push((round_number, error))).is_ok())
+    }
+
+    fn add_point(&mut self, RestorePoint { start, horizon_round_number, .. }: RestorePoint) {
+        let is_usable = |base: Base| {
+            let chunk_round_number =
+                self.damaged_chunk_round_numbers.get(&base.store_id).copied().unwrap_or(0);
+            self.intact_base_ids.contains(&base.id)
+                && base.round_number >= self.last_damaged_round_number.max(chunk_round_number)
+        };
+        let Round { number, stores, .. } = &self.last_complete_round;
+        if *number != start.number || !stores.iter().all(|store| store.base.is_some_and(is_usable)) {
+            return;
+        }
+        let adjacent_times = self.report.restorable_times.pop_if(|times| {
+            self.last_horizon_round_number == start.number
+                && start.unix_time_ms <= times.end() + MAX_POINT_DISTANCE_MS
+        });
+        let first_time = adjacent_times.map_or(start.unix_time_ms, |times| *times.start());
+        self.report.restorable_times.push(first_time..=start.unix_time_ms);
+        self.last_horizon_round_number = horizon_round_number;
+    }
+
+    async fn add_round(
+        &mut self,
+        archive: &Archive,
+        round: Round,
+        chunk_results: Vec<Result<()>>,
+    ) -> Result<()> {
+        for (store, chunk_result) in round.stores.iter().zip(chunk_results) {
+            if !self.record_result(round.number, chunk_result)? {
+                self.damaged_chunk_round_numbers.insert(store.store_id, round.number);
+            }
+            if let Some(base) = store.base.filter(|base| base.round_number >= self.first_number)
+                && self.checked_base_ids.insert(base.id)
+                && self.record_result(base.round_number, check_base(archive, base).await)?
+            {
+                self.intact_base_ids.insert(base.id);
+            }
+            if let Some(previous) = self.previous_round.find_store(store.store_id)
+                && previous.chain_round_number != store.chain_round_number
+            {
+                self.report.gaps.push(Gap {
+                    store_id: store.store_id,
+                    last_position: previous.position,
+                    next_position: store.position,
+                    round: RoundTime { number: round.number, unix_time_ms: round.unix_time_ms },
+                });
+            }
+        }
+        if let Some(point) = round.restore_point.filter(|point| point.horizon_round_number == round.number) {
+            self.add_point(point);
+        }
+        if round.is_complete {
+            self.last_complete_round.clone_from(&round);
+        }
+        self.previous_round = round;
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Is safe beside an archiver. Reports how many rounds are checked, and their total.
+    pub async fn verify_objects(&self, report_progress: impl Fn(u64, u64)) -> Result<VerificationReport> {
+        let numbers = self.find_round_numbers().await?;
+        let mut verifier = Verifier { first_number: *numbers.start(), ..Verifier::default() };
+        let total_count = numbers.end() + 1 - numbers.start();
+        let mut previous_round = None;
+        // In windows, because a read that is left unpolled during a base would time out.
+        for window_start in numbers.clone().step_by(WINDOW_ROUND_COUNT as usize) {
+            let window = window_start..=(*numbers.end()).min(window_start + WINDOW_ROUND_COUNT - 1);
+            let rounds: Vec<_> = self.stream_rounds(window.clone()).collect().await;
+            let checks = stream::iter(rounds).map(|round| {
+                let previous_round = std::mem::replace(&mut previous_round, round.as_ref().ok().cloned());
+                async move {
+                    let (round, mut chunk_results) = (round?, Vec::new());
+                    for store in &round.stores {
+                        let result = check_chunks(self, previous_round.as_ref(), &round, store).await;
+                        chunk_results.push(catch_damage(result)?);
+                    }
+                    Ok((round, chunk_results))
+                }
+            });
+            let results: Vec<_> =
+                checks.buffered(CONCURRENT_CHUNK_READ_COUNT).map(catch_damage).try_collect().await?;
+            for (number, result) in window.zip(results) {
+                match result {
+                    Ok((round, chunk_results)) => verifier.add_round(self, round, chunk_results).await?,
+                    Err(error) => {
+                        verifier.report.damage.push((number, error));
+                        verifier.last_damaged_round_number = number;
+                    }
+                }
+                verifier.report.round_count += 1;
+            }
+            report_progress(verifier.report.round_count, total_count);
+        }
+        let first_number = *self.find_round_numbers().await?.start();
+        verifier.report.damage.retain(|(round_number, _)| *round_number >= first_number);
+        Ok(verifier.report)
+    }
+}

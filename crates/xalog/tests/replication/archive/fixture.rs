@@ -1,0 +1,158 @@
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    ops::Range,
+    path::Path,
+    pin::pin,
+    process::{Child, Command},
+};
+
+use futures::TryStreamExt;
+use tempfile::TempDir;
+use xalog_archive::{Archive, RestorePoint};
+use xalog_client::{
+    Client, Snapshot,
+    operation::{delete, increment, put},
+};
+use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
+use xalog_log::{FollowerLog, MIN_SEGMENT_SIZE, StoreId};
+use xalog_proto::Scan;
+
+use crate::support::*;
+
+pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Is killed when dropped.
+pub struct ChildProcess(pub Child);
+
+impl ChildProcess {
+    pub fn start(command: &mut Command, log_path: &Path) -> Self {
+        let log = File::options().create(true).append(true).open(log_path).unwrap();
+        Self(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+pub struct TestArchive {
+    pub directory: TempDir,
+    pub url: String,
+    pub variables: Vec<(&'static str, String)>,
+}
+
+impl Drop for TestArchive {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.read_log());
+        }
+    }
+}
+
+impl TestArchive {
+    pub fn create() -> Self {
+        let directory = create_directory();
+        let url = directory.path().join("archive").to_str().unwrap().to_owned();
+        fs::create_dir(&url).unwrap();
+        Self { directory, url, variables: Vec::new() }
+    }
+
+    pub fn open_reader(&self) -> Archive {
+        Archive::open(&self.url).unwrap()
+    }
+
+    fn build_command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.env_clear().envs(self.variables.clone()).args([subcommand, "--archive", &self.url]);
+        command
+    }
+
+    pub fn start_archiver(&self, endpoints: &[String], arguments: &[&str]) -> ChildProcess {
+        let mut command = self.build_command("archive");
+        command.args(["--endpoints", &endpoints.join(","), "--round-interval", "50ms"]).args(arguments);
+        command.arg("--staging-directory").arg(self.directory.path());
+        ChildProcess::start(&mut command, &self.directory.path().join("archiver.log"))
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("archiver.log")).unwrap_or_default()
+    }
+
+    pub async fn wait_for_message(&self, message: &str) {
+        wait_until(message, async || self.read_log().contains(message)).await;
+    }
+
+    pub fn run_verify(&self) -> CommandResult {
+        self.build_command("verify").arg("--json").output().unwrap().into()
+    }
+
+    /// Returns a point whose positions were all read after this call began.
+    pub async fn wait_for_restore_point(&self) -> RestorePoint {
+        let (reader, mut point) = (self.open_reader(), None);
+        let running_round_number = reader.find_round_numbers().await.unwrap().end() + 1;
+        wait_until("the present is restorable", async || {
+            point = reader.find_restore_point(u64::MAX).await.unwrap();
+            point.is_some_and(|point| point.start.number > running_round_number)
+        })
+        .await;
+        point.unwrap()
+    }
+
+    /// Serves the store's base with the chunks up to the point's start, and commits its branches in doubt.
+    pub async fn replay_store(&self, point: RestorePoint, store_id: StoreId) -> Rows {
+        let (reader, backup, mut node) = (self.open_reader(), create_directory(), TestNode::start());
+        let store =
+            reader.read_round(point.start.number).await.unwrap().find_store(store_id).cloned().unwrap();
+        reader.download_base(store.base.unwrap(), backup.path(), drop).await.unwrap();
+        let log_directory = backup.path().join(LOG_DIRECTORY_NAME);
+        let mut log = FollowerLog::open(&Environment::from_os(), &log_directory, None).unwrap();
+        let mut chunks = pin!(reader.stream_chunks(store.base.unwrap(), point.start.number));
+        while let Some(chunk) = chunks.try_next().await.unwrap() {
+            for batch in chunk.list_batches() {
+                log.append_batches(batch.bytes, MIN_SEGMENT_SIZE).unwrap().unwrap();
+            }
+        }
+        assert_eq!(log.get_tip().unwrap().sequence, store.position.sequence);
+        drop(log);
+        node.process.kill().unwrap();
+        fs::remove_dir_all(&node.process.data_directory).unwrap();
+        let [source, destination] =
+            [backup.path(), &node.process.data_directory].map(|path| path.to_str().unwrap());
+        run_xalog(&[
+            "restore",
+            "--backup-directory",
+            source,
+            "--data-directory",
+            destination,
+            "--accept-data-loss",
+        ])
+        .assert_success();
+        node.process.start().unwrap();
+        let client = node.create_client();
+        for name in list_in_doubt(&client).await {
+            client.commit(create_commit(&name)).await.unwrap();
+        }
+        read_rows(&client).await
+    }
+}
+
+pub async fn write_rows(client: &Client, numbers: Range<i64>) {
+    for number in numbers {
+        let operations = vec![
+            put(format!("row/{number}"), number.to_be_bytes().repeat(4_000)),
+            delete(format!("row/{}", number / 2 - 1)),
+            increment("total", 1, None, None),
+        ];
+        prepare_branch(client, &number.to_string(), operations).await;
+        client.commit(create_commit(&number.to_string())).await.unwrap();
+    }
+}
+
+pub async fn read_rows(client: &Client) -> Rows {
+    let snapshot = Snapshot::create(client, LONG_TIMEOUT).await.unwrap();
+    let rows = snapshot.scan(Scan::default()).map_ok(|page| page.rows).try_concat().await.unwrap();
+    rows.into_iter().map(|row| (row.key.into(), row.value.into())).collect()
+}

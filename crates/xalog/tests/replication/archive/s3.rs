@@ -1,0 +1,93 @@
+//! An archive in SeaweedFS, on loopback. Its `weed` must be on `PATH`.
+
+use std::{fs, net::TcpListener, process::Command, time::SystemTime};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use super::fixture::*;
+use crate::support::*;
+
+const PORT_FLAGS: [&str; 8] = [
+    "s3.port",
+    "s3.port.grpc",
+    "master.port",
+    "master.port.grpc",
+    "volume.port",
+    "volume.port.grpc",
+    "filer.port",
+    "filer.port.grpc",
+];
+
+fn format_present_time() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
+}
+
+/// `field` is `from` or `until`.
+async fn wait_for_restorable_time(archive: &TestArchive, field: &str, earliest_time: &str) {
+    wait_until("verify lists the time", async || {
+        let report = serde_json::from_str::<Value>(&archive.run_verify().stdout).unwrap_or_default();
+        let ranges = report["restorable_times"].as_array().cloned().unwrap_or_default();
+        let range = if field == "from" { ranges.first() } else { ranges.last() };
+        range.is_some_and(|range| range[field].as_str() >= Some(earliest_time))
+    })
+    .await;
+    archive.run_verify().assert_success();
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
+    let (node, mut archive, server_directory) =
+        (TestNode::start(), TestArchive::create(), create_directory());
+    let listeners = PORT_FLAGS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let credentials = json!([{ "accessKey": "test-key", "secretKey": "test-secret" }]);
+    let configuration =
+        json!({ "identities": [{ "name": "test", "credentials": credentials, "actions": ["Admin"] }] });
+    fs::write(server_directory.path().join("s3.json"), configuration.to_string()).unwrap();
+    let mut command = Command::new("weed");
+    command.current_dir(&server_directory).args([
+        "server",
+        "-dir=.",
+        "-ip=127.0.0.1",
+        "-master.telemetry=false",
+    ]);
+    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0"]);
+    command.args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
+    command.args(PORT_FLAGS.iter().zip(ports).map(|(flag, port)| format!("-{flag}={port}")));
+    let server = ChildProcess::start(&mut command, &server_directory.path().join("server.log"));
+    let endpoint = format!("http://127.0.0.1:{}", ports[0]);
+    wait_until("the bucket is created", async || {
+        let mut command = Command::new("curl");
+        command.args(["--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
+        command.args(["--user", "test-key:test-secret", "--request", "PUT", &format!("{endpoint}/bucket")]);
+        command.status().unwrap().success()
+    })
+    .await;
+    archive.url = "s3://bucket/fleet".into();
+    archive.variables = vec![
+        ("AWS_ENDPOINT", endpoint),
+        ("AWS_ALLOW_HTTP", "true".into()),
+        ("AWS_TIMEOUT", "3s".into()),
+        ("AWS_ACCESS_KEY_ID", "test-key".into()),
+        ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
+    ];
+
+    let (client, endpoints) = (node.create_client(), [node.process.get_endpoint()]);
+    let archivers = [(); 2].map(|()| archive.start_archiver(&endpoints, &[]));
+    wait_for_restorable_time(&archive, "until", &format_present_time()).await;
+    write_rows(&client, 0..300).await;
+    kill_process(Pid::from_child(&server.0), Signal::STOP).unwrap();
+    write_rows(&client, 300..700).await;
+    archive.wait_for_message("cannot write a round").await;
+    kill_process(Pid::from_child(&server.0), Signal::CONT).unwrap();
+    wait_for_restorable_time(&archive, "until", &format_present_time()).await;
+    drop(archivers);
+
+    let _archiver = archive.start_archiver(&endpoints, &["--retention", "2s", "--base-interval", "2s"]);
+    wait_for_restorable_time(&archive, "from", &format_present_time()).await;
+    assert!(!archive.read_log().contains("cannot prune"));
+    archive.variables[4].1 = "wrong-secret".into();
+    archive.run_verify().assert_failure(1, "SignatureDoesNotMatch");
+}

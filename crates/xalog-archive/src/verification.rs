@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Restore points that are further apart are reported as separate ranges.
-const MAX_POINT_DISTANCE_MS: u64 = 15_000;
+pub const MAX_POINT_DISTANCE_MS: u64 = 15_000;
 const WINDOW_ROUND_COUNT: u64 = 128;
 
 /// The archive lacks a store's records between two positions.

@@ -49,7 +49,10 @@ async fn each_restore_point_has_the_rows_of_its_time_after_failovers_crashes_and
     assert!(fs::read_to_string(&node.process.log_path).unwrap().matches("ArchiveSource").count() < 20);
     for (point, rows) in expectations {
         for (store_id, expected_rows) in store_ids.into_iter().zip(rows) {
-            assert!(archive.replay_store(point, store_id).await == expected_rows, "{point:?}");
+            assert!(
+                archive.replay_store(point.start.unix_time_ms, store_id).await == expected_rows,
+                "{point:?}"
+            );
         }
     }
 }
@@ -98,9 +101,9 @@ async fn an_outage_within_the_history_leaves_no_gap_and_a_longer_one_gets_a_new_
     let later_point = archive.wait_for_restore_point().await;
     archive.run_verify().assert_failure(10, &format!("store {store_id} has a gap"));
     let mut rows = read_rows(&client).await;
-    assert!(archive.replay_store(later_point, store_id).await == rows);
+    assert!(archive.replay_store(later_point.start.unix_time_ms, store_id).await == rows);
     rows.remove(&b"overwritten"[..]);
-    assert!(archive.replay_store(earlier_point, store_id).await == rows);
+    assert!(archive.replay_store(earlier_point.start.unix_time_ms, store_id).await == rows);
 }
 
 #[tokio::test]
@@ -122,7 +125,10 @@ async fn a_store_with_an_old_disk_starts_a_new_chain() {
     let _archiver = archive.start_archiver(&endpoints, &[]);
     let point = archive.wait_for_restore_point().await;
     archive.run_verify().assert_failure(10, "has a gap");
-    assert!(archive.replay_store(point, store_id).await == read_rows(&node.create_client()).await);
+    assert!(
+        archive.replay_store(point.start.unix_time_ms, store_id).await
+            == read_rows(&node.create_client()).await
+    );
 }
 
 #[tokio::test]
@@ -178,8 +184,13 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
     let archiver = archive.start_archiver(&endpoints, &[]);
     archive.wait_for_restore_point().await;
     write_rows(&node.create_client(), 0..3).await;
-    archive.wait_for_restore_point().await;
+    let unix_time_ms = archive.wait_for_restore_point().await.start.unix_time_ms;
     drop(archiver);
+    let (store_id, backup_directory) =
+        (node.process.read_store_id().unwrap(), node.directory.path().join("backup"));
+    for other_time_ms in [unix_time_ms - 3_600_000, unix_time_ms + 3_600_000] {
+        archive.run_extraction(other_time_ms, store_id, &backup_directory).assert_failure(3, "restorable");
+    }
     let get_last_time = |report: Value| report["restorable_times"][0]["until"].as_str().map(String::from);
     let intact_time = get_last_time(archive.run_verify().parse_json());
     let paths = compute_file_checksums(Path::new(&archive.url));
@@ -194,6 +205,8 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
         let last_time = get_last_time(serde_json::from_str(&result.stdout).unwrap());
         assert!(last_time < intact_time && last_time.is_some() == has_restorable_time, "{result:?}");
         result.assert_failure(8, "fails its checksum");
+        archive.run_extraction(unix_time_ms, store_id, &backup_directory).assert_failure(8, extension);
+        assert!(!backup_directory.exists());
     }
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "1s", "--base-interval", "1s"]);
     wait_until("the damaged objects are pruned", async || archive.run_verify().exit_code == Some(0)).await;

@@ -3,8 +3,8 @@ use std::{
     fs::{self, File},
     ops::Range,
     path::Path,
-    pin::pin,
     process::{Child, Command},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use futures::TryStreamExt;
@@ -14,8 +14,7 @@ use xalog_client::{
     Client, Snapshot,
     operation::{delete, increment, put},
 };
-use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
-use xalog_log::{FollowerLog, MIN_SEGMENT_SIZE, StoreId};
+use xalog_log::StoreId;
 use xalog_proto::Scan;
 
 use crate::support::*;
@@ -101,26 +100,27 @@ impl TestArchive {
         point.unwrap()
     }
 
+    pub fn run_extraction(
+        &self,
+        unix_time_ms: u64,
+        store_id: StoreId,
+        backup_directory: &Path,
+    ) -> CommandResult {
+        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_time_ms));
+        let mut command = self.build_command("extract-backup");
+        command.args([format!("--store-id={store_id}"), format!("--until={time}")]);
+        command.arg("--backup-directory").arg(backup_directory).output().unwrap().into()
+    }
+
     /// Serves the store's base with the chunks up to the point's start, and commits its branches in doubt.
-    pub async fn replay_store(&self, point: RestorePoint, store_id: StoreId) -> Rows {
-        let (reader, backup, mut node) = (self.open_reader(), create_directory(), TestNode::start());
-        let store =
-            reader.read_round(point.start.number).await.unwrap().find_store(store_id).cloned().unwrap();
-        reader.download_base(store.base.unwrap(), backup.path(), drop).await.unwrap();
-        let log_directory = backup.path().join(LOG_DIRECTORY_NAME);
-        let mut log = FollowerLog::open(&Environment::from_os(), &log_directory, None).unwrap();
-        let mut chunks = pin!(reader.stream_chunks(store.base.unwrap(), point.start.number));
-        while let Some(chunk) = chunks.try_next().await.unwrap() {
-            for batch in chunk.list_batches() {
-                log.append_batches(batch.bytes, MIN_SEGMENT_SIZE).unwrap().unwrap();
-            }
-        }
-        assert_eq!(log.get_tip().unwrap().sequence, store.position.sequence);
-        drop(log);
+    pub async fn replay_store(&self, unix_time_ms: u64, store_id: StoreId) -> Rows {
+        let mut node = TestNode::start();
+        let backup_directory = node.directory.path().join("backup");
+        self.run_extraction(unix_time_ms, store_id, &backup_directory).assert_success();
         node.process.kill().unwrap();
         fs::remove_dir_all(&node.process.data_directory).unwrap();
         let [source, destination] =
-            [backup.path(), &node.process.data_directory].map(|path| path.to_str().unwrap());
+            [&backup_directory, &node.process.data_directory].map(|path| path.to_str().unwrap());
         run_xalog(&[
             "restore",
             "--backup-directory",

@@ -84,6 +84,11 @@ async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
     kill_process(Pid::from_child(&server.0), Signal::CONT).unwrap();
     wait_for_restorable_time(&archive, "until", &format_present_time()).await;
     drop(archivers);
+    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(
+        archive.replay_store(unix_time_ms, node.process.read_store_id().unwrap()).await
+            == read_rows(&client).await
+    );
 
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "2s", "--base-interval", "2s"]);
     wait_for_restorable_time(&archive, "from", &format_present_time()).await;

@@ -63,7 +63,7 @@ After those changes, one warm JVM with TLS took 337 µs at 4,000 bookings/s, on 
 | TLS records, in BoringSSL rather than the JDK's engine | 3% |
 | Compilation | 3% |
 
-A library's HTTP/2 codec would keep much of that 18%, so the transport stays. Two alternating runs of 10 s at 5,000/s gave these µs, which only rank the options:
+A library's HTTP/2 codec would keep much of that 18%, so the transport stays. Two alternating runs of 10 s at 5,000/s gave these µs, which only rank the options of `6fc8198a`:
 
 | Variant | All processes | The JVM | Kept |
 |---|---|---|---|

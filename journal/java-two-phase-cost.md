@@ -57,4 +57,14 @@ The first commit had to be answered before the others were sent, only to learn t
 
 If the node loses that commit, and an operator rolls the branch back before the repetition, the siblings commit and the caller gets `HeuristicMixedException`. A node that is down for its first commit has always let the siblings commit too. `NarayanaTest` covers both results of the repetition. No model or simulation has the new field.
 
-The other attempt answers every commit before its sync, which leaves two. It would have to keep Narayana's record until later acknowledgements, and even then a reported booking could have no durable commit if a zone lost both the JVM's disk and the leaders. The commit "Try longer lock queues, overlapped commits and transport options" has it, without that record, as `xalog.commitSyncs=0`.
+The other attempt answers every commit before its sync, which leaves two. It would have to keep Narayana's record until later acknowledgements, and even then a reported booking could have no durable commit if a zone lost both the JVM's disk and the leaders. `6fc8198a` has it, without that record, as `xalog.commitSyncs=0`.
+
+The clients of `295687de` and `6fc8198a` alternated on the same nodes, for 5 s after a warm-up of 10 s. The later runs also had [longer lock queues](lock-queue-depth.md). The host was busy in the first round. Cells are bookings/s:
+
+| Serial syncs | Nodes, 8 threads | Nodes, 64 | Groups with TLS, 64 |
+|---|---|---|---|
+| Four | 2,805, 4,495, 4,481 | 9,983, 13,079, 12,331 | |
+| **Three** | 5,250, 5,305, 5,732 | 15,714, 15,146, 16,717 | 8,645, 8,336, 9,594 |
+| Two, removed in `aac6a948` | 4,563, 6,701, 7,088 | | |
+
+Three runs with 64 threads aborted 2 to 8 bookings. Both targets are still missed. With syncs of 0.35 ms and nothing else, 32 threads would commit 30,000/s. But each serial sync takes about 1.2 ms of a booking here, where eight logs share one disk, and about 2 ms remain without any.

@@ -36,4 +36,15 @@ Longer queues lose where deadlocks are common. These are bookings/s of `xalog be
 
 A budget of time was the wrong guess: it keeps trying long waits where they always fail. `ConflictBudget` earns one unit for each commit, and spends 8 on each wait or refusal, and 512 on a long wait's timeout. A deadlock needs a holder that waits elsewhere, so its probability follows the share of branches that wait. The second cost covers a few keys that deadlock among much other traffic. The budget is the node's, so one overloaded key restores the earlier policy for all.
 
-The commit "Try longer lock queues, overlapped commits and transport options" selects never or always with `XALOG_LONG_WAITS`. The trace and the budget of time were not kept.
+`6fc8198a` selects never or always with `XALOG_LONG_WAITS`. The trace and the budget of time were not kept.
+
+## Result
+
+On the idle VM, the client of `295687de` with short queues alternated with that of `6fc8198a` with the budget, on the same nodes. Each run measured 8 s at 24,000 bookings/s, after 12 s of warm-up, and every audit passed. The host was busy in the first.
+
+| | p50, ms | p99, ms | Median G1 pause, ms |
+|---|---|---|---|
+| Before | 4.0, 2.7, 2.8 | 51.2, 12.9, 14.5 | 16, 12, 13 |
+| After | 2.6, 2.4, 2.3 | 11.1, 10.6, 10.3 | 9, 9, 8 |
+
+The later client also has [shorter collections](java-client-cpu.md#a-second-profile) and the concurrency limit, so this does not isolate the budget. It aborted two bookings in its first run, whose count includes the warm-up. The target of 30,000/s at 10 ms is missed.

@@ -18,7 +18,7 @@ An option marked † was rejected by argument, and not built.
 | [Log space](log-space.md) | A throttle on the size of all files, every 10 ms | A throttle on dead data between passes, which reached nearly twice the bound |
 | [File systems](file-systems.md) | XFS and journalled ext4; a reserve on each volume | `chattr +C` on btrfs |
 | [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |
-| [Cold reads](cold-reads.md) | io_uring loads the page cache: 53,100 reads/s | Blocking threads: 33,700; `O_DIRECT`† |
+| [Cold reads](cold-reads.md) | io_uring loads the page cache until it is full; then `O_DIRECT` | Blocking threads; buffered reads into a full cache |
 | [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
 | [Mirrors](mirror.md) and [their protocol](mirror-protocol.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
 | [A mirror's space](mirror-space.md) | A budget for the cleaner; discard only a redundant copy | Installing pass by pass†; always discarding†; pins on the node† |
@@ -37,9 +37,15 @@ An option marked † was rejected by argument, and not built.
 | [Demotion](demotion.md) | A restart is safe from 3.25 s after another member's death | Failover while a paused member is demoted |
 | [Rolling upgrades](rolling-upgrades.md) | An active format, which only `finalize-upgrade` raises | One version for the disk and the wire |
 | [Damage by batch](damage-by-batch.md) | A follower keeps its vote, and requests the repair | Disqualifying the whole copy |
-| [A slow follower](slow-follower.md) | Nothing waits for a lagging minority | Waiting only for a write quorum, which discarded a healthy copy |
+| [A slow follower](slow-follower.md) | Space and cleaning follow the best write quorum | Waiting to spare a follower the discard of its copy |
 | [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
 | [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
+| [A branch's cost in a group](group-costs.md) | One sync on followers, commits that share a sync, and no padding on the wire | A second sync for the extent of a follower's write |
+| [Degraded leaders](degraded-leaders.md) | Each member reports one delay; a much slower leader hands over | A detector for each cause† |
+| [Refilling a member](refill.md) | Paced, and mostly without a pin: p99 rises 1.2 to 1.5 times | Copying at full speed: 1.5 to 9.5 times |
+| [Many segments](many-segments.md) | A copy-on-write list with cached aggregates | A persistent map†; larger segments† |
+| [Filters of outcomes](outcome-filters.md) | Kept longest in the cache: 0.06 reads for a random XID | Smaller filters alone: 0.89 |
+| [The change feed](change-feed.md) | Cleaned head segments stay as history | |
 
 ## Operations
 
@@ -63,6 +69,7 @@ An option marked † was rejected by argument, and not built.
 | [Memory](memory.md) | A pool of huge pages, since removed; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
 | [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
 | [Lock policy](lock-policy.md) | One exclusive waiter for a key; refused writers get successive retry times | Unbounded queues; random backoff; refusals without a sync; sorted keys; parked requests |
+| [Depth of a lock's queue](lock-queue-depth.md) | Longer queues while conflicts are rare | Always; a budget of time |
 | [Counters](escrow.md) | Escrow state inside the key's lock; the commit logs the absolute value | A table of counters†; tracking every counter during a replay† |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
@@ -81,6 +88,8 @@ An option marked † was rejected by argument, and not built.
 | [Hot keys](coordinator-hot-keys.md) | Key queues in the coordinator, for one process | Timeouts alone, ordered locking, wait-die, rounds |
 | [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput. Replaced by the [lock policy](lock-policy.md) | A fixed 5 ms; counting every conflict |
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
+| [Overload from many processes](congestion.md) | The node signals congestion, and each client limits its concurrency | Shedding in the node |
+| [One slow store](slow-store.md) | Its branch runs first | Earlier rollbacks†; a limit on its waiters† |
 | [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
 | [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
 | [Batching the decision log](coordinator-batching.md) | One-sync commits are logged every 50 ms: 7,040 bookings/s on hot keys | A write for each commit: 5,710 |
@@ -131,26 +140,20 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
-- [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md) (open, in part)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
-- [A file transfer copies a damaged index table to the followers](bugs/file-transfer-copies-damaged-table.md)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
-- [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md) (open, in part)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
 - [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
-- [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md)
-- [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
+- [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md) (open, in part)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
-- [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md) (open, in part)
-- [A snapshot's scan delays bookings](bugs/snapshot-scan-delays-bookings.md)
-- [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
+- [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
@@ -236,6 +239,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
 - [One damaged bit in a backup's `log/replica` makes `restore` copy nothing](bugs/damaged-role-file-blocks-restore.md)
+- [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
 - [A segment with a damaged live value keeps every later tombstone](bugs/damaged-value-pins-tombstones.md)
 - [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
@@ -278,6 +282,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
+- [A file transfer copies a damaged index table to the followers](bugs/file-transfer-copies-damaged-table.md)
 - [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
@@ -294,6 +299,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
 - [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md)
 - [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
+- [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
@@ -353,6 +359,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
+- [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
 - [A process aborted if it first needed a replication runtime without a free file descriptor](bugs/lazy-runtime-aborts-without-descriptors.md)
@@ -465,6 +472,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
 - [Fast writes fill a smaller mirror past the limit for deletes](bugs/rows-fill-the-mirror-past-the-delete-limit.md)
 - [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
+- [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
 - [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
@@ -482,6 +490,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
 - [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md)
+- [A snapshot's scan delays bookings](bugs/snapshot-scan-delays-bookings.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
@@ -499,6 +508,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
 - [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
+- [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)

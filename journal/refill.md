@@ -44,3 +44,5 @@ The pre-copy alone was measured in the simulation, where the pacing never limits
 
 - The index is sent under the pin. If that expires and the cleaner removes a needed segment, the catch-up starts again, and keeps its staged files.
 - Reads alone cause no pacing, and a refill's reads pass through the leader's page cache.
+
+The commit "Keep the script that measures a refill under load" has the script.

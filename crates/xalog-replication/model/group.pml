@@ -62,10 +62,10 @@
 /* -DWITHOUT=RULE removes one rule, and must make the check fail. */
 mtype = {
   NO_RULE, VOLATILE_ADMISSION, NEW_DIRECTORY_ID, FENCING, ATOMIC_INSTALLATION, DISCARD_VOTE,
-  WRITE_QUORUM, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
+  WRITE_QUORUM, LEADER_SYNC, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
-  JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, RETAINED_LOG,
+  JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, JOINT_LEADER_SYNC, RETAINED_LOG,
   SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE
 }
 #ifndef WITHOUT
@@ -380,12 +380,15 @@ inline advance_readmission() {
   fi
 }
 
+/* A write quorum need not include the leader, which counts only by the log that it has synced. */
+#define COUNTED_LOG(rule) (OMITS(rule) && peer == self -> SENT_LOG : PEER.log)
+
 /* Only a read that would be stale collects confirmations, since no other can violate the assertion. */
 inline receive_confirmations() {
-  SET_BITS(PEER.confirmed_log, ((PEER.is_admitted || OMITS(APPEND_ADMISSION)) && PEER.log == SENT_LOG) << SELF.promise);
+  SET_BITS(PEER.confirmed_log, ((PEER.is_admitted || OMITS(APPEND_ADMISSION)) && COUNTED_LOG(LEADER_SYNC) == SENT_LOG) << SELF.promise);
   SET_BITS(PEER.confirmed_read, ((PEER.is_admitted || OMITS(READ_ADMISSION)) && !CONTAINS(SENT_LOG, acknowledged)) << SELF.promise);
   SET_BITS(PEER.confirmed_change, (IS_JOINT && (PEER.is_admitted || OMITS(JOINT_ADMISSION)) &&
-    (PEER.version == SELF.version || OMITS(JOINT_VERSION)) && CONTAINS(PEER.log, retained_log[SELF.promise])) << SELF.promise)
+    (PEER.version == SELF.version || OMITS(JOINT_VERSION)) && CONTAINS(COUNTED_LOG(JOINT_LEADER_SYNC), retained_log[SELF.promise])) << SELF.promise)
 }
 
 /* SOLE_VOTER_WAIT: until its first change has ended, no peer need know that the sole voter's image is old. */

@@ -5,6 +5,7 @@ mod changes;
 mod damage;
 mod degradation;
 mod fixture;
+mod follower_quorums;
 mod full_volumes;
 mod old_disks;
 mod votes;

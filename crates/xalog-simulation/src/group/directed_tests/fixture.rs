@@ -196,8 +196,18 @@ pub fn run_schedule(schedule: impl AsyncFn(Fixture)) {
 }
 
 pub fn run_schedule_with(voter_count: usize, schedule: impl AsyncFn(Fixture)) {
+    run_schedule_with_options(voter_count, |_| {}, schedule);
+}
+
+/// `change_options` overrides the engine options that each seed chooses.
+pub fn run_schedule_with_options(
+    voter_count: usize,
+    change_options: fn(&mut EngineOptions),
+    schedule: impl AsyncFn(Fixture),
+) {
     for seed in 0..SEED_COUNT {
         let mut world = World::new(seed);
+        change_options(&mut world.options);
         world.create_store().unwrap();
         let run_seed = async { schedule(Fixture::start(seed, &world, voter_count).await).await };
         let result = build_runtime().block_on(async { timeout(LIVENESS_TIMEOUT, run_seed).await });

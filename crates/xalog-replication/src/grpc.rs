@@ -58,15 +58,18 @@ const VERSION_ADVICE: &str =
 
 /// On a leader, the sessions and their connections share this thread, so a confirmation never queues
 /// behind requests. On a follower, it reads, syncs and confirms the appends.
-pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
+pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_foreground_runtime("mirror-log"));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
 
 /// Sends and answers a group's heartbeats, and never blocks.
-pub(crate) static ELECTION_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = start_runtime("election", 1);
+pub(crate) static ELECTION_RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| start_foreground_runtime("election"));
+
+fn start_foreground_runtime(name: &str) -> Runtime {
+    let runtime = start_runtime(name, 1);
     runtime.spawn(async { set_thread_priority(ThreadPriority::Foreground) });
     runtime
-});
+}
 
 /// A runtime needs file descriptors, so a server calls this before its connections and files can take them all.
 pub fn start_runtimes() {

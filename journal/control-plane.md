@@ -75,7 +75,7 @@ A group's member keeps its state, with (3,2). A node with mirrors becomes a vote
 
 Without tests, the crate went from 9,866 lines to about 9,140; with them it has the same size. The machine has about 2,400 lines, where the plan estimated 1,200 to 1,500. Commands, reports and the leader's timeouts are a third of it.
 
-Later work has a place. A further reason for a transfer is one more `TransferCause`, as for [degraded leaders](degraded-leaders.md). For a commit without the leader's own sync, rules 10 and 13 already use the sent tip, and count the leader by its synced one.
+Later work has a place. A further reason for a transfer is one more `TransferCause`, as for [degraded leaders](degraded-leaders.md). For [commits without the leader's own sync](commit-path.md), rules 10 and 13 use the sent tip, and the leader counts only by its synced one (`LEADER_SYNC`, `JOINT_LEADER_SYNC`).
 
 ## Decisions
 

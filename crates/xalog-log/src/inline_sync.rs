@@ -75,6 +75,7 @@ impl Shared {
             self.request_sync(self.state.lock(), sequence);
         }
         if !self.syncs_inline {
+            self.try_send_ahead();
             return watermark.wait_for(sequence).await;
         }
         while watermark.get_sequence() < sequence {

@@ -64,6 +64,13 @@ impl Shared {
             && !self.is_closing()
     }
 
+    pub fn try_send_ahead(&self) {
+        let state = self.state.lock();
+        if self.can_send_ahead(&state) {
+            self.send_ahead(state);
+        }
+    }
+
     /// Requires [`Self::can_send_ahead`]. Never waits for I/O.
     pub fn send_ahead(&self, mut state: MutexGuard<'_, WriterState>) {
         let (batch, last_sequence) = state.begin_send(self).expect("a batch is due");

@@ -23,7 +23,7 @@ in a change of the voters (`JOINT_LEADER_SYNC`). Both mutations were added after
 Each table is **one run** without LTO on an otherwise idle 32-core AMD EPYC VM with syncs of 0.33 to 0.46 ms. All members switched
 variants every 200 ms, so each variant had 8 to 13 intervals, about 2 s in all. That ranks the options and no more: a booking's p99 is noisy, and
 includes the backlog of the previous variant. All variants let a quorum of followers commit the batch that the leader is syncing.
-"Paced" is otherwise the old path. `benchmarks/commit-path.patch` had the variants; see the last section.
+"Paced" is otherwise the old path. The commit "Record the variants of a leader's commit path" has them in `benchmarks/commit-path.patch`.
 
 Four JVMs ran Narayana against four groups with TLS at Zipf 0.7, and every audit passed. Cells are p50, p90 and p99 in ms.
 

@@ -1,6 +1,7 @@
 //! A chunk is consecutive batches of one store, markers included: the first one's location, then the batches without
 //! their padding.
 
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use xalog_log::{
@@ -63,6 +64,12 @@ impl Chunk {
     }
 }
 
+async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
+    let error = ArchiveError::from_damage(&path, "has an invalid batch");
+    let chunk = tokio::task::spawn_blocking(move || Chunk::decode(path, salt, &body)).await;
+    chunk.expect("the job is not cancelled").ok_or(error)
+}
+
 impl Archive {
     /// Writes the chunk that follows `store.chunk_count` others in `round`, and starts at `store.next_batch`.
     pub async fn write_chunk(
@@ -71,16 +78,16 @@ impl Archive {
         store: &StoreEntry,
         unpadded_batches: &[u8],
     ) -> Result<()> {
-        let body = [&encode_value(&store.next_batch), unpadded_batches].concat();
-        self.write_object(&get_chunk_path(round, store, store.chunk_count), body.into()).await
+        let path = get_chunk_path(round, store, store.chunk_count);
+        let body = Bytes::from([&encode_value(&store.next_batch), unpadded_batches].concat());
+        // Otherwise damage in transit would get a valid checksum, and be found only once the history has expired.
+        decode_chunk(path.clone(), store.salt, body.clone()).await?;
+        self.write_object(&path, body).await
     }
 
     pub(crate) async fn read_chunk(&self, path: Path, salt: u64) -> Result<Chunk> {
-        let (body, job_path) = (self.read_object(&path).await?, path.clone());
-        let chunk = tokio::task::spawn_blocking(move || Chunk::decode(job_path, salt, &body)).await;
-        chunk
-            .expect("the job is not cancelled")
-            .ok_or_else(|| ArchiveError::from_damage(&path, "has an invalid batch"))
+        let body = self.read_object(&path).await?;
+        decode_chunk(path, salt, body).await
     }
 
     /// Yields exactly the batches after `base.tip`, up to the store's position in round `last_round_number`. A gap

@@ -167,3 +167,12 @@ async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap()
         assert_eq!(report.restorable_times, expected_times);
     }
 }
+
+#[tokio::test]
+async fn an_invalid_batch_is_not_uploaded() {
+    let archive = create_archive();
+    write_rounds(&archive, ".").await;
+    let round = archive.read_round(1).await.unwrap();
+    assert!(archive.write_chunk(&round, &round.stores[0], &[0; 48]).await.is_err());
+    assert_eq!(archive.objects.list(None).count().await, 1);
+}

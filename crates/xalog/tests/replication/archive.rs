@@ -13,7 +13,8 @@ use std::{
 use fixture::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
-use xalog_client::operation::put;
+use xalog_client::{Client, operation::put};
+use xalog_harness::cluster::LocalNode;
 
 use crate::support::{group::TestGroup, *};
 
@@ -69,6 +70,37 @@ async fn a_leader_without_a_quorum_gives_no_position() {
     assert!(!matches!(result, Ok(Ok(_))), "{result:?}");
 }
 
+async fn expire_history(client: &Client, leader: &LocalNode) {
+    for _ in 0..50 {
+        try_put(client, "overwritten", vec![1; 100_000]).await.unwrap();
+    }
+    run_xalog(&["clean", "--endpoint", &leader.get_endpoint()]).assert_success();
+    for entry in leader.data_directory.join("log").read_dir().unwrap().map(Result::unwrap) {
+        if xalog_log::is_history_file_name(entry.file_name().to_str().unwrap()) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn batches_that_have_expired_on_the_leader_come_from_a_follower() {
+    let (group, archive) = (TestGroup::start().await, TestArchive::create());
+    let archiver = archive.start_archiver(&[group.get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+    let (client, leader) = (group.create_client(), &group.members[group.wait_for_leader().await]);
+    expire_history(&client, leader).await;
+    let _archiver = archive.start_archiver(&[group.get_endpoint()], &[]);
+    let unix_time_ms = archive.wait_for_restore_point().await.start.unix_time_ms;
+    archive.run_verify().assert_success();
+    assert!(
+        archive.replay_store(unix_time_ms, leader.read_store_id().unwrap()).await == read_rows(&client).await
+    );
+    let has_served =
+        |member: &&LocalNode| fs::read_to_string(&member.log_path).unwrap().contains("ArchiveSource");
+    assert!(group.members.iter().filter(has_served).count() > 1);
+}
+
 #[tokio::test]
 async fn an_outage_within_the_history_leaves_no_gap_and_a_longer_one_gets_a_new_base() {
     let (node, archive) = (TestNode::start_with(&["--segment-size", "1MiB"]), TestArchive::create());
@@ -88,15 +120,7 @@ async fn an_outage_within_the_history_leaves_no_gap_and_a_longer_one_gets_a_new_
     archive.run_verify().assert_success();
 
     toggle_outage();
-    for _ in 0..50 {
-        try_put(&client, "overwritten", vec![1; 100_000]).await.unwrap();
-    }
-    node.run_command(&["clean"]).assert_success();
-    for entry in node.process.data_directory.join("log").read_dir().unwrap().map(Result::unwrap) {
-        if xalog_log::is_history_file_name(entry.file_name().to_str().unwrap()) {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    expire_history(&client, &node.process).await;
     toggle_outage();
     let later_point = archive.wait_for_restore_point().await;
     archive.run_verify().assert_failure(10, &format!("store {store_id} has a gap"));

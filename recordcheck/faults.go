@@ -125,6 +125,8 @@ func cutPower(targets ...*Member) {
 	}
 	for _, member := range targets {
 		member.command.Process.Kill()
+		// A tracer would hold the exit until its delay ends. The killed thread skips the delayed call.
+		member.stopTracer()
 	}
 	// A sync that the shutdown interrupts may report success, so the process must be dead first.
 	for _, member := range targets {
@@ -224,6 +226,10 @@ func applyFault(name string, target *Member) bool {
 		for _, member := range activeMembers {
 			member.startProcess()
 		}
+	case "slow-sync-then-power":
+		injectPowerLossAfterSlowSyncs(target)
+	case "lose-fastest-copy":
+		return injectLossOfFastestCopy()
 	case "pause":
 		target.command.Process.Signal(syscall.SIGSTOP)
 		sleepRandom(200, 3000)

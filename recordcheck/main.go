@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// basePort is below the ephemeral range, so no connection takes a port during a restart.
-	basePort        = 23000
 	maxLearnerCount = 3
 	// spareCount addresses are free for added members. One always stays free for a replacement.
 	spareCount     = 2
@@ -33,6 +31,7 @@ const (
 var (
 	binaryPath           = flag.String("binary", "xalog", "the xalog executable")
 	outputDirectory      = flag.String("output-directory", "", "new directory for logs and data")
+	basePort             = flag.Int("base-port", 23000, "first of 20 ports; below the ephemeral range, so that no connection takes one during a restart")
 	voterCount           = flag.Int("voters", 1, "voters at the start, 1 to 5")
 	learnerCount         = flag.Int("learners", 0, "learners at the start, 0 to 3")
 	duration             = flag.Duration("duration", time.Minute, "length of the load")
@@ -137,7 +136,7 @@ func createMembers() {
 	// Each run has a loopback address of its own, so that concurrent runs can use the same ports.
 	host := net.IPv4(127, byte(os.Getpid()>>16)+1, byte(os.Getpid()>>8), byte(os.Getpid()))
 	for index := range memberCount {
-		member := &Member{index: index, role: roleSpare, address: fmt.Sprintf("%s:%d", host, basePort+index), proxyAddress: fmt.Sprintf("%s:%d", host, basePort+maxMemberCount+index)}
+		member := &Member{index: index, role: roleSpare, address: fmt.Sprintf("%s:%d", host, *basePort+index), proxyAddress: fmt.Sprintf("%s:%d", host, *basePort+maxMemberCount+index)}
 		if index < *voterCount {
 			member.role = roleVoter
 		}

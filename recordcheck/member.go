@@ -28,6 +28,7 @@ type Member struct {
 	role        Role
 	directoryID uint64 // Stands for xalog's own ID, which an emptied directory loses.
 	images      []Image
+	tracer      *exec.Cmd // Set from delaySyncs until stopTracer.
 }
 
 // recoveryTimeout bounds each recovery without an operator, once the faults have stopped.

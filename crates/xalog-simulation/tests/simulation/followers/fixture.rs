@@ -51,7 +51,7 @@ pub struct Setup {
     /// Each process needs its own, because it generates IDs.
     last_seed: Cell<u64>,
     /// The byte that each key's value repeats, or `None` after a delete.
-    rows: BTreeMap<u64, Option<u8>>,
+    pub rows: BTreeMap<u64, Option<u8>>,
     pub branch_count: u64,
 }
 

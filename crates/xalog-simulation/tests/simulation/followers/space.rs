@@ -492,14 +492,17 @@ fn measure_writes_beside_slow_follower(interval: Duration, file_delay: Duration)
         let mut setup = Setup::start(2, CAPACITY).await;
         setup.leader_disk.set_capacity(CAPACITY);
         let row_count = count_rows(50);
-        setup.write_rows(0..row_count, Some(2)).await;
+        setup.write_rows(0..row_count, Some(1)).await;
         sleep(Duration::from_secs(60)).await;
         setup.network.lock().file_delay = file_delay;
         setup.network.lock().undelayed_index = Some(1);
         let start_time = Instant::now();
         for number in 0..3 * row_count {
-            let put = build_put(&(number % row_count).to_be_bytes(), &[2; 7000]);
+            // Each pass has its own value, so that the audit detects a lost overwrite.
+            let (key, value_byte) = (number % row_count, 2 + (number / row_count) as u8);
+            let put = build_put(&key.to_be_bytes(), &[value_byte; 7000]);
             commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+            setup.rows.insert(key, Some(value_byte));
             sleep(interval).await;
         }
         let duration = start_time.elapsed();

@@ -8,7 +8,7 @@ use super::{
     Delay, HealthSample, Heartbeat, Machine, Successor, delays::DelayMonitor, leader_health::TransferCause,
 };
 use crate::tuning::{
-    CLIENT_MAJORITY_TIMEOUT, DEGRADATION_MEMORY, DELAY_PERIOD, DELAY_PERIOD_COUNT, DEMOTION_TIMEOUT_TICKS,
+    CLIENT_MAJORITY_TIMEOUT, DEGRADATION_MEMORY, DELAY_PERIOD_COUNT, DEMOTION_TIMEOUT_TICKS,
     MIN_DELAY_DIFFERENCE, PRIORITY_SUSPENSION, REPEATED_TRANSFER_DELAY, SLOW_DELAY_FACTOR, extend_timeout,
 };
 
@@ -47,6 +47,8 @@ pub(super) struct HealthMonitor {
     /// This member's transfers for either cause, each within [`DEGRADATION_MEMORY`] of the one before.
     recent_transfer_count: u32,
     time_since_transfer: Duration,
+    /// The consecutive periods in which another leader has been far below [`HealthReport::leader_delay`].
+    faster_period_count: usize,
     /// Of this process.
     pub slow_transfer_count: u64,
     pub unreachable_transfer_count: u64,
@@ -118,14 +120,17 @@ impl Machine {
         let leader = self.list_responsive_peers().find(|peer| self.is_current_leader(peer));
         let leader_delay = leader.map(|leader: &Heartbeat| leader.health.peak_delay);
 
-        let HealthMonitor { delays, report, time_since_transfer, .. } = &mut self.health;
+        let HealthMonitor { delays, report, faster_period_count, .. } = &mut self.health;
         delays.end_period(&addresses, (membership.voters.write_quorum as usize).saturating_sub(1));
         (report.sustained_delay, report.peak_delay) = delays.compute_range();
         let reference = peer_delays.get(peer_delays.len() / 2);
         report.is_slow = reference.is_some_and(|reference| is_far_above(report.sustained_delay, *reference));
-        // Until then, the successor's periods may be those of a follower.
-        if *time_since_transfer > 2 * DELAY_PERIOD * DELAY_PERIOD_COUNT as u32 {
-            report.leader_delay.take_if(|own| leader_delay.is_some_and(|delay| is_far_above(*own, delay)));
+        let is_faster =
+            report.leader_delay.zip(leader_delay).is_some_and(|(own, delay)| is_far_above(own, delay));
+        *faster_period_count = if is_faster { *faster_period_count + 1 } else { 0 };
+        // Fewer may be a short drop of the load, or periods in which the successor was a follower.
+        if *faster_period_count >= 2 * DELAY_PERIOD_COUNT {
+            report.leader_delay = None;
         }
     }
 

@@ -128,6 +128,19 @@ fn a_load_that_makes_every_leader_slow_moves_the_leadership_once() {
 }
 
 #[test]
+fn short_drops_of_a_load_that_makes_every_leader_slow_move_no_leadership() {
+    let mut cluster = start_cluster(1, 3);
+    degrade_all(&mut cluster, SLOW_AS_LEADER);
+    assert_eq!(count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND), 1);
+    for leader_sync_ms in [0, 10] {
+        degrade_all(&mut cluster, Degradation { leader_sync_ms, ..HEALTHY });
+        assert_eq!(count_new_epochs(&mut cluster, 3 * TICKS_PER_SECOND), 0);
+        degrade_all(&mut cluster, SLOW_AS_LEADER);
+        assert_eq!(count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND), 0);
+    }
+}
+
+#[test]
 fn repeated_bursts_stop_moving_the_leadership() {
     let mut cluster = start_cluster(1, 3);
     let run_burst = |_| {

@@ -19,6 +19,7 @@ use crate::{
     format::records::LogRecord,
     space::RESERVED_INODE_COUNT,
     store_view::StoreView,
+    tuning::MONITOR_IDLE_INTERVAL,
     xa::commit_hold::CommitHold,
 };
 pub use crate::{
@@ -256,10 +257,15 @@ impl Engine {
         self.get_node().space.get_mirror_reserve()
     }
 
-    /// Marks the limits of writes as outdated. The caller holds the lock under which it has added a mirror to
-    /// [`xalog_log::Replicator::estimate_space`], so no request sees that mirror count and gets an earlier limit.
-    pub fn record_mirror_join(&self) {
-        self.get_node().space.record_mirror_join();
+    /// Marks the limits of writes as outdated. The caller holds the lock under which it has changed the mirrors of
+    /// [`xalog_log::Replicator::estimate_space`], so no request sees that change and gets an earlier limit.
+    pub fn record_mirror_change(&self) {
+        self.get_node().space.record_mirror_change();
+    }
+
+    /// Returns once no outdated limit refuses writes, or after a timeout if the monitor has stalled.
+    pub async fn wait_for_mirror_limit(&self) {
+        self.get_node().wait_for_mirror_limit(Some(3 * MONITOR_IDLE_INTERVAL)).await;
     }
 
     /// Whether the cleaner waits for a snapshot to free space on the mirrors.

@@ -131,6 +131,9 @@ impl LeaderReplicator {
                     (follower.id, follower.is_counting) = (planned.id, planned.is_counting)
                 });
             }
+            if state.plan.membership != plan.membership {
+                self.engine.record_mirror_change();
+            }
             state.plan = plan;
             state.trim_queue();
         });
@@ -153,7 +156,7 @@ impl LeaderReplicator {
         let provided_space = follower.can_confirm();
         change(follower);
         if !provided_space && follower.can_confirm() {
-            self.engine.record_mirror_join();
+            self.engine.record_mirror_change();
         }
     }
 

@@ -33,7 +33,7 @@ impl Node {
         }
     }
 
-    pub(super) async fn wait_for_mirror_limit(&self, remaining_time: Option<Duration>) {
+    pub(crate) async fn wait_for_mirror_limit(&self, remaining_time: Option<Duration>) {
         let must_wait = || self.space.has_outdated_mirror_limit();
         self.wait_for_snapshot(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
     }

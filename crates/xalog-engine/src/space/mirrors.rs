@@ -28,13 +28,13 @@ pub struct SpaceDemand {
 }
 
 impl DiskSpace {
-    pub fn record_mirror_join(&self) {
-        self.mirror_join_count.fetch_add(1, Release);
+    pub fn record_mirror_change(&self) {
+        self.mirror_change_count.fetch_add(1, Release);
     }
 
-    /// Whether a write may be refused by a limit that omits a mirror which has joined since the latest update.
+    /// Whether a write may be refused by a limit from before the latest [`Self::record_mirror_change`].
     pub fn has_outdated_mirror_limit(&self) -> bool {
-        self.applied_mirror_join_count.load(Acquire) != self.mirror_join_count.load(Acquire)
+        self.applied_mirror_change_count.load(Acquire) != self.mirror_change_count.load(Acquire)
             && self.are_mirrors_limiting.load(Relaxed)
             && self.write_limits[WriteKind::StoresValues as usize].load(Relaxed)
                 < MIN_LARGE_RECORD_SIZE as u64

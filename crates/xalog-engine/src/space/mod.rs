@@ -83,9 +83,9 @@ pub struct DiskSpace {
     are_mirrors_low: AtomicBool,
     /// The mirrors have less room for values than this volume.
     are_mirrors_limiting: AtomicBool,
-    /// How often a mirror has joined the estimate of the mirrors' space, and that count at the latest update's start.
-    mirror_join_count: AtomicU64,
-    applied_mirror_join_count: AtomicU64,
+    /// How often the mirrors in the estimate of space have changed, and that count at the latest update's start.
+    mirror_change_count: AtomicU64,
+    applied_mirror_change_count: AtomicU64,
     spare_segment_floor: AtomicU64,
     recycling_capacity: AtomicU64,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
@@ -123,8 +123,8 @@ impl DiskSpace {
             mirror_bytes_for_values: AtomicU64::new(u64::MAX),
             are_mirrors_low: AtomicBool::new(false),
             are_mirrors_limiting: AtomicBool::new(false),
-            mirror_join_count: AtomicU64::new(0),
-            applied_mirror_join_count: AtomicU64::new(0),
+            mirror_change_count: AtomicU64::new(0),
+            applied_mirror_change_count: AtomicU64::new(0),
             spare_segment_floor: AtomicU64::new(0),
             recycling_capacity: AtomicU64::new(0),
             write_limits: Default::default(),
@@ -455,7 +455,7 @@ impl DiskSpace {
         let pending_bytes = log.get_pending_bytes();
         // A mirror that has no inode for a snapshot never frees one, so deletes leave it some in any case.
         let inode_floor = if needs_deletes { BACKGROUND_INODE_COUNT / 2 } else { BACKGROUND_INODE_COUNT };
-        let mirror_join_count = self.mirror_join_count.load(Acquire);
+        let mirror_change_count = self.mirror_change_count.load(Acquire);
         let mirror_space = limit_log_to_mirrors(store, floor, inode_floor, segment_size);
         let mirror_lacks_inodes = mirror_space.usable_inode_count <= BACKGROUND_INODE_COUNT;
         let missing_mirror_inode_count =
@@ -529,7 +529,7 @@ impl DiskSpace {
             }
             _ => {}
         }
-        self.applied_mirror_join_count.store(mirror_join_count, Release);
+        self.applied_mirror_change_count.store(mirror_change_count, Release);
         // If only the mirrors lack space, an expired pin would fail the file transfer that frees theirs.
         if is_full || (log.is_out_of_space() && (lacks_inodes || usable_bytes < floor + segment_size)) {
             log.expire_lowest_holder(PinHolder::Repair)?;

@@ -270,6 +270,8 @@ impl GroupMember {
                 _ = engine.wait_for_failure() => return,
                 () = replicator.wait_for_quorum(engine.get_log().get_tip()) => {}
             }
+            // Until now, a full follower outside the quorum may have limited the writes.
+            engine.wait_for_mirror_limit().await;
         }
         self.confirm_own_epoch(engine.get_log().get_incarnation());
     }

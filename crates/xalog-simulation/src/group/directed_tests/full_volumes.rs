@@ -1,4 +1,4 @@
-//! When a leader with a full volume transfers its leadership, and when it keeps it.
+//! When a leader with a full volume transfers its leadership, and when it keeps it. When a full follower limits no write.
 
 use super::*;
 
@@ -10,6 +10,58 @@ impl Fixture {
         let count = leaderships.len();
         (leaderships.pop(), count)
     }
+
+    /// Leaves the follower at `REMOVED_INDEX` isolated, and without space for the batches that it lacks.
+    async fn fill_lagging_follower(&self) {
+        sleep(Duration::from_secs(5)).await;
+        self.isolate_member(REMOVED_INDEX);
+        for index in 0..8 {
+            commit_value(&self.leader_engine, &format!("large {index}"), 1 << 20).await;
+        }
+        self.processes[REMOVED_INDEX].host.disk.take_free_space();
+    }
+}
+
+async fn assert_value_admitted(engine: &Engine, remaining_time_ms: u32) {
+    let xid = Xid { global_transaction_id: "row".into(), ..Xid::default() };
+    let mut request = build_execute(xid, vec![build_put(b"row", b"value")], Completion::Commit);
+    let xalog_proto::Request::Execute(execute) = &mut request else { unreachable!() };
+    execute.remaining_time_ms = Some(remaining_time_ms);
+    let response = engine.handle_request(request, &"client".into()).await.response;
+    assert!(
+        !matches!(&response, Response::Error(error) if error.code() == xalog_proto::ErrorCode::StorageFull),
+        "{response:?}"
+    );
+}
+
+#[test]
+fn new_leader_admits_values_once_a_follower_with_space_completes_its_write_quorum() {
+    run_schedule(async |mut fixture| {
+        fixture.fill_lagging_follower().await;
+        fixture.isolate_member(LEADER_INDEX);
+        assert_eq!(fixture.collect_leaderships(Duration::from_secs(3)).await.1, 0);
+        fixture.partition_members(&[]);
+        assert_value_admitted(&fixture.later_leaderships.select_next_some().await.engine, 10).await;
+    });
+}
+
+#[test]
+fn leader_admits_values_once_its_full_follower_is_removed() {
+    run_schedule_with(2, async |fixture| {
+        commit_value(&fixture.leader_engine, "large", 1 << 20).await;
+        sleep(Duration::from_secs(5)).await;
+        fixture.processes[RETAINED_INDEX].host.disk.take_free_space();
+        while !fixture.leader_engine.is_space_urgent() {
+            sleep(POLL_INTERVAL).await;
+        }
+        fixture.processes[LEADER_INDEX]
+            .send_command(ControlRequest::RemoveMember(format_address(RETAINED_INDEX)));
+        let log = fixture.leader_engine.get_log();
+        while log.get_replicator().unwrap().estimate_space(&log.get_manifest(), 0).is_some() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_value_admitted(&fixture.leader_engine, 1000).await;
+    });
 }
 
 #[test]

@@ -72,7 +72,9 @@ impl Config {
             if membership.find_by_address(address).is_none() {
                 // The leader replaces it with that of the directory which answers.
                 let placeholder_id = self.process_id.wrapping_add(membership.members.len() as u64);
-                membership.members.push(Member::new(address, placeholder_id, MemberKind::Joining));
+                let has_vacancy = membership.count_future_voters() < MAX_VOTER_COUNT;
+                let kind = if has_vacancy { MemberKind::Joining } else { MemberKind::Learner };
+                membership.members.push(Member::new(address, placeholder_id, kind));
             }
         }
     }

@@ -61,7 +61,10 @@ impl Machine {
         planned.members.retain(|member| member.kind() != MemberKind::Leaving || current.is_voter(member.id));
         self.list_new_directories(&mut planned);
         self.finish_joins(&mut planned);
-        let voters = self.plan_voters(&planned, true);
+        let mut voters = self.plan_voters(&planned, true);
+        if voters != current.voters && !self.can_change_to(&voters) {
+            voters = self.plan_voters_without_removals(&planned);
+        }
         if voters != current.voters && self.can_change_to(&voters) {
             planned.old_voters = Some(std::mem::replace(&mut planned.voters, voters));
         }
@@ -174,6 +177,15 @@ impl Machine {
         let kept_quorum = (current.write_quorum as usize).min((intended_count + joining_count) / 2 + 1);
         let write_quorum = (intended_count / 2 + 1).min(ids.len()).max(kept_quorum);
         VoterSet::new(ids, write_quorum)
+    }
+
+    /// A removal may have to wait for an emptied voter, which can join again only after its demotion.
+    fn plan_voters_without_removals(&self, planned: &Membership) -> VoterSet {
+        let mut planned = planned.clone();
+        for member in planned.members.iter_mut().filter(|member| member.kind() == MemberKind::Leaving) {
+            member.set_kind(MemberKind::Voter);
+        }
+        self.plan_voters(&planned, true)
     }
 
     /// A change cannot be abandoned, so it begins only while the members that count could finish it.

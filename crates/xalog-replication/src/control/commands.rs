@@ -110,13 +110,7 @@ impl Machine {
         };
         planned.members.retain(|other| other.address != address && !is_superseded(other));
         planned.members.push(member);
-        let is_replaced = |member: &Member| {
-            planned.members.iter().any(|other| other.replaced_address.as_ref() == Some(&member.address))
-        };
-        let will_vote = |member: &&Member| {
-            matches!(member.kind(), MemberKind::Voter | MemberKind::Joining) && !is_replaced(member)
-        };
-        if planned.members.iter().filter(will_vote).count() > MAX_VOTER_COUNT {
+        if planned.count_future_voters() > MAX_VOTER_COUNT {
             reject!(
                 Refused,
                 "a group has at most {MAX_VOTER_COUNT} voters; pass --learner, or use `xalog replace-member`"

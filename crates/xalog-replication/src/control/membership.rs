@@ -105,6 +105,17 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// The number of voters once every join, replacement and removal has finished.
+    pub(super) fn count_future_voters(&self) -> usize {
+        let is_replaced = |member: &Member| {
+            self.members.iter().any(|other| other.replaced_address.as_ref() == Some(&member.address))
+        };
+        let will_vote = |member: &&Member| {
+            matches!(member.kind(), MemberKind::Voter | MemberKind::Joining) && !is_replaced(member)
+        };
+        self.members.iter().filter(will_vote).count()
+    }
+
     pub fn from_sole_voter(id: u64) -> Self {
         let members = vec![Member::new("", id, MemberKind::Voter)];
         Self { members, voters: VoterSet::new(vec![id], 1), ..Self::default() }

@@ -135,6 +135,30 @@ fn an_emptied_voter_rejoins_as_a_new_member() {
 }
 
 #[test]
+fn a_voter_that_is_emptied_during_the_removal_of_another_rejoins() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run_command(Command::RemoveMember { address: "0".into() }).unwrap();
+    cluster.nodes[2].disk = Disk::default();
+    cluster.restart_node(2);
+    cluster.wait_until(400, |cluster| cluster.is_healthy() && list_addresses(cluster) == ["1", "2"]);
+    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 2]);
+}
+
+#[test]
+fn a_peer_of_a_sole_voter_becomes_a_learner_if_it_would_be_the_sixth_voter() {
+    let mut cluster = Cluster::new(1, 1, 6);
+    let addition = cluster.create_addition(1, false);
+    cluster.isolate_node(1);
+    cluster.run_command(addition).unwrap();
+    cluster.run_ticks(10);
+    cluster.nodes[0].config.peer_addresses = (2..6).map(|index| index.to_string()).collect();
+    cluster.restart_node(0);
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
+    assert_eq!(list_roles(&cluster), [&[VotingRole::Voter; 5][..], &[VotingRole::Learner]].concat());
+}
+
+#[test]
 fn a_replacement_resumes_after_any_crash_at_any_time() {
     for indexes in [&[0][..], &[1], &[2], &[3], &[0, 1], &[0, 1, 2, 3]] {
         for (seed, old_index) in (0..24).zip([0, 2].into_iter().cycle()) {

@@ -145,6 +145,11 @@ pub async fn update_tolerated_codes(
         if is_stalled {
             group.last_stall_time = Some(now);
         }
+        // A leader that cannot repair its damaged tables sends them unverified.
+        if group.fault_history.has_table_damage(address) && process.engine.has_index_repair_failed() {
+            let addresses = group.list_indexes().into_iter().map(format_address);
+            group.fault_history.table_damage_addresses.extend(addresses);
+        }
         let model = &mut *process.model.borrow_mut();
         model.tolerates_table_repair = group.fault_history.has_table_damage(address);
         let codes = &mut model.tolerated_codes;

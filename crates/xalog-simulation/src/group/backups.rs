@@ -37,8 +37,11 @@ pub async fn back_up_leader(group: &RefCell<Group>, process: &Process<'_>, addre
     let result =
         back_up_store(&host.environment, &*transport, address, CALL_TIMEOUT, directory, &progress).await;
     if let Err(error) = &result {
+        // The next process can answer before the end of the leadership has cancelled this backup.
+        let has_leader_crashed = process.disk.get_crash_count() != process.crash_count;
         ensure!(
             !disk.take_injected_faults().is_empty()
+                || has_leader_crashed
                 || group.borrow().may_interrupt_backup(address, start_time.elapsed()),
             "no fault justifies the failure of a backup: {error}"
         );

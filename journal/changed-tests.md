@@ -166,6 +166,13 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 | `a_follower_with_slower_snapshots_than_the_other_keeps_its_copy`, and the expected failure `a_follower_whose_snapshots_take_over_ten_seconds_keeps_its_copy` | Replaced by `a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write`, with the same volumes, writes and four delays. It permits the discard, but requires that the writes take at most 5% longer, and that the two followers go on with every row after the leader fails | The old test required the store to wait for a minority. Its purpose was to survive that failure, which [no longer needs the copy](slow-follower.md#a-vote-without-a-copy) |
 | `the_cleaner_leaves_a_slow_follower_behind_when_the_volume_of_the_leader_is_full` | Expects the error 10 s after the writes, and not during them | The writes now end after 6 s, before a transfer counts as slow |
 
+## Two faults that the group simulation did not recognize
+
+| Result | Now also accepted | Evidence |
+|---|---|---|
+| A failed backup | If the leader's process has crashed | In seed 545 of 2363ab9e, the leader lost its disk during a backup, and its next process answered "the node is starting". A crash usually cancels the backup first, but is noticed only every 10 ms |
+| `OVERLOADED` for an index repair | On the members of a leader that has damaged tables and whose repair has failed | Such a leader sends its tables unverified by design (`choose_checks`). In seed 2867 of 825d9098, its repair failed on a full volume, and a new member received the damage and then led |
+
 ## Followers without `log/group`
 
 Followers [no longer write that file](group-costs.md#one-sync-on-a-follower). The simulation's disk faults for it now go to head segments, whose headers replace it. `directed-extent-not-recorded` now plants its bug in those headers. Half of the simulation's commits and releases, and the releases of `epoch_gaps.rs`, set `defers_sync`.

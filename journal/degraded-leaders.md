@@ -12,7 +12,7 @@ Only a complete stall started an election. At 4,000 bookings/s, a leader with 10
 2. Heartbeats carry the second lowest (*sustained*) and the second highest (*peak*) delay of five periods of 400 ms. A member is slow if its sustained delay exceeds three times the peak delay of most other voters, plus 5 ms. When all slow down together, the peaks rise first.
 3. After a heartbeat that took as long as a TCP retransmission, a member sends one about every 2 ms for 1 s. At 5% loss, 20 heartbeats a second would show one retransmission in that time, as a healthy link sometimes does.
 4. **Clients** already poll the followers while their leader is silent. A follower counts the hosts that have done so for 1 s, and the leader those whose requests have arrived in the last 2 s. It yields to a follower that has had more for 1 s. No client changed.
-5. Against flapping: a former leader announces the delay that it had, until a successor has been far faster. While it is itself fast again, a successor with a similar delay stays. A member's further transfers need ever longer faults, and suspend its priority ever longer.
+5. Against flapping: a former leader announces the delay that it had, until a successor has been far faster for 4 s in a row. While it is itself fast again, a successor with a similar delay stays. A member's further transfers need ever longer faults, and suspend its priority ever longer.
 
 ## Options
 
@@ -33,6 +33,7 @@ These were decided by argument; the alternatives were not built.
 |---|---|---|
 | Late ticks show any lack of CPU | Beside 30 busy loops on its core, a leader committed a quarter of the load for 12.9 s, with ticks on time. The kernel favors a thread that mostly sleeps | Each request thread reports its run-queue wait from `schedstat`, less twice its run time |
 | Equal caps on all disks give equal delays | With 100 IOPS on each, the leader had 42 to 68 ms and the followers 4 to 13, probably because they merge appends | Rule 5 ends it after one useless transfer |
+| One low peak delay shows that a successor is faster | A short drop of the load erased the former leader's delay. Three of 5,000 simulated seeds held four or five elections in 30 s | It takes ten consecutive periods. None of 1,000 seeds that all end with slow members failed |
 
 ## Measurements
 

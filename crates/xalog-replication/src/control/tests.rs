@@ -138,8 +138,9 @@ fn an_emptied_voter_rejoins_as_a_new_member() {
 fn a_voter_that_is_emptied_during_the_removal_of_another_rejoins() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.run_command(Command::RemoveMember { address: "0".into() }).unwrap();
-    cluster.nodes[2].disk = Disk::default();
-    cluster.restart_node(2);
+    cluster.wait_until(100, |cluster| !cluster.get_machine(0).is_leader());
+    cluster.nodes[1].disk = Disk::default();
+    cluster.restart_node(1);
     cluster.wait_until(400, |cluster| cluster.is_healthy() && list_addresses(cluster) == ["1", "2"]);
     assert_eq!(list_roles(&cluster), [VotingRole::Voter; 2]);
 }

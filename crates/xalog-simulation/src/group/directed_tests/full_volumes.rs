@@ -15,10 +15,11 @@ impl Fixture {
     async fn fill_lagging_follower(&self) {
         sleep(Duration::from_secs(5)).await;
         self.isolate_member(REMOVED_INDEX);
-        for index in 0..8 {
-            commit_value(&self.leader_engine, &format!("large {index}"), 1 << 20).await;
-        }
-        self.processes[REMOVED_INDEX].host.disk.take_free_space();
+        commit_value(&self.leader_engine, "large", 1 << 20).await;
+        let disk = &self.processes[REMOVED_INDEX].host.disk;
+        disk.delete_file(std::path::Path::new(crate::DATA_DIRECTORY).join("reserve"));
+        // Enough for its vote.
+        disk.set_capacity(disk.get_used_bytes() + (40 << 10));
     }
 }
 
@@ -40,6 +41,9 @@ fn new_leader_admits_values_once_a_follower_with_space_completes_its_write_quoru
         fixture.fill_lagging_follower().await;
         fixture.isolate_member(LEADER_INDEX);
         assert_eq!(fixture.collect_leaderships(Duration::from_secs(3)).await.1, 0);
+        assert_eq!(fixture.get_report(RETAINED_INDEX).role, MemberRole::Leader);
+        // Varies the time until the monitor's next run.
+        sleep(Duration::from_millis(13 * fixture.seed)).await;
         fixture.partition_members(&[]);
         assert_value_admitted(&fixture.later_leaderships.select_next_some().await.engine, 10).await;
     });

@@ -314,7 +314,7 @@ func sendControlCall(branch *Branch, template Call) *Call {
 	}
 	switch template.kind {
 	case callCommit:
-		request.Request = &pb.MultiplexRequest_Commit{Commit: &pb.CommitRequest{Xid: branch.xid, HeuristicReason: reason}}
+		request.Request = &pb.MultiplexRequest_Commit{Commit: &pb.CommitRequest{DefersSync: sampleChance(0.5), Xid: branch.xid, HeuristicReason: reason}}
 	case callRollback:
 		rollback := &pb.RollbackRequest{Xid: branch.xid, HeuristicReason: reason, Condition: template.condition}
 		if template.condition != 0 && sampleChance(0.5) {
@@ -329,7 +329,7 @@ func sendControlCall(branch *Branch, template Call) *Call {
 		request.Request = &pb.MultiplexRequest_Prepare{Prepare: &pb.PrepareRequest{Xid: branch.xid}}
 	case callRelease:
 		id := branch.xid.GlobalTransactionId
-		request.Request = &pb.MultiplexRequest_ReleaseOutcomes{ReleaseOutcomes: &pb.ReleaseOutcomesRequest{FormatId: branch.xid.FormatId, StartId: id, EndId: append(bytes.Clone(id), 0)}}
+		request.Request = &pb.MultiplexRequest_ReleaseOutcomes{ReleaseOutcomes: &pb.ReleaseOutcomesRequest{DefersSync: sampleChance(0.5), FormatId: branch.xid.FormatId, StartId: id, EndId: append(bytes.Clone(id), 0)}}
 	}
 	call, _ := sendCall(nil, branch, template, request)
 	return call
@@ -503,7 +503,7 @@ func runWorker(workerID int) {
 			count := 1 + rand.IntN(min(len(unreleased)-1, 40))
 			end := unreleased[count].xid.GlobalTransactionId[:6]
 			carrier := &Branch{}
-			call, _ := sendCall(nil, carrier, Call{kind: callRelease}, &pb.MultiplexRequest{Request: &pb.MultiplexRequest_ReleaseOutcomes{ReleaseOutcomes: &pb.ReleaseOutcomesRequest{FormatId: formatID, StartId: createXid(workerID, unreleasedStart, 0).GlobalTransactionId[:6], EndId: end}}})
+			call, _ := sendCall(nil, carrier, Call{kind: callRelease}, &pb.MultiplexRequest{Request: &pb.MultiplexRequest_ReleaseOutcomes{ReleaseOutcomes: &pb.ReleaseOutcomesRequest{DefersSync: sampleChance(0.5), FormatId: formatID, StartId: createXid(workerID, unreleasedStart, 0).GlobalTransactionId[:6], EndId: end}}})
 			for _, branch := range unreleased[:count] {
 				branch.mutex.Lock()
 				branch.calls = append(branch.calls, carrier.calls[0])

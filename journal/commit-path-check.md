@@ -21,17 +21,17 @@ The faults had two bugs of their own. The first version traced the wrong thread 
 
 ## Runs
 
-Optimized builds without LTO. Each `recordcheck` run had 10 workers for 120 or 150 s, on ext4 loop volumes whose images were in memory. Cells give commits and injected faults. No completed run had an anomaly.
+Optimized builds without LTO. Each `recordcheck` run had 10 workers for 90 to 150 s, on ext4 loop volumes whose images were in memory. Cells give commits and injected faults. No completed run had an anomaly.
 
-| Voters | Faults | `9ad281b3`, with the first version of the faults | `2bf406fa` | `3004a6dd` |
-|---|---|---|---|---|
-| 2 and a learner | Both new ones, `power-all`, old disks, membership changes | 31,265; 70 | 14,828; 41 | 23,275; 61 |
-| 3 | Both new ones | Not checked: the recorder ran out of space | 13,455; 35 | 20,542; 54 |
-| 3 | Freezes, partitions, old, empty and damaged disks, replacements and transfers, overlapped by `slow-sync-then-power` and `power-all` | 34,168; 65 | 20,681; 52 | 28,845; 71 |
-| 5 | Both new ones, splits, empty disks and replacements, overlapped by power losses and old disks | 30,894; 67 | 20,881; 45 | 28,257; 71 |
-| JTA record check | `--rounds 3 --power-loss --concurrent-faults 4`; committed bookings | 12,060 | 10,925 | 8,588 |
+| Voters | Faults | `9ad281b3`, with the first version of the faults | `2bf406fa` | `3004a6dd` | `ea0b5ecd` |
+|---|---|---|---|---|---|
+| 2 and a learner | Both new ones, `power-all`, old disks, membership changes | 31,265; 70 | 14,828; 41 | 23,275; 61 | 22,376; 42 |
+| 3 | Both new ones | Not checked: the recorder ran out of space | 13,455; 35 | 20,542; 54 | 15,438; 28 |
+| 3 | Freezes, partitions, old, empty and damaged disks, replacements and transfers, overlapped by `slow-sync-then-power` and `power-all` | 34,168; 65 | 20,681; 52 | 28,845; 71 | 20,973; 44 |
+| 5 | Both new ones, splits, empty disks and replacements, overlapped by power losses and old disks | 30,894; 67 | 20,881; 45 | 28,257; 71 | 19,093; 43 |
+| JTA record check | `--rounds 3 --power-loss --concurrent-faults 4`; committed bookings | 12,060 | 10,925 | 8,588 | 5,775, in two rounds |
 
-The last two JTA runs include the two-phase commit with three syncs, under both managers.
+The last three JTA runs include the two-phase commit with three syncs, under both managers.
 
 Two more runs of 80 s had three voters of `3004a6dd`. From these on, half of `recordcheck`'s commits and releases set `defers_sync`.
 
@@ -56,13 +56,14 @@ One sentence of the guarantees had become false: the response to a `Commit` with
 
 ## Changed tests
 
-The checker read the hunks that remove or change a line of a test, the simulation or a model, up to `3004a6dd`. All are as strict as before, except:
+The checker read the hunks that remove or change a line of a test, the simulation or a model, up to `ea0b5ecd`. It may have missed a check that only added lines relax. Those it read are as strict as before, except:
 
 | Test | Finding |
 |---|---|
 | `a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write` | It overwrote rows with their old value, so its audit could not detect a lost overwrite. Each pass now has its own value. It also permits the discard that its predecessor forbade. That is a real trade: a follower that restarts during the replacement cannot vote |
 | `the_cleaner_leaves_a_slow_follower_behind_…` | It expects the same error up to 10 s later, which is the documented threshold. Its audit is unchanged |
 | Three tests of the size of `log/` | They leave out the history, so they no longer bound the directory |
+| The simulation's check of a failed backup | A crash of the leader now justifies the failure, which is right |
 | `slow_start_ends_after_a_whole_period_of_normal_latency` | Removed with its mechanism, and not listed in [changed tests](changed-tests.md) |
 
 ## Not covered

@@ -191,7 +191,13 @@ impl Machine {
         if removed.id == id || self.peers.find_responsive(removed).is_some() || self.find_leader().is_some() {
             reject!(Unavailable, "{address} or a leader still answers, so the removal needs no force");
         }
-        if membership.can_spare(id) {
+        let has_records_of = |voter_id| {
+            voter_id == id
+                || self
+                    .find_responsive_peer(voter_id)
+                    .is_some_and(|peer| peer.is_admitted && peer.tip.is_some() && peer.tip <= self.log.tip)
+        };
+        if membership.can_spare(id) || !membership.intersects_quorums_of_each_side(has_records_of) {
             reject!(
                 Refused,
                 "the other voters may have acknowledged records without this member; see `xalog accept-data-loss`"

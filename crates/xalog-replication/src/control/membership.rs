@@ -138,6 +138,12 @@ impl Membership {
         self.is_write_quorum(|other_id| other_id != id)
     }
 
+    /// Whether one of the selected voters has each acknowledged record. The old voters acknowledged
+    /// records alone before the change, and the new ones may have since its end.
+    pub(super) fn intersects_quorums_of_each_side(&self, is_selected: impl Fn(u64) -> bool) -> bool {
+        self.holds_on_each_side(|side| side.count_voters(|id| !is_selected(id)) < side.write_quorum)
+    }
+
     /// `VOTER_ADMISSION`: a voter that is not admitted may have lost promises and records. Only one has, so one
     /// further vote makes up for it. A voter without a log is that one.
     pub(super) fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {

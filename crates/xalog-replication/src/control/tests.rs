@@ -270,6 +270,28 @@ fn only_a_member_of_every_write_quorum_may_force_a_removal() {
 }
 
 #[test]
+fn no_member_forces_a_removal_if_only_one_side_of_a_change_requires_it() {
+    for voter_count in [3, 2] {
+        let mut cluster = Cluster::new(1, voter_count, 3);
+        let change = match voter_count {
+            3 => Command::RemoveMember { address: "2".into() },
+            _ => cluster.create_addition(2, false),
+        };
+        let old_voters = cluster.nodes[1].disk.stored.membership.voters.clone();
+        cluster.run_command(change).unwrap();
+        cluster.wait_until_healthy();
+        (cluster.nodes[0].process, cluster.nodes[2].process) = (None, None);
+        // It has missed the end of the change.
+        cluster.nodes[1].disk.stored.membership.old_voters = Some(old_voters);
+        cluster.restart_node(1);
+        assert_no_commit(&mut cluster);
+        let command = Event::Command(Command::ForceRemoval { address: "0".into(), new_id: 99 });
+        let result = cluster.step_machine(1, command);
+        assert!(format!("{result:?}").contains("without this member"), "{voter_count} voters: {result:?}");
+    }
+}
+
+#[test]
 fn an_image_of_the_sole_voter_with_peers_follows_its_group() {
     let mut cluster = Cluster::new(1, 1, 3);
     let image = cluster.nodes[0].disk.clone();

@@ -173,6 +173,10 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 | A failed backup | If the leader's process has crashed | In seed 545 of 2363ab9e, the leader lost its disk during a backup, and its next process answered "the node is starting". A crash usually cancels the backup first, but is noticed only every 10 ms |
 | `OVERLOADED` for an index repair | On the members of a leader that has damaged tables and whose repair has failed | Such a leader sends its tables unverified by design (`choose_checks`). In seed 2867 of 825d9098, its repair failed on a full volume, and a new member received the damage and then led |
 
+## A flagged read reveals no decision
+
+In seed 1742 of the node simulation on 825d9098, a `last_committed` scan overlapped a commit. It returned the old value with `has_undecided_write`, and the commit's sync then failed. The model took every finished read as evidence that conflicting locks were released, and so required a commit that no reply had shown. It now omits flagged results from that inference. A commit whose value such a read returns must still survive.
+
 ## Followers without `log/group`
 
 Followers [no longer write that file](group-costs.md#one-sync-on-a-follower). The simulation's disk faults for it now go to head segments, whose headers replace it. `directed-extent-not-recorded` now plants its bug in those headers. Half of the simulation's commits and releases, and the releases of `epoch_gaps.rs`, set `defers_sync`.

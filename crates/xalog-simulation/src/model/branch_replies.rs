@@ -139,7 +139,7 @@ impl Model {
         let Evaluation { changes, upgraded_locks, observed_commits, .. } = evaluation;
 
         let (unlocked_reads, locks): (Vec<_>, Vec<_>) =
-            Lock::from_results(&request.operations, &response.results)
+            Lock::from_unflagged_results(&request.operations, &response.results)
                 .into_iter()
                 .chain(upgraded_locks)
                 .partition(|lock| lock.mode == LockMode::ReadCommitted);

@@ -55,6 +55,12 @@ impl Lock {
         pairs.map(|(operation, result)| Self::from_operation(operation, result.resume_key.as_ref())).collect()
     }
 
+    /// Omits each read with `has_undecided_write`, which has not waited for the writers' decisions.
+    pub fn from_unflagged_results(operations: &[Operation], results: &[OperationResult]) -> Vec<Self> {
+        let pairs = Self::from_results(operations, results).into_iter().zip(results);
+        pairs.filter(|(_, result)| !result.has_undecided_write).map(|(lock, _)| lock).collect()
+    }
+
     fn ends_after(&self, key: &[u8]) -> bool {
         self.end_key.is_empty() || key < self.end_key.as_slice()
     }

@@ -91,7 +91,7 @@ impl Model {
             }
         }
         self.revealed_facts.extend(result?);
-        let locks = Lock::from_results(&request.operations, &response.results);
+        let locks = Lock::from_unflagged_results(&request.operations, &response.results);
         self.reveal_lock_releases(&locks, call.start_step, None);
         self.check_blockers_released(call, &response.results)
     }

@@ -53,7 +53,8 @@ final class NodeTrustManager extends X509ExtendedTrustManager {
         }
         delegate.checkServerTrusted(chain, authType);
         String host = engine.getPeerHost().replaceFirst("\\.+$", "");
-        String wildcard = host.replaceFirst("^[^.]+(?=\\.)", "*");
+        // As in rustls, at least two labels must follow a wildcard.
+        String wildcard = host.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");
         Collection<List<?>> names = chain[0].getSubjectAlternativeNames();
         if (names == null || names.stream().filter(name -> DNS_NAME_TYPE.equals(name.get(0)))
                 .map(name -> (String) name.get(1))

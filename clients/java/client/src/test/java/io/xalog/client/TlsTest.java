@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsTest extends NodeFixture {
     private XalogNode secureNode;
@@ -77,6 +80,32 @@ class TlsTest extends NodeFixture {
                     () -> fetchStoreId(mismatch.get(0), mismatch.get(1))).getMessage();
             assertTrue(message.contains(mismatch.get(2)), message);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node_1.zone.test, DNS:*.zone.test", "NODE_1.test, DNS:node_1.TEST", "node_1.test., DNS:node_1.test",
+        "node1.test,"})
+    void matchingNameIsAccepted(String hostName, String alternativeName) throws Exception {
+        replaceNodeCertificate(hostName, alternativeName);
+        assertDoesNotThrow(() -> fetchStoreId(hostName, "ca"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node_1.test,", "node_1.test, DNS:node_1.test.other", "node_1.test, email:node_1.test",
+        "node_1.rack.zone.test, DNS:*.zone.test", "node_1.zone.test, DNS:*.other.test",
+        "node_1.zone.test, DNS:node*.zone.test", "zone_1.test, DNS:*.zone_1.test", "node_1, DNS:*",
+        "node_1.test, DNS:*.test", "node1.rack.zone.test, DNS:*.zone.test", "node1.test, DNS:node2.test"})
+    void mismatchIsRefusedDespiteTheCommonName(String hostName, String alternativeName) throws Exception {
+        replaceNodeCertificate(hostName, alternativeName);
+        String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> fetchStoreId(hostName, "ca")).getMessage();
+        assertTrue(message.contains("matching " + hostName), message);
+    }
+
+    private void replaceNodeCertificate(String commonName, String alternativeName) throws Exception {
+        runOpenssl("req -x509 -key node.key -out node.pem -CA ca.pem -CAkey ca.key -subj /CN=" + commonName
+                + " -addext basicConstraints=CA:FALSE"
+                + (alternativeName == null ? "" : " -addext subjectAltName=" + alternativeName));
+        secureNode.restart();
     }
 
     private void fetchStoreId(String hostName, String authority) {

@@ -180,3 +180,14 @@ In seed 1742 of the node simulation on 825d9098, a `last_committed` scan overlap
 ## Followers without `log/group`
 
 Followers [no longer write that file](group-costs.md#one-sync-on-a-follower). The simulation's disk faults for it now go to head segments, whose headers replace it. `directed-extent-not-recorded` now plants its bug in those headers. Half of the simulation's commits and releases, and the releases of `epoch_gaps.rs`, set `defers_sync`.
+
+## Pushed members, the JTA check's proxy and the page loader
+
+A model that wrote none of the first three changes checked them by reading.
+
+| Change | Verdict |
+|---|---|
+| `idleStreamLearnsAReplacedMember` no longer starts a `FailureDetector` (13b8a6d0) | Stricter: the replacement, assertion and timeout are the same, and the stream must now learn the member without a poll |
+| record-check reaches its proxy through `jdk.net.hosts.file` instead of `https.proxyHost` (13b8a6d0) | As strict: the blocked links, delays and resets are the same. Every configured or advertised address has the mapped host name, and no fault adds a member. As before, nothing asserts that a JVM uses its proxy |
+| The page loader's `loads_finish_beyond_the_queue_depth_…` waits up to 60 s for all permits, instead of counting them at once | As strict: other tests share the semaphore, a leaked permit never returns, and the file must still have no other reference at once. Stricter in that it compares the bytes and covers direct reads. It accepts failed buffered loads only if it cannot create a ring itself |
+| `lostUnsyncedCommitIsRepeatedAndNeverReversed` and `unsynced_commits.rs` are deleted | Their mechanism [was removed](java-two-phase-cost.md#why-three-syncs-were-removed). The first asserted the split. `operatorRollbackOfTheFirstBranchRollsBackItsSibling` stays |

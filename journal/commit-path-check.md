@@ -52,7 +52,7 @@ These were settled by reading, and not by a reproduction.
 | A leader's torn write of several batches is taken for damage | It records the write's start, as a follower does |
 | A deferred commit is answered before its sync | The reply waits for the same watermark |
 
-One sentence of the guarantees had become false: the response to a `Commit` with `responds_before_sync` shows an outcome that a crash can undo. The page now exempts it.
+One sentence of the guarantees had become false: the response to a `Commit` with `responds_before_sync` shows an outcome that a crash can undo. The field has since been [removed](java-two-phase-cost.md#why-three-syncs-were-removed).
 
 ## Changed tests
 
@@ -71,4 +71,4 @@ The checker read the hunks that remove or change a line of a test, the simulatio
 - A loop volume drops unsynced writes, and these runs did nothing to tear or reorder them. That leaves the new batch headers to the simulation and the log's tests.
 - No run aimed at a vote without a copy, or damaged every copy of a batch.
 - The code of direct reads, of the detection of slow leaders and of refills without a pin was not reviewed.
-- `recordcheck` does not set `responds_before_sync`. The JTA check does, but has no slow disks and no operator.
+- The JTA check has no slow disks and no operator.

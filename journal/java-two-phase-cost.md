@@ -53,9 +53,11 @@ The zeros change no format. A block of zeros was never a valid batch, and the sy
 
 ## Three syncs
 
+This section describes `6fc8198a` and `aac6a948`. The mechanism [was removed](#why-three-syncs-were-removed), so the current client is the row "Four".
+
 The first commit had to be answered before the others were sent, only to learn that no operator had rolled its branch back. That needs no sync. It now has `responds_before_sync`; the client then repeats it beside the siblings' commits, and awaits them all as before. So Narayana still forgets its decision only after every commit is durable.
 
-If the node loses that commit, and an operator rolls the branch back before the repetition, the siblings commit and the caller gets `HeuristicMixedException`. A node that is down for its first commit has always let the siblings commit too. `NarayanaTest` covers both results of the repetition. No model or simulation has the new field.
+If the node loses that commit, and an operator rolls the branch back before the repetition, the siblings commit and the caller gets `HeuristicMixedException`. A node that is down for its first commit has always let the siblings commit too. `NarayanaTest` covers both results of the repetition.
 
 The other attempt answers every commit before its sync, which leaves two. It would have to keep Narayana's record until later acknowledgements, and even then a reported booking could have no durable commit if a zone lost both the JVM's disk and the leaders. `6fc8198a` has it, without that record, as `xalog.commitSyncs=0`.
 
@@ -63,8 +65,29 @@ The clients of `295687de` and `6fc8198a` alternated on the same nodes, for 5 s a
 
 | Serial syncs | Nodes, 8 threads | Nodes, 64 | Groups with TLS, 64 |
 |---|---|---|---|
-| Four | 2,805, 4,495, 4,481 | 9,983, 13,079, 12,331 | |
-| **Three** | 5,250, 5,305, 5,732 | 15,714, 15,146, 16,717 | 8,645, 8,336, 9,594 |
+| **Four** | 2,805, 4,495, 4,481 | 9,983, 13,079, 12,331 | |
+| Three, removed | 5,250, 5,305, 5,732 | 15,714, 15,146, 16,717 | 8,645, 8,336, 9,594 |
 | Two, removed in `aac6a948` | 4,563, 6,701, 7,088 | | |
 
 Three runs with 64 threads aborted 2 to 8 bookings. Both targets are still missed. With syncs of 0.35 ms and nothing else, 32 threads would commit 30,000/s. But each serial sync takes about 1.2 ms of a booking here, where eight logs share one disk, and about 2 ms remain without any.
+
+## Why three syncs were removed
+
+A model that had not written the change specified the second phase for Spin, in `crates/xalog-coordinator/model/jta_commits.pml`. With `EARLY_RESPONSE`, this schedule splits a booking:
+
+1. The first node answers its commit before the sync, and the client sends the siblings' commits.
+2. A power loss or a failover loses the first commit, so the branch is in doubt again.
+3. An operator rolls it back before the repeated commit arrives.
+
+With four syncs, the client is still waiting for the first response, learns of the rollback, and Narayana rolls the booking back whole. The comparison with a node that is down was wrong for outages shorter than the request timeout, which include a normal failover.
+
+| Variant, with two nodes | Result |
+|---|---|
+| Four syncs, also with three nodes | No violation |
+| Three syncs | The split above |
+| Three syncs without an operator, or without lost commits | No violation |
+| All commits at once | A violation |
+
+The caller was told of the split, and the runbook tells the operator to stop the manager first. But sending all commits at once was rejected because that split would be rare, not impossible, and the same holds here. The removal costs the gain in the table above, about 20%. The commit "Wait for the first commit's sync before the siblings' commits" also removes the field, so an outcome in a response is always durable again.
+
+Four syncs still split a booking if an operator contradicts a later branch, or the first one after a timeout or a crash of the JVM. So does recovery from an old copy of the log while a commit of the dead JVM is still in the network, because `OrphanResolver` sets no fence. The model excludes that schedule, and fails without the exclusion. It has no databases, expiry or restored stores.

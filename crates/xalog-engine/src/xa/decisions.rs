@@ -146,9 +146,7 @@ impl Node {
             }
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                let (sequence, is_heuristic) =
-                    self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
-                Ok((if request.responds_before_sync && !is_heuristic { 0 } else { sequence }, is_heuristic))
+                Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
             }
             BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))

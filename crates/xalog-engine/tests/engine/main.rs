@@ -38,6 +38,5 @@ mod stress;
 #[path = "../support/mod.rs"]
 mod support;
 mod throttle;
-mod unsynced_commits;
 mod vote_fences;
 mod watermark;

@@ -266,18 +266,16 @@ class PrepareResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync", "responds_before_sync")
+    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     UNLESS_FENCED_FIELD_NUMBER: _ClassVar[int]
     DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
-    RESPONDS_BEFORE_SYNC_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     unless_fenced: bool
     defers_sync: bool
-    responds_before_sync: bool
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ..., responds_before_sync: _Optional[bool] = ...) -> None: ...
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("state", "heuristic")

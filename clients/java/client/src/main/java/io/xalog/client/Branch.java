@@ -410,13 +410,11 @@ final class Branch extends XaBranch {
         return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request));
     }
 
-    boolean canStartCommit() {
-        return earlyCommit == null && mayCommit() && !hasFailed();
-    }
-
     /** Sends the request of {@link #startCommit}. Requires the manager's decision, so a duplicate is harmless. */
     void startEarlyCommit() {
-        earlyCommit = startCommit();
+        if (mayCommit() && !hasFailed()) {
+            earlyCommit = startCommit();
+        }
     }
 
     NodeApi.Decision startCommit() {

@@ -116,15 +116,6 @@ final class NodeApi {
         return startDecision(buildCommit(xid), requestTimeout);
     }
 
-    /** The response may precede the sync, so it is no acknowledgement, and {@link #startCommit} must follow. */
-    Decision startUnsyncedCommit(XalogXid xid) {
-        MultiplexRequest.Builder builder = buildCommit(xid);
-        MultiplexRequest request = builder.build();
-        builder.getCommitBuilder().setDefersSync(true).setRespondsBeforeSync(true);
-        Call firstCall = startCall(builder);
-        return new Decision(firstCall, () -> waitForDecision(firstCall, request, requestTimeout));
-    }
-
     /**
      * For a manager's recovery, which replays its records on one thread. It waits for one attempt only, and for none
      * while the node has not answered an earlier decision, so that a node that is down delays no other.

@@ -33,11 +33,13 @@ final class SiblingRequests {
         }
     }
 
-    /** The siblings whose commits can overlap that of the branch. */
-    static List<Branch> listUnsentCommits(Branch branch) {
-        return BranchTable.listSiblingGroup(branch).stream()
-                .filter(sibling -> sibling != branch && sibling.canStartCommit())
-                .toList();
+    /** Requires that the branch has committed: if its first commit finds a rollback, Narayana rolls back the rest. */
+    static void startCommits(Branch branch) {
+        for (Branch sibling : BranchTable.listSiblingGroup(branch)) {
+            if (sibling != branch) {
+                sibling.startEarlyCommit();
+            }
+        }
     }
 
     /** For the manager's rollback of the branch, so that its siblings do not keep their locks meanwhile. */

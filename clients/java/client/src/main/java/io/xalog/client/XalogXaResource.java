@@ -113,19 +113,11 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
-        XaDecisions results = new XaDecisions(xid, true, branch != null);
-        if (branch == null) {
-            results.waitForResults(List.of(startCommitWithoutBranch(xid)));
-            return;
+        NodeApi.Decision decision = branch == null ? startCommitWithoutBranch(xid) : branch.startCommit();
+        new XaDecisions(xid, true, branch != null).waitForResults(List.of(decision));
+        if (branch != null) {
+            SiblingRequests.startCommits(branch);
         }
-        List<Branch> siblings = SiblingRequests.listUnsentCommits(branch);
-        if (!siblings.isEmpty()) {
-            // If its first commit finds a rollback, Narayana rolls back the rest. Once this response has excluded that,
-            // results reports a later rollback as a mixed outcome.
-            results.waitForResults(List.of(branch.getClient().getNode().startUnsyncedCommit(xid)));
-            siblings.forEach(Branch::startEarlyCommit);
-        }
-        results.waitForResults(List.of(branch.startCommit()));
     }
 
     private NodeApi.Decision startCommitWithoutBranch(XalogXid xid) throws XAException {

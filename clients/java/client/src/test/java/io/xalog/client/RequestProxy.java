@@ -4,7 +4,6 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
-import io.xalog.v1.CommitResponse;
 import io.xalog.v1.Completion;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
@@ -31,8 +30,6 @@ public final class RequestProxy extends ResourceManagerGrpc.ResourceManagerImplB
         /** The client gets UNAVAILABLE for a loss, which saves the test a timeout. */
         LOSE_REQUEST,
         LOSE_RESPONSE,
-        /** The client gets a response to the commit, which never reaches the node. */
-        LOSE_COMMIT,
         /** Until {@link #endFaults}. */
         DELAY_REQUEST,
         DELAY_RESPONSE,
@@ -115,8 +112,6 @@ public final class RequestProxy extends ResourceManagerGrpc.ResourceManagerImplB
             case NONE -> upstream.sendRequest(request.toBuilder());
             case LOSE_REQUEST -> CompletableFuture.completedFuture(UNAVAILABLE);
             case LOSE_RESPONSE -> upstream.sendRequest(request.toBuilder()).thenApply(response -> UNAVAILABLE);
-            case LOSE_COMMIT -> CompletableFuture.completedFuture(
-                    MultiplexResponse.newBuilder().setCommit(CommitResponse.getDefaultInstance()).build());
             case DELAY_REQUEST -> end.thenCompose(ignored -> upstream.sendRequest(request.toBuilder()));
             case DELAY_RESPONSE ->
                     upstream.sendRequest(request.toBuilder()).thenCombine(end, (response, ignored) -> response);

@@ -18,7 +18,6 @@ import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.NodeFixture;
-import io.xalog.client.RequestProxy;
 import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
@@ -217,36 +216,13 @@ class NarayanaTest extends TransactionManagerTest {
         manager.begin();
         enlistSession(0).add(key, 1);
         enlistSession(1).add(key, 1);
-        enlistPrepareHook(this::rollBackFirstBranch);
+        enlistPrepareHook(() -> {
+            nodes.get(0).decideHeuristically("rollback", recoverXids(0)[0].toString());
+            return null;
+        });
         assertThrows(RollbackException.class, manager::commit);
         assertEquals(List.of(0L, 0L), readCounters(key));
         forgetBranches(0);
-    }
-
-    /** The proxy gives the unsynced response, as a node would that then lost the commit in a crash. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lostUnsyncedCommitIsRepeatedAndNeverReversed(boolean hasOperatorRollback) throws Exception {
-        try (RequestProxy proxy = new RequestProxy(nodes.get(0).getEndpoint());
-                XalogClient client = XalogClient.newBuilder(proxy.getEndpoint()).build()) {
-            proxy.setFault(request -> request.getCommit().getRespondsBeforeSync(), RequestProxy.Fault.LOSE_COMMIT);
-            manager.begin();
-            enlistSession(client).add(key, 1);
-            enlistSession(1).add(key, 1);
-            if (hasOperatorRollback) {
-                enlistPrepareHook(this::rollBackFirstBranch);
-                assertThrows(HeuristicMixedException.class, manager::commit);
-                forgetBranches(0);
-            } else {
-                manager.commit();
-            }
-            assertEquals(List.of(hasOperatorRollback ? 0L : 1L, 1L), readCounters(key));
-        }
-    }
-
-    private Void rollBackFirstBranch() throws Exception {
-        nodes.get(0).decideHeuristically("rollback", recoverXids(0)[0].toString());
-        return null;
     }
 
     @Test

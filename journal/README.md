@@ -41,6 +41,7 @@ An option marked † was rejected by argument, and not built.
 | [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
 | [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
 | [A branch's cost in a group](group-costs.md) | One sync on followers, commits that share a sync, and no padding on the wire | A second sync for the extent of a follower's write |
+| [A leader's commit path](commit-path.md) | Commit on any write quorum, and send batches ahead of the leader's sync | Waiting for that sync |
 | [Degraded leaders](degraded-leaders.md) | Each member reports one delay; a much slower leader hands over | A detector for each cause† |
 | [Refilling a member](refill.md) | Paced, and mostly without a pin: p99 rises 1.2 to 1.5 times | Copying at full speed: 1.5 to 9.5 times |
 | [Many segments](many-segments.md) | A copy-on-write list with cached aggregates | A persistent map†; larger segments† |
@@ -52,6 +53,7 @@ An option marked † was rejected by argument, and not built.
 | Decision | Result | What lost |
 |---|---|---|
 | [Fleet backups](fleet-backup.md) | Hold votes, commits and releases while every log tip is read | Holding only decisions, which failed the audit; timestamps†; a resolver after the restore† |
+| [The archive](archive.md) | Confirmed batches, full bases and a round each second | |
 | [Roles](roles.md) | The subject's `OU`; deny by default; poll the files for renewals | An authority for each role†; lists of names†; SIGHUP† |
 | [Import formats](import-formats.md) | Resume by row count; one explicit type for numbers | A byte offset; inferring each row's type† |
 | [The rolling upgrade](upgrade.md) | Store by store; every wrong order is refused with its cause | Messages with their own version† |
@@ -126,6 +128,7 @@ An option marked † was rejected by argument, and not built.
 | [The group model](group-model.md) | One Spin model with 30 mutations; it and a review found five faults | Three models of fixed sizes |
 | [The group simulation](group-simulation.md) | One to five voters, and recovery once faults stop | The mirrored simulation |
 | [Check of JTA](jta-record-check.md) | No violation among 179,212 bookings under 904 faults | |
+| [Check of the commit path](commit-path-check.md) | Power losses after slow syncs; no lost or wrong answer | The earlier faults, which missed a planted bug |
 | [Check of the known losses](known-losses-check.md) | Two wrong answers, both fixed | |
 
 ## Records
@@ -143,6 +146,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
+- [A forced removal during a membership change can be refused](bugs/forced-removal-during-change.md)
+- [A node whose volume stays full answers `OVERLOADED`](bugs/full-volume-answers-overloaded.md)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
@@ -153,7 +158,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
-- [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
@@ -262,6 +266,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
+- [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
@@ -425,6 +430,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
+- [A sole voter's `--peer` can list a sixth voter](bugs/peers-list-a-sixth-voter.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
@@ -509,6 +515,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
 - [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
 - [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
+- [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)

@@ -177,6 +177,10 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 
 In seed 1742 of the node simulation on 825d9098, a `last_committed` scan overlapped a commit. It returned the old value with `has_undecided_write`, and the commit's sync then failed. The model took every finished read as evidence that conflicting locks were released, and so required a commit that no reply had shown. It now omits flagged results from that inference. A commit whose value such a read returns must still survive.
 
+## A full window beside a stalled branch
+
+`conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys` failed in two runs of CI on a busy machine. Its 400 writers have a `retry_timeout` of 1 s, and a node's window now [refuses work after half of that](congestion.md#the-deadline), where it used to wait past the deadline. The test now accepts that refusal too. One by the concurrency limit still fails it, and all 1,000 other transactions must still open.
+
 ## Followers without `log/group`
 
 Followers [no longer write that file](group-costs.md#one-sync-on-a-follower). The simulation's disk faults for it now go to head segments, whose headers replace it. `directed-extent-not-recorded` now plants its bug in those headers. Half of the simulation's commits and releases, and the releases of `epoch_gaps.rs`, set `defers_sync`.

@@ -53,3 +53,18 @@ A fleet's snapshot shows branches whose commits are not in the cut, so the feed 
 | The same in runs of 4 s, with the consumer on other cores | Under 10% less | 62,200 and 65,000; 40,700 and 44,200; 33,700 and 39,600; 27,000 and 39,600 |
 
 The disk's other users changed the peak rate by more than a factor of two, so the cost needs an idle machine. On shared cores the consumer itself is the likely cost; it has since lost an allocation for each binary value.
+
+## What the history writes
+
+A follower had written 94 MB/s with the history and 61 MB/s before it, so the guess was that it prevents recycling. Two groups ran `workloads/single-node.toml` side by side on a busy disk, in five rounds of 20 s at an offered 25,000 branches/s, once, without LTO. The table has `write_bytes` of `/proc/PID/io` in kB a branch, for the leader and a follower.
+
+| Rounds | `--history-size=0` | Default | Increase |
+|---|---|---|---|
+| 2, while the history fills | 4.26, 4.32 | 5.01, 5.00 | 18%, 16% |
+| 3 to 5, with a full history | 4.01, 4.14 | 4.35, 4.37 | 8%, 6% |
+
+No file is recycled until the history is full, so short runs overstate its cost. The cause of the remainder was not isolated. A candidate is that an expired sealed segment is deleted instead of recycled. The cost in peak rate was not measured.
+
+## A check under kills
+
+A model ran eight Python writers against three members with TLS for 10 s, and killed each member once. The Python feed and `xalog changes` both had exactly the 4,951 acknowledged commits, in the same order, and none of 1,239 rolled-back writes. The run had no prepared branches.

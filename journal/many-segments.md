@@ -12,7 +12,7 @@ It took 0.415 cores, and each follower 0.09. `SpaceReport::estimate_space` was 8
 | Larger segments in larger stores | Not built. The reserve and a cleaning pass grow with the largest segment |
 | A copy-on-write list with cached aggregates, a cached comparison, and a digest in place of an unchanged list | Chosen: 0.029 cores on the leader, and 0.02 on a follower |
 
-What remains on an idle leader is the cleaner's plan, every 10 s, and the scrub. The 0.029 cores were measured just after a restart. Directly after a fill, a later build took 0.077 cores at 49,549 segments and 0.094 at 40,909, which misses the goal of 0.05. Wake-ups of the scrub and of unnamed threads led that profile. Its cost for each file is probably exaggerated by segments this small.
+What remains on an idle leader is the cleaner's plan, every 10 s, and the scrub. The 0.029 cores were measured just after a restart. Directly after a fill, a later build took 0.077 cores at 49,549 segments and 0.094 at 40,909, which misses the goal of 0.05. Wake-ups of the scrub and of unnamed threads led that profile, and three minutes later the same leader took 0.026 cores. The scrub's cost for each file is probably exaggerated by segments this small.
 
 ## Failover
 

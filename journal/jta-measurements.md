@@ -1,6 +1,33 @@
 # JTA measurements with the single resource
 
-## Method
+## Eight JVMs: `24cc62ff` against `4c3e2a5f`
+
+Release builds with fat LTO, made on another machine and each with its own Java client, alternated three times on an otherwise idle 32-core AMD EPYC VM with one ext4 disk and JDK 17. Eight JVMs of 32 threads, or 16 for PostgreSQL, ran Narayana against four stores at Zipf 0.7, for 60 s after 10 s of warm-up. Each round had its own seed, and each run new data. PostgreSQL ran under the benchmark of `24cc62ff`. Every audit passed, and no open loop missed a booking.
+
+| Load | Build | Bookings/s | p50, ms | p99, ms | All CPU per booking, µs | JVMs' | Aborted | Cleaned segments | Sync, µs |
+|---|---|---|---|---|---|---|---|---|---|
+| Groups with TLS, saturated | `24cc62ff` | 13,811, 14,432, 14,091 | 6.5, 6.1, 6.3 | 406, 391, 434 | 1,303, 1,201, 1,230 | 577, 528, 543 | 3, 7, 4 | 659, 646, 621 in 34 s | 353, 301, 285 |
+| | `4c3e2a5f` | 16,499, 15,916, 16,691 | 5.3, 5.6, 5.1 | 317, 342, 328 | 1,096, 1,173, 1,033 | 467, 520, 435 | 5, 0, 12 | 1,159, 1,116, 1,167 | 395, 321, 295 |
+| The same, open loop | `24cc62ff` | 5,000 | 4.6, 4.4, 4.5 | 14.8, 14.0, 17.3 | 2,341, 2,225, 2,337 | 864, 779, 857 | 11, 0, 13 | 315, 322, 327 in 34 s | 295, 297, 311 |
+| | `4c3e2a5f` | 5,000 | 3.0, 3.4, 3.2 | 7.1, 8.7, 7.4 | 2,430, 2,570, 2,520 | 827, 929, 893 | 2, 0, 9 | 536, 500, 516 | 313, 273, 305 |
+| PostgreSQL, two standbys, `ANY 1`, TLS, saturated | 18.6 | 3,165, 3,418, 3,239 | 25.9, 24.2, 26.2 | 373, 408, 397 | 5,650, 5,216, 5,496 | 1,629, 1,305, 1,435 | 18, 90, 45 | | 327, 295, 411 |
+| Nodes, open loop | `4c3e2a5f` | 22,000 | 2.9, 2.9 | 512, 379 | 947, 932 | 478, 467 | 0, 4 | 1,462, 1,471 | 285, 293 |
+
+Aborted bookings include the warm-up's, and the sync is the median before the load. The older benchmark does not count cleaned segments, so two calls of `xalog status` did, in the runs of both builds. The machine's time ended before the third run on nodes.
+
+The median saturated rate rose by 17%, with 1.04 attempts for each booking instead of 1.08. At 5,000/s the p99 halved, and a booking took 8% more CPU time.
+
+| Target | Result |
+|---|---|
+| Groups with TLS: 5 times PostgreSQL's rate | Met in two rounds of three: 5.2, 4.7 and 5.2 times, and 5.1 between the medians. That margin is within the noise |
+| Groups with TLS: 15,000/s at a p99 of 10 ms | Missed: 5,000/s, the only rate in these runs |
+| Nodes: 30,000/s at a p99 of 10 ms | Missed, at 22,000/s too |
+
+**The wrong guess was the nodes' rate.** It came from [short runs of four JVMs](lock-queue-depth.md#result), with a p99 of 10 to 11 ms at 24,000/s. Here the warm-up committed only about 55,000 of its 220,000 bookings, so eight JVMs were probably still compiling, and fell behind in the measurement's first seconds. No timeline was recorded, so a later stall is not excluded, and `24cc62ff` did not run this load. A run with each second's latency would decide it.
+
+## Four JVMs: `0d4ad8fc` against `c64bbc36`
+
+### Method
 
 Release builds of `c64bbc36`, with the Java client of `22354205`, and of the released `0d4ad8fc` alternated three times on an otherwise idle 32-core AMD EPYC VM, with one ext4 disk, syncs of 0.25 to 0.46 ms, and JDK 17. Four JVMs ran Narayana against four stores at Zipf 0.7, for 60 s after 10 s of warm-up, with a new seed for each run. Every audit passed. The benchmark does not report whether the cleaner ran. With the single resource, the client library coordinates the stores.
 
@@ -15,7 +42,7 @@ Release builds of `c64bbc36`, with the Java client of `22354205`, and of the rel
 
 A JVM had 64 threads for xalog, and 32 for PostgreSQL. PostgreSQL aborted 22, 24 and 26 bookings, and xalog none.
 
-## Trials that chose the settings
+### Trials that chose the settings
 
 Each ran once, for 6 or 7 s. PostgreSQL's overlapped the compilation of the nodes.
 
@@ -30,7 +57,7 @@ The rate chose 32 threads. 16 had nearly that rate at a much lower p99, so the s
 
 Nodes had a p99 of 9.9 ms at 15,000/s, and [16 ms or more at 20,000/s](java-client-cpu.md). Groups with TLS had 23.6 ms and two aborted bookings at 8,000/s, and 15.2 ms at 5,000/s.
 
-## Against the targets
+### Against the targets
 
 | Target | Result |
 |---|---|

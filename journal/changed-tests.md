@@ -179,7 +179,7 @@ In seed 1742 of the node simulation on 825d9098, a `last_committed` scan overlap
 
 ## A full window beside a stalled branch
 
-`conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys` failed in two runs of CI on a busy machine. Its 400 writers have a `retry_timeout` of 1 s, and a node's window now [refuses work after half of that](congestion.md#the-deadline), where it used to wait past the deadline. The test now accepts that refusal too. One by the concurrency limit still fails it, and all 1,000 other transactions must still open.
+`conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys` failed in two runs of CI on a busy machine. Its 400 writers have a `retry_timeout` of 1 s, and a node's window now [refuses work after half of the remaining time](congestion.md#the-deadline), where it used to wait past the deadline. The test now accepts that refusal too. One by the concurrency limit still fails it, and all 1,000 other transactions must still open.
 
 ## Removed or rewritten with their mechanism
 

@@ -180,7 +180,7 @@ async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys
         let retried =
             coordinator.run_with_retries(|transaction| transaction.execute_and_commit(branches.clone()));
         let error = retried.await.result.unwrap_err();
-        // A slow node's window may stay full for half of `retry_timeout`. The concurrency limit must refuse nothing.
+        // A slow node's window may stay full for half of the remaining time. The concurrency limit must refuse nothing.
         let is_window_full = matches!(&error, TransactionError::Overloaded(reason) if reason.starts_with("the window of node"));
         assert!(
             error.get_code() == Some(ErrorCode::LockConflict)

@@ -10,9 +10,9 @@ use std::{path::Path, pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
-    mirroring::REPLICA_FILE_NAME,
     offline::OfflineStore,
     ownership::{LOST_AND_FOUND_NAME, REPLICA_COPY_FILE_NAME, check_entries, find_entry},
+    replication::REPLICA_FILE_NAME,
 };
 use xalog_log::{IDENTITY_FILE_NAME, LogTip, StoreId};
 use xalog_platform::Environment;

@@ -44,7 +44,7 @@ pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 pub const CHECKPOINT_COPY_FILE_NAME: &str = "checkpoint.copy";
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
+/// [`crate::replication::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters)> {
     pub store_id: StoreId,
@@ -123,7 +123,7 @@ pub struct PublishedCheckpoint {
     /// The value of [`Checkpointer::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
-    /// The file's content, while a backup or a mirror's snapshot has it. All of them share one buffer.
+    /// The file's content, while a backup or a follower's snapshot has it. All of them share one buffer.
     pub shared_bytes: Mutex<Weak<Vec<u8>>>,
     /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
     pub stalled_count: u64,

@@ -173,7 +173,7 @@ impl Engine {
         collect_status(self.get_node())
     }
 
-    /// Whether this volume or those of the mirrors are so full that background work must free all that it can.
+    /// Whether this volume or those of the followers are so full that background work must free all that it can.
     pub fn is_space_urgent(&self) -> bool {
         self.get_node().space.is_space_urgent()
     }

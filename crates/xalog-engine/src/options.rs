@@ -96,14 +96,14 @@ pub struct EngineOptions {
     pub syncs_inline: bool,
     /// See [`xalog_log::LogOptions::sync_interval`].
     pub sync_interval: Duration,
-    /// The incarnation that the mirrors have promised to follow. `xalog-replication` sets it.
+    /// The incarnation that the followers have promised to follow. `xalog-replication` sets it.
     pub incarnation: Option<u64>,
     /// In its place, for a sole voter with a state file: its promise, which the log's own choice must exceed.
     pub promised_epoch: Option<u64>,
     /// The last record that the log had when it was compared with its other copies. `xalog-replication` sets it.
     pub agreed_sequence: u64,
-    /// A mirror can repair damage, so the engine reports it even where it could go on.
-    pub has_mirrors: bool,
+    /// A follower can repair damage, so the engine reports it even where it could go on.
+    pub has_followers: bool,
     /// Accepts a rollback of a vote from before an accepted loss. A fleet restore sets it, having compared the stores.
     pub trusts_rollbacks: bool,
 }
@@ -132,7 +132,7 @@ impl Default for EngineOptions {
             incarnation: None,
             promised_epoch: None,
             agreed_sequence: 0,
-            has_mirrors: false,
+            has_followers: false,
             trusts_rollbacks: false,
         }
     }

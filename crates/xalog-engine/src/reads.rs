@@ -88,7 +88,7 @@ fn end_poll() -> impl Future<Output = ()> {
 struct RepairAttempt {
     /// Of the error that caused it.
     description: String,
-    /// As of its end. A mirror that connects afterwards has not been asked.
+    /// As of its end. A follower that connects afterwards has not been asked.
     refusal: RequestError,
 }
 
@@ -265,7 +265,7 @@ impl Node {
         if self.log.get_replicator().is_none() {
             return Err(self.refuse_damaged_value(error));
         }
-        self.get_store_view().repair_from_mirror(error).await;
+        self.get_store_view().repair_from_follower(error).await;
         attempts.push(RepairAttempt { description, refusal: self.refuse_damaged_value(error) });
         Ok(())
     }

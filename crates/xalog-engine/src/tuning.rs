@@ -198,7 +198,7 @@ pub const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub const MAX_REBUILD_THREAD_COUNT: usize = 16;
 /// A repair takes half of the processors, up to this many, and leaves the rest to requests.
 pub const MAX_REPAIR_THREAD_COUNT: usize = 4;
-/// For mirrors that make no progress. It is short beside a pass over a large log.
+/// For followers that make no progress. It is short beside a pass over a large log.
 pub const TABLE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Between two checks of the memtable's size. Their keys take at most a few megabytes.
 pub const SALVAGED_ENTRIES_PER_STEP: usize = 1024;

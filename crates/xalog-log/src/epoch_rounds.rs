@@ -1,6 +1,6 @@
 //! Proves that no other node had replaced this one when a request arrived, without writing anything.
 //!
-//! Each message to a mirror starts a *round*. A mirror answers only the node of its promised epoch, so a
+//! Each message to a follower starts a *round*. A follower answers only the node of its promised epoch, so a
 //! confirmed round covers every request that arrived before it started.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -35,10 +35,10 @@ impl EpochRounds {
         self.requested_round.load(SeqCst)
     }
 
-    /// Reports that a mirror which counts has answered the message of `round`. It covers earlier rounds.
+    /// Reports that a follower which counts has answered the message of `round`. It covers earlier rounds.
     pub fn confirm_round(&self, round: u64) {
         // A store without members confirms a round that no message has started. Later requests must not
-        // share it, because they may arrive after a mirror has joined.
+        // share it, because they may arrive after a follower has joined.
         self.started_round.fetch_max(round, SeqCst);
         self.confirmed.advance_to(round);
     }
@@ -59,7 +59,7 @@ impl Log {
         &self.0.epoch_rounds
     }
 
-    /// Has the replicator send `round`, or a later one, to every mirror.
+    /// Has the replicator send `round`, or a later one, to every follower.
     pub fn request_epoch_round(&self, round: u64) {
         let requested_round = &self.0.epoch_rounds.requested_round;
         // Of the requests that share a round, only the first writes to this cache line.

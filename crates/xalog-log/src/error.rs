@@ -68,7 +68,7 @@ pub enum LogError {
     Corrupted { path: PathBuf, offset: u64, reason: String },
     #[error("cannot {action} {}: {cause}", .path.display())]
     Io { action: IoAction, path: PathBuf, cause: Arc<io::Error> },
-    /// Another node has taken over, or the directory may not serve without its mirrors.
+    /// Another node has taken over, or the directory may not serve without its followers.
     #[error("{0}")]
     Superseded(String),
     #[error(transparent)]

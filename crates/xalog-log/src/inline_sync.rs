@@ -45,7 +45,7 @@ impl Shared {
             // That may wait for a file descriptor.
             && !state.head.as_ref().is_some_and(|head| head.needs_manifest(batch))
             && state.last_sync_latency <= MAX_INLINE_SYNC_LATENCY
-            // A task that waits for a mirror's confirmation does not return to write later records.
+            // A task that waits for a follower's confirmation does not return to write later records.
             && state.unconfirmed.is_empty()
             && !self.is_closing()
             // The thread would neither submit nor finish its cold reads during the sync.

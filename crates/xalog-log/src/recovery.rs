@@ -287,7 +287,7 @@ impl RecoveringLog {
         self.start_incarnation(Incarnation::generate_id(floor, random))
     }
 
-    /// [`Self::start`], with an incarnation ID that the caller has agreed with mirrors.
+    /// [`Self::start`], with an incarnation ID that the caller has agreed with followers.
     pub fn start_incarnation(self, incarnation: u64) -> Result<Log, LogError> {
         if incarnation <= self.directory.get_manifest().get_incarnation_floor() {
             return Err(LogError::Superseded(format!(

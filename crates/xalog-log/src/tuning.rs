@@ -25,7 +25,7 @@ pub const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 /// The manifest records the synced position this often, which bounds what damage to the log's end can hide.
 pub const SYNCED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
-/// Without mirrors, a batch of up to this length is written twice. For a longer one the manifest is cheaper.
+/// Without followers, a batch of up to this length is written twice. For a longer one the manifest is cheaper.
 pub const MAX_COPIED_BATCH_LENGTH: u64 = 1 << 20;
 
 // Segment sizes.

@@ -133,7 +133,7 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
         let next_batch = {
             let mut state = shared.state.lock();
             let is_closing = shared.is_closing();
-            // Closing the log abandons the batches that wait for a mirror.
+            // Closing the log abandons the batches that wait for a follower.
             if state.has_failed || (is_closing && state.unconfirmed.is_full()) {
                 return Err(LogError::Closed);
             }
@@ -196,7 +196,7 @@ impl WriterState {
         !self.is_busy() && !self.unconfirmed.is_full()
     }
 
-    /// In a mirrored log, a marker also records that a mirror has confirmed every batch before it.
+    /// In a replicated log, a marker also records that a follower has confirmed every batch before it.
     fn is_marker_due(&self) -> bool {
         self.needs_marker && !self.is_busy() && self.unconfirmed.is_empty()
     }

@@ -58,8 +58,8 @@ const VERSION_ADVICE: &str =
 
 /// On a leader, the sessions and their connections share this thread, so a confirmation never queues
 /// behind requests. On a follower, it reads, syncs and confirms the appends.
-pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_foreground_runtime("mirror-log"));
-static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
+pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_foreground_runtime("follower-log"));
+static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("follower-files", 4));
 
 /// Sends and answers a group's heartbeats, and never blocks.
 pub(crate) static ELECTION_RUNTIME: LazyLock<Runtime> =

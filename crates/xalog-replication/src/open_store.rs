@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
-use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
+use xalog_engine::{Engine, StoreError, ownership::is_table_file_name, replication::StorePin};
 use xalog_log::{LogError, LogTip, Manifest, PinHolder};
 
 use crate::{

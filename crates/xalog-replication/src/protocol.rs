@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
-use xalog_engine::mirroring::MirrorReserve;
+use xalog_engine::replication::ReserveTarget;
 use xalog_log::{Identity, Location, LogError, LogTip};
 use xalog_platform::Environment;
 
@@ -115,7 +115,7 @@ pub enum Request {
     },
     /// The follower sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
     ReserveSpace {
-        reserve: MirrorReserve,
+        reserve: ReserveTarget,
         /// Of the last report, or 0.
         segments_digest: u64,
     },
@@ -286,7 +286,7 @@ impl Link {
         expect_response!(reply, Response::Control(ControlResponse::Heartbeat(heartbeat)) => *heartbeat)
     }
 
-    pub async fn reserve_space(&self, reserve: MirrorReserve, segments_digest: u64) -> Result<SpaceReport> {
+    pub async fn reserve_space(&self, reserve: ReserveTarget, segments_digest: u64) -> Result<SpaceReport> {
         let reply = self.send(Request::ReserveSpace { reserve, segments_digest }, Bytes::new());
         expect_response!(reply, Response::Space(report) => report)
     }

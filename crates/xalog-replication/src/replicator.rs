@@ -132,7 +132,7 @@ impl LeaderReplicator {
                 });
             }
             if state.plan.membership != plan.membership {
-                self.engine.record_mirror_change();
+                self.engine.record_follower_change();
             }
             state.plan = plan;
             state.trim_queue();
@@ -156,7 +156,7 @@ impl LeaderReplicator {
         let provided_space = follower.can_confirm();
         change(follower);
         if !provided_space && follower.can_confirm() {
-            self.engine.record_mirror_change();
+            self.engine.record_follower_change();
         }
     }
 

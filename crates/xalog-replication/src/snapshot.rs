@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
-    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, CheckpointHeader},
+    replication::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
     IDENTITY_FILE_NAME, Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader,

@@ -17,8 +17,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_engine::{
-    mirroring::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, is_table_file_intact},
     ownership::is_table_file_name,
+    replication::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, is_table_file_intact},
 };
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME, ownership::REPLICA_COPY_FILE_NAME};
+use xalog_engine::{LOG_DIRECTORY_NAME, ownership::REPLICA_COPY_FILE_NAME, replication::REPLICA_FILE_NAME};
 use xalog_log::{IoAction, IoContext, LogError, Manifest, metadata_file};
 use xalog_platform::Environment;
 

@@ -1,4 +1,4 @@
-//! Detects that an open engine can send no response, because its disk or its mirrors have stopped.
+//! Detects that an open engine can send no response, because its disk or its followers have stopped.
 //!
 //! No other figure shows that: a sync has a duration only once it has returned.
 
@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Sets [`OpenEngine::is_stalled`] while an empty read waits too long for what any response may need:
-/// the sync of the log's end, and a mirror's confirmation.
+/// the sync of the log's end, and a follower's confirmation.
 pub(crate) async fn monitor_stalls(engine: &OpenEngine) -> Infallible {
     loop {
         sleep(STALL_PROBE_INTERVAL).await;
@@ -29,7 +29,7 @@ pub(crate) async fn monitor_stalls(engine: &OpenEngine) -> Infallible {
         });
         if timeout(STALL_PROBE_TIMEOUT, &mut probe).await.is_err() {
             tracing::warn!(
-                "responses have waited for {STALL_PROBE_TIMEOUT:?} for the log's sync or for a mirror"
+                "responses have waited for {STALL_PROBE_TIMEOUT:?} for the log's sync or for a follower"
             );
             engine.is_stalled.store(true, Relaxed);
             probe.await;

@@ -1,4 +1,4 @@
-//! The replies of one stream that wait for a mirror to confirm the node's epoch.
+//! The replies of one stream that wait for a follower to confirm the node's epoch.
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -10,7 +10,7 @@ use crate::warnings::is_warning_due;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Operator,
-    /// A node or a mirror.
+    /// A node or a follower.
     Peer,
 }
 

@@ -1,4 +1,4 @@
-//! Mutual TLS for every connection between clients, nodes and mirrors, and the roles that certificates grant.
+//! Mutual TLS for every connection between clients, nodes and followers, and the roles that certificates grant.
 
 mod caller;
 mod context;

@@ -11,7 +11,7 @@ use crate::{
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record
-    /// that found no space after its admission would block every later decision. No wait for the mirrors lasts beyond `deadline`.
+    /// that found no space after its admission would block every later decision. No wait for the followers lasts beyond `deadline`.
     pub async fn admit_large_record(
         self: &Arc<Self>,
         branch: &ActiveBranch,
@@ -23,7 +23,7 @@ impl Node {
         };
         let mut admitted_bytes = 0;
         loop {
-            self.admit_record_on_mirrors(record_bytes, deadline).await?;
+            self.admit_record_on_followers(record_bytes, deadline).await?;
             self.space.check_write(&self.log, kind)?;
             let pending_bytes = self.log.get_pending_bytes();
             let is_covered = self.space.covers_write(pending_bytes + record_bytes);

@@ -3,9 +3,9 @@
 
 mod empty_deletes;
 mod fair_queue;
+mod follower_space;
 mod large_record;
 mod memory;
-mod mirror_space;
 mod queue;
 mod requests;
 mod write_rate;

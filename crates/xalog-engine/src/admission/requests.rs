@@ -40,11 +40,11 @@ impl Node {
             Box::pin(self.wait_for_write_rate(&mut ticket, estimate_request_memory(&request.operations)))
                 .await?;
         }
-        if self.space.has_outdated_mirror_limit() {
-            Box::pin(self.wait_for_mirror_limit(remaining_time)).await;
+        if self.space.has_outdated_follower_limit() {
+            Box::pin(self.wait_for_follower_limit(remaining_time)).await;
         }
         if self.log.is_out_of_space() {
-            Box::pin(self.wait_for_spare_segments_on_mirrors(remaining_time)).await;
+            Box::pin(self.wait_for_spare_segments_on_followers(remaining_time)).await;
         }
         Ok(ReadPriority::Unadmitted(ticket))
     }

@@ -1,4 +1,4 @@
-//! Repairs damaged index tables while the node serves: from a mirror, or else from the log.
+//! Repairs damaged index tables while the node serves: from a follower, or else from the log.
 //! `journal/index-repair.md` argues why each step is safe.
 
 use std::{
@@ -37,7 +37,7 @@ const SORT_DIRECTORY_NAME: &str = "repair";
 
 pub struct IndexRepair {
     pub trigger: Trigger,
-    /// True from a request for the mirrors' copies until all of them have been tried.
+    /// True from a request for the followers' copies until all of them have been tried.
     needs_copies: watch::Sender<bool>,
     repair_count: AtomicU64,
     /// Why the last repair from the log failed, until one succeeds.
@@ -142,8 +142,8 @@ impl IndexRepair {
             for table in list_damaged_tables(index) {
                 tracing::warn!(reason = table.damage, "repairing an index table");
             }
-            if store.may_have_mirrors() {
-                self.wait_for_mirror_copies().await;
+            if store.may_have_followers() {
+                self.wait_for_follower_copies().await;
                 if index.get_statistics().damaged_table_count == 0 {
                     continue;
                 }
@@ -163,7 +163,7 @@ impl IndexRepair {
             // The cleaner gets at least half of the time.
             retry_delay = Some(start_time.elapsed().max(MIN_REPAIR_RETRY_DELAY));
             match &error {
-                StoreError::Log(cause) if store.repair_from_mirror(cause).await => retry_delay = None,
+                StoreError::Log(cause) if store.repair_from_follower(cause).await => retry_delay = None,
                 // The repair only reads the log, and a failed read need not stop the node.
                 StoreError::Log(cause @ LogError::Io { path, .. })
                     if !cause.is_resource_exhausted() && !path.starts_with(store.log.get_path()) =>
@@ -175,7 +175,7 @@ impl IndexRepair {
         }
     }
 
-    async fn wait_for_mirror_copies(&self) {
+    async fn wait_for_follower_copies(&self) {
         self.needs_copies.send_replace(true);
         let (mut needs_copies, mut previous_count) = (self.needs_copies.subscribe(), None);
         while previous_count.replace(self.get_repair_count()) != previous_count
@@ -265,9 +265,9 @@ async fn run_repair_plan(
         store.state.segments.lock().forget_liveness();
         return Ok(rewrite.finish()?);
     }
-    // With mirrors the first damage ends the pass, so that its segment is repaired.
+    // With followers the first damage ends the pass, so that its segment is repaired.
     let damage = LogDamage::default();
-    let tolerated_damage = (!store.may_have_mirrors()).then_some(&damage);
+    let tolerated_damage = (!store.may_have_followers()).then_some(&damage);
     let source = read_lost_entries(store, &checkpointer.index_directory, plan, end, tolerated_damage).await?;
     store.environment.yield_at("repair.after_sort").await;
     // The new tables may point at another copy of a value than the lost entries did.

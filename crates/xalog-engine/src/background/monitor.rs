@@ -51,7 +51,7 @@ async fn run_monitor(node: &Arc<Node>) {
             let is_connected = node
                 .log
                 .get_replicator()
-                .map_or(!node.options.has_mirrors, |replicator| replicator.is_connected());
+                .map_or(!node.options.has_followers, |replicator| replicator.is_connected());
             let is_serving = is_connected && node.stale_mark.get_reason().is_none();
             let save_property = |name, value| node.save_property(name, value);
             let uptime_ms = node.retention_clock.advance_clock(&node.log, is_serving, save_property).await;

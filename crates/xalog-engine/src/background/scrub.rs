@@ -1,5 +1,5 @@
-//! Reads every file periodically, so that damage is found while a mirror, a backup or the log can still
-//! repair it. Nodes and mirrors share the schedule.
+//! Reads every file periodically, so that damage is found while a follower, a backup or the log can still
+//! repair it. Nodes and followers share the schedule.
 
 use std::{
     collections::BTreeSet,
@@ -38,7 +38,7 @@ pub async fn scrub_files<T, L: Future<Output = Vec<(T, u64)>>, C: Future>(
 #[derive(Default)]
 pub(crate) struct Scrubber {
     pub checked_bytes: AtomicU64,
-    /// Those that no mirror has repaired. The cleaner may have removed some since.
+    /// Those that no follower has repaired. The cleaner may have removed some since.
     pub damaged_segments: Mutex<BTreeSet<SegmentId>>,
 }
 
@@ -105,8 +105,8 @@ impl Scrubber {
             let error =
                 LogError::from_corruption(&store.log.get_segment_path(segment), offset, "batch is damaged");
             // A repair may have replaced only some of the damaged batches.
-            if !store.repair_from_mirror(&error).await || find_damage()?.is_some() {
-                tracing::error!(%error, "scrubbing found damage that no mirror has repaired");
+            if !store.repair_from_follower(&error).await || find_damage()?.is_some() {
+                tracing::error!(%error, "scrubbing found damage that no follower has repaired");
                 self.damaged_segments.lock().insert(segment);
                 return Ok(());
             }

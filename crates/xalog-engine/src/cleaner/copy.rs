@@ -168,10 +168,10 @@ impl<'a> Copier<'a> {
             (self.seed, self.is_batch_damaged) = (batch.header.seed, !batch.is_intact());
             self.position_error = None;
             if self.is_batch_damaged {
-                // A mirror may have the intact batch. It is not needed if the batch's checksum proves every record
+                // A follower may have the intact batch. It is not needed if the batch's checksum proves every record
                 // and every other value; a damaged live value still fails the copy, which starts a repair.
                 let is_lost = self.store.list_lost_offsets(victim).contains(&batch.location.offset);
-                if self.store.may_have_mirrors() && !is_lost && !has_only_value_damage(&batch) {
+                if self.store.may_have_followers() && !is_lost && !has_only_value_damage(&batch) {
                     return Err(damaged(batch.to_damage_error()));
                 }
                 batch.check_record_positions(has_only_value_damage).map_err(damaged)?;

@@ -220,7 +220,7 @@ impl Cleaner {
     ) -> Result<(), StoreError> {
         let result = match self.clean_victims(store, &checkpointer.trigger, plan).await {
             Err(CopyError::DamagedVictim(_, error)) if error.is_resource_exhausted() => Err(error.into()),
-            Err(CopyError::DamagedVictim(_, error)) if store.repair_from_mirror(&error).await => Ok(()),
+            Err(CopyError::DamagedVictim(_, error)) if store.repair_from_follower(&error).await => Ok(()),
             result => result,
         };
         checkpointer.is_removal_urgent.store(self.compute_pressure(store) > 0.0, Ordering::Relaxed);

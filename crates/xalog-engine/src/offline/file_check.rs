@@ -10,8 +10,8 @@ use crate::format::records::list_written_entries;
 use crate::{
     error::StoreError,
     format::records::{decode_record, is_value_intact},
-    mirroring::CheckpointHeader,
     recovery::read_checkpoint,
+    replication::CheckpointHeader,
 };
 
 /// A valid batch checksum proves nothing about a value that was damaged before the cleaner copied it.

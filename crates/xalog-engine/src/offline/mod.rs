@@ -1,4 +1,4 @@
-//! Reads the directory of a stopped node, a mirror or a backup, and never changes it.
+//! Reads the directory of a stopped node, a follower or a backup, and never changes it.
 
 mod dump;
 mod file_check;

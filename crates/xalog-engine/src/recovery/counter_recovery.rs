@@ -72,7 +72,7 @@ impl HeldCounters {
         branches: &[PreparedBranch],
         index: &Index,
         directory: &LogDirectory,
-        has_mirrors: bool,
+        has_followers: bool,
     ) -> Result<Self, StoreError> {
         let mut counters = Self::default();
         branches.iter().for_each(|branch| counters.add_holder(&branch.vote));
@@ -92,10 +92,10 @@ impl HeldCounters {
                     *committed = CommittedValue { value, version: entry.version, location };
                     continue;
                 }
-                // A holder's commit makes the damage permanent. So with mirrors the start fails, and is
-                // repeated with a mirror's copy.
+                // A holder's commit makes the damage permanent. So with followers the start fails, and is
+                // repeated with a follower's copy.
                 if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored
-                    && !has_mirrors
+                    && !has_followers
                 {
                     tracing::error!(%error, "a counter that prepared branches hold is damaged");
                     *committed = CommittedValue::from_damaged_value(ReplacedValue::from_value(entry.value));

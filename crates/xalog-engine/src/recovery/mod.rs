@@ -423,10 +423,10 @@ fn restore_heuristics(
             (1..DETAILS_READ_ATTEMPTS).fold(read_details(), |result, _| result.or_else(|_| read_details()));
         let details = match result {
             Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
-            // The key has the outcome. With mirrors, a start that meets corruption is repeated after a repair.
+            // The key has the outcome. With followers, a start that meets corruption is repeated after a repair.
             Err(ReadFailure::DamagedValue(error))
                 if error.is_failed_read()
-                    || matches!(error, LogError::Corrupted { .. }) && !options.has_mirrors =>
+                    || matches!(error, LogError::Corrupted { .. }) && !options.has_followers =>
             {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }

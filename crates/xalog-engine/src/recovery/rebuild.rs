@@ -134,7 +134,7 @@ pub(crate) fn rebuild_state(
     prepared.iter_mut().try_for_each(|branch| locate_replaced_values(branch, &index))?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
     Ok(RecoveredState {
-        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_mirrors)?,
+        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_followers)?,
         state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
         checkpoint_position: None,
         replayed_bytes: 0,

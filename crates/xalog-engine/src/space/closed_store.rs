@@ -20,7 +20,7 @@ pub fn use_reserve(environment: &Environment, data_directory: &Path) -> Environm
     attach_reserve(environment.clone(), data_directory).0
 }
 
-/// The reserve of a mirror or a group's follower, whose size the node sets. A follower starts with the one that it had
+/// The reserve of a follower, whose size the node sets. A follower starts with the one that it had
 /// as the leader. Deleting that file instead would leave a leader that restarts on a full volume without one.
 pub struct FollowerReserve {
     /// Its writes may use the reserve, except the part for the member's votes.

@@ -2,8 +2,8 @@
 //! frees more. See `journal/full-volume.md`.
 
 mod closed_store;
+mod followers;
 mod inode_reserve;
-mod mirrors;
 mod needs;
 mod peak_size;
 mod reserve;
@@ -29,14 +29,14 @@ use xalog_proto::{ErrorCode, RollbackCondition};
 
 pub use self::{
     closed_store::{FollowerReserve, use_reserve},
+    followers::{ReserveTarget, SpaceDemand, refuse_for_followers},
     inode_reserve::{BACKGROUND_INODE_COUNT, INODE_RESERVE_DIRECTORY_NAME, RESERVED_INODE_COUNT},
-    mirrors::{MirrorReserve, SpaceDemand, refuse_for_mirrors},
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
     write_kind::WriteKind,
 };
-use self::{mirrors::limit_log_to_mirrors, peak_size::PeakSize};
+use self::{followers::limit_log_to_followers, peak_size::PeakSize};
 use crate::{request_error::RequestError, state::workspace::Workspace, store_view::StoreView};
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
@@ -77,15 +77,15 @@ pub struct DiskSpace {
     /// As of the latest [`Self::update_state`]: the free space, and the least at which values are admitted.
     available_bytes: AtomicU64,
     required_bytes: AtomicU64,
-    /// What the mirror with the most space can take before new values are refused.
-    mirror_bytes_for_values: AtomicU64,
-    /// Every mirror refuses values, or needs its reserve until it has removed what the node has removed.
-    are_mirrors_low: AtomicBool,
-    /// The mirrors have less room for values than this volume.
-    are_mirrors_limiting: AtomicBool,
-    /// How often the mirrors in the estimate of space have changed, and that count at the latest update's start.
-    mirror_change_count: AtomicU64,
-    applied_mirror_change_count: AtomicU64,
+    /// What the follower with the most space can take before new values are refused.
+    follower_bytes_for_values: AtomicU64,
+    /// Every follower refuses values, or needs its reserve until it has removed what the node has removed.
+    are_followers_low: AtomicBool,
+    /// The followers have less room for values than this volume.
+    are_followers_limiting: AtomicBool,
+    /// How often the followers in the estimate of space have changed, and that count at the latest update's start.
+    follower_change_count: AtomicU64,
+    applied_follower_change_count: AtomicU64,
     spare_segment_floor: AtomicU64,
     recycling_capacity: AtomicU64,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
@@ -120,11 +120,11 @@ impl DiskSpace {
             is_full: AtomicBool::new(false),
             available_bytes: AtomicU64::new(0),
             required_bytes: AtomicU64::new(0),
-            mirror_bytes_for_values: AtomicU64::new(u64::MAX),
-            are_mirrors_low: AtomicBool::new(false),
-            are_mirrors_limiting: AtomicBool::new(false),
-            mirror_change_count: AtomicU64::new(0),
-            applied_mirror_change_count: AtomicU64::new(0),
+            follower_bytes_for_values: AtomicU64::new(u64::MAX),
+            are_followers_low: AtomicBool::new(false),
+            are_followers_limiting: AtomicBool::new(false),
+            follower_change_count: AtomicU64::new(0),
+            applied_follower_change_count: AtomicU64::new(0),
             spare_segment_floor: AtomicU64::new(0),
             recycling_capacity: AtomicU64::new(0),
             write_limits: Default::default(),
@@ -150,21 +150,21 @@ impl DiskSpace {
         self.available_bytes.load(Relaxed)
     }
 
-    pub fn get_mirror_reserve(&self) -> MirrorReserve {
-        MirrorReserve {
+    pub fn get_follower_reserve(&self) -> ReserveTarget {
+        ReserveTarget {
             length: self.reserve.get_target_length(),
             spare_segment_floor: self.spare_segment_floor.load(Relaxed),
             recycling_capacity: self.recycling_capacity.load(Relaxed),
         }
     }
 
-    fn are_mirrors_full(&self) -> bool {
-        self.mirror_bytes_for_values.load(Relaxed) == 0
+    fn are_followers_full(&self) -> bool {
+        self.follower_bytes_for_values.load(Relaxed) == 0
     }
 
-    /// Whether background work must free all that it can, for this volume or for those of the mirrors.
+    /// Whether background work must free all that it can, for this volume or for those of the followers.
     pub fn is_space_urgent(&self) -> bool {
-        self.is_full() || self.are_mirrors_low.load(Relaxed)
+        self.is_full() || self.are_followers_low.load(Relaxed)
     }
 
     /// Whether writes lack space while a disk may have stalled. `checkpoint_start_time` is that of the running
@@ -177,10 +177,10 @@ impl DiskSpace {
         start_time.is_some() && (self.is_space_urgent() || *self.refusal_time.lock() >= start_time)
     }
 
-    /// The part of the free space above the level at which new values are refused, here or on the mirrors.
+    /// The part of the free space above the level at which new values are refused, here or on the followers.
     pub fn get_free_bytes_for_values(&self) -> u64 {
         let own_bytes = self.get_available_bytes().saturating_sub(self.required_bytes.load(Relaxed));
-        own_bytes.min(self.mirror_bytes_for_values.load(Relaxed))
+        own_bytes.min(self.follower_bytes_for_values.load(Relaxed))
     }
 
     pub fn get_reserve_bytes(&self) -> u64 {
@@ -195,7 +195,7 @@ impl DiskSpace {
     /// No new work may use the log's last spare segments. Those are for the branches that have already started.
     pub fn check_write(&self, log: &Log, kind: WriteKind) -> Result<(), RequestError> {
         let is_refused = match kind {
-            WriteKind::StoresValues => self.is_full() || self.are_mirrors_full(),
+            WriteKind::StoresValues => self.is_full() || self.are_followers_full(),
             WriteKind::FreesNothing => self.is_limit_reached(kind),
             WriteKind::DeletesRows => false,
         };
@@ -311,8 +311,8 @@ impl DiskSpace {
             let message = "the volume has no free inode; delete other files on it, or delete rows";
             return RequestError::new(ErrorCode::StorageFull, message);
         }
-        if !self.is_full() && (self.is_space_urgent() || self.are_mirrors_limiting.load(Relaxed)) {
-            return refuse_for_mirrors();
+        if !self.is_full() && (self.is_space_urgent() || self.are_followers_limiting.load(Relaxed)) {
+            return refuse_for_followers();
         }
         let message = format!(
             "the volume is nearly full: {} bytes were free at the last check, and new values need more than {}; \
@@ -356,7 +356,7 @@ impl DiskSpace {
         }
     }
 
-    /// On a full volume, or with full mirrors, a cleaning pass or a compaction step holds this lock, from its check of the free
+    /// On a full volume, or with full followers, a cleaning pass or a compaction step holds this lock, from its check of the free
     /// space to its end, so that no two count on the same bytes. Otherwise it returns `None`.
     pub async fn lock_allocation_if_full(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
         match self.is_space_urgent() {
@@ -388,9 +388,9 @@ impl DiskSpace {
             (store.log.get_target_segment_size(), current_needs.with_record(record_bytes));
         let length = needs.get_reserve_size(segment_size) + needs.get_write_extension(write_bytes);
         let growth_bytes = length.saturating_sub(self.reserve.get_length());
-        let mirror_space = store.estimate_mirror_space(&store.log.get_manifest());
+        let follower_space = store.estimate_follower_space(&store.log.get_manifest());
         if self.reserve.measure_free_bytes()? >= growth_bytes + needs.get_headroom(segment_size)
-            && mirror_space.is_none_or(|space| space.eventual_bytes >= length)
+            && follower_space.is_none_or(|space| space.eventual_bytes >= length)
         {
             let mut peak_size = self.peak_size.lock();
             peak_size.record_size(length);
@@ -453,48 +453,51 @@ impl DiskSpace {
         self.recycling_capacity.store(log.get_recycling_capacity(), Relaxed);
         // Read first, so that a record that is synced meanwhile counts twice and is never missed.
         let pending_bytes = log.get_pending_bytes();
-        // A mirror that has no inode for a snapshot never frees one, so deletes leave it some in any case.
+        // A follower that has no inode for a snapshot never frees one, so deletes leave it some in any case.
         let inode_floor = if needs_deletes { BACKGROUND_INODE_COUNT / 2 } else { BACKGROUND_INODE_COUNT };
-        let mirror_change_count = self.mirror_change_count.load(Acquire);
-        let mirror_space = limit_log_to_mirrors(store, floor, inode_floor, segment_size);
-        let mirror_lacks_inodes = mirror_space.usable_inode_count <= BACKGROUND_INODE_COUNT;
-        let missing_mirror_inode_count =
-            RESERVED_INODE_COUNT.saturating_sub(mirror_space.eventual_inode_count);
-        let (mirror_bytes, eventual_mirror_bytes) = (mirror_space.usable_bytes, mirror_space.eventual_bytes);
-        if mirror_space.has_snapshot_failed && (mirror_lacks_inodes || mirror_bytes < floor + segment_size) {
+        let follower_change_count = self.follower_change_count.load(Acquire);
+        let follower_space = limit_log_to_followers(store, floor, inode_floor, segment_size);
+        let follower_lacks_inodes = follower_space.usable_inode_count <= BACKGROUND_INODE_COUNT;
+        let missing_follower_inode_count =
+            RESERVED_INODE_COUNT.saturating_sub(follower_space.eventual_inode_count);
+        let (follower_bytes, eventual_follower_bytes) =
+            (follower_space.usable_bytes, follower_space.eventual_bytes);
+        if follower_space.has_snapshot_failed
+            && (follower_lacks_inodes || follower_bytes < floor + segment_size)
+        {
             self.record_failed_work();
         }
-        let least_free_bytes = available_bytes.min(eventual_mirror_bytes.saturating_sub(reserve_size));
+        let least_free_bytes = available_bytes.min(eventual_follower_bytes.saturating_sub(reserve_size));
         log.limit_segment_size(least_free_bytes / SEGMENTS_PER_FREE_SPACE);
         let missing_bytes = self.reserve.get_missing_bytes();
         let required_bytes = missing_bytes + required_headroom;
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
         let usable_bytes = self.measure_usable_bytes()?.saturating_sub(pending_bytes);
-        // A mirror does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
-        let mirror_bytes_for_values = match missing_mirror_inode_count {
-            0 => eventual_mirror_bytes.saturating_sub(reserve_size + headroom / 4),
+        // A follower does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
+        let follower_bytes_for_values = match missing_follower_inode_count {
+            0 => eventual_follower_bytes.saturating_sub(reserve_size + headroom / 4),
             _ => 0,
         };
-        self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
-        let is_mirror_reserve_used =
-            mirror_bytes < reserve_size || mirror_space.usable_inode_count < RESERVED_INODE_COUNT;
-        self.are_mirrors_low.store(mirror_bytes_for_values == 0 || is_mirror_reserve_used, Relaxed);
-        let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(pending_bytes));
+        self.follower_bytes_for_values.store(follower_bytes_for_values, Relaxed);
+        let is_follower_reserve_used =
+            follower_bytes < reserve_size || follower_space.usable_inode_count < RESERVED_INODE_COUNT;
+        self.are_followers_low.store(follower_bytes_for_values == 0 || is_follower_reserve_used, Relaxed);
+        let least_bytes = usable_bytes.min(follower_bytes.saturating_sub(pending_bytes));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
         // Padding and the unused ends of segments take up to the other third, and the next update measures them.
         // Records must fit before that snapshot too: in a spare segment, and above the floor.
-        let mirror_value_bytes = (mirror_bytes_for_values - mirror_bytes_for_values / 3)
-            .min(mirror_bytes.saturating_sub(floor).saturating_add(segment_size))
+        let follower_value_bytes = (follower_bytes_for_values - follower_bytes_for_values / 3)
+            .min(follower_bytes.saturating_sub(floor).saturating_add(segment_size))
             .saturating_sub(pending_bytes);
-        self.are_mirrors_limiting.store(mirror_value_bytes < value_bytes, Relaxed);
-        let has_inodes = missing_inode_count.max(missing_mirror_inode_count) <= RESERVED_INODE_COUNT / 4;
+        self.are_followers_limiting.store(follower_value_bytes < value_bytes, Relaxed);
+        let has_inodes = missing_inode_count.max(missing_follower_inode_count) <= RESERVED_INODE_COUNT / 4;
         for (kind, limit) in [
-            (WriteKind::StoresValues, value_bytes.min(mirror_value_bytes)),
+            (WriteKind::StoresValues, value_bytes.min(follower_value_bytes)),
             (
                 WriteKind::FreesNothing,
                 if has_inodes {
-                    usable_bytes.min(eventual_mirror_bytes).saturating_sub(reserve_size - segment_size)
+                    usable_bytes.min(eventual_follower_bytes).saturating_sub(reserve_size - segment_size)
                 } else {
                     0
                 },
@@ -512,7 +515,7 @@ impl DiskSpace {
             self.reserve_owner_rollback_count.store(0, Relaxed);
         }
         self.is_at_cleaning_floor.store(
-            lacks_inodes || mirror_lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size,
+            lacks_inodes || follower_lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size,
             Relaxed,
         );
         let is_full = missing_bytes > 0 || missing_inode_count > 0 || available_bytes < required_bytes;
@@ -529,8 +532,8 @@ impl DiskSpace {
             }
             _ => {}
         }
-        self.applied_mirror_change_count.store(mirror_change_count, Release);
-        // If only the mirrors lack space, an expired pin would fail the file transfer that frees theirs.
+        self.applied_follower_change_count.store(follower_change_count, Release);
+        // If only the followers lack space, an expired pin would fail the file transfer that frees theirs.
         if is_full || (log.is_out_of_space() && (lacks_inodes || usable_bytes < floor + segment_size)) {
             log.expire_lowest_holder(PinHolder::Repair)?;
             log.delete_unused_files()?;

@@ -14,7 +14,7 @@ pub(super) const VOTE_RESERVE_BYTES: u64 = 512 << 10;
 pub struct ReservedFileSystem {
     pub file_system: Arc<dyn FileSystem>,
     pub reserve: Arc<Reserve>,
-    /// Set for a mirror or a follower: the last bytes of its reserve, which only the files of its state may use.
+    /// Set for a follower: the last bytes of its reserve, which only the files of its state may use.
     pub follower_vote_bytes: Option<u64>,
 }
 

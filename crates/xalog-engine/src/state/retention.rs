@@ -22,7 +22,7 @@ use xalog_platform::scheduler::Scheduler;
 
 use crate::options::EngineOptions;
 
-/// The manifest property with a [`ClockState`]. Mirrors and backups get it with the manifest. An old or
+/// The manifest property with a [`ClockState`]. Followers and backups get it with the manifest. An old or
 /// missing value only delays expiry.
 const CLOCK_PROPERTY: &str = "retention-clock";
 /// The manifest property with the highest value of [`RetentionClock::get_outcome_horizon`] so far. It outlasts

@@ -5,7 +5,7 @@ use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::reply::Reply;
 
-/// Keeps a replaced node from answering: the reply waits until a mirror has confirmed a message that
+/// Keeps a replaced node from answering: the reply waits until a follower has confirmed a message that
 /// was sent after the request arrived. The fields are as of that arrival.
 pub(crate) struct ReadBarrier {
     sent_sequence: u64,
@@ -13,12 +13,12 @@ pub(crate) struct ReadBarrier {
 }
 
 impl ReadBarrier {
-    /// Returns `None` without mirrors, and if no reply to `request` can be stale.
+    /// Returns `None` without followers, and if no reply to `request` can be stale.
     pub fn for_request(log: &Log, request: &Request) -> Option<Self> {
         let sent_sequence = log.get_sent_sequence()?;
         let is_exempt = match request {
             // The liveness probe. Its point is in every successor's history. A node that is known to
-            // have lost its mirrors does not answer, so that a coordinator stops waiting for its votes.
+            // have lost its followers does not answer, so that a coordinator stops waiting for its votes.
             Request::GetStoreInfo(request) => {
                 request.session.is_none() && log.get_replicator()?.is_connected()
             }

@@ -194,7 +194,7 @@ async fn an_index_repair_revives_no_row_if_a_damaged_live_list_is_restored_while
     };
     flip_first_records();
     hold.wait_until_reached().await;
-    // As a mirror does after the scrubber has found the damage.
+    // As a follower does after the scrubber has found the damage.
     flip_first_records();
     hold.release();
     sleep(Duration::from_secs(5)).await;

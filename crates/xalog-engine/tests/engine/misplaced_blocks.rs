@@ -1,4 +1,4 @@
-//! Intact bytes in the wrong place, and damage that the cleaner meets, on a node without mirrors.
+//! Intact bytes in the wrong place, and damage that the cleaner meets, on a node without followers.
 
 use std::{
     path::{Path, PathBuf},

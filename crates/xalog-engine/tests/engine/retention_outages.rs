@@ -13,10 +13,12 @@ const RETENTION: Duration = Duration::from_secs(10);
 
 #[tokio::test(start_paused = true)]
 async fn an_outcome_outlasts_an_outage_of_any_length_and_then_expires() {
-    for outage in ["suspended process", "stalled disk", "missing mirror"] {
+    for outage in ["suspended process", "stalled disk", "missing follower"] {
         let options = EngineOptions { outcome_retention: Some(RETENTION), ..EngineOptions::default() };
-        let node =
-            TestNode::create(EngineOptions { has_mirrors: outage == "missing mirror", ..options.clone() });
+        let node = TestNode::create(EngineOptions {
+            has_followers: outage == "missing follower",
+            ..options.clone()
+        });
         node.start("payment", vec![put("key", "value")], Commit).await.unwrap();
         let hold = (outage == "stalled disk").then(|| node.scheduler.hold_point("log.before_sync"));
         node.start("unanswered", vec![put("other", "value")], Commit).now_or_never();

@@ -1,4 +1,4 @@
-//! A node without mirrors finds damage that no request meets.
+//! A node without followers finds damage that no request meets.
 
 mod index_salvage;
 

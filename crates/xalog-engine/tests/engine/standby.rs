@@ -9,7 +9,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress, RecoveryReport, Standby, mirroring::StorePin};
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, RecoveryReport, Standby, replication::StorePin};
 use xalog_log::{FollowerLog, PinHolder, SegmentId, SegmentPin};
 use xalog_platform::{
     Environment,

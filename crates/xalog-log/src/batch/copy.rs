@@ -1,4 +1,4 @@
-//! A second copy of the newest batch, for a log without mirrors.
+//! A second copy of the newest batch, for a log without followers.
 //!
 //! After a power loss, nothing may prove the sync of the last batch, and damage to it then looks like a torn write.
 //! So its sync also covers a copy at the far end of its segment. An intact copy is always safe to adopt: it only

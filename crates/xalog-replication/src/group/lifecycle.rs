@@ -232,7 +232,7 @@ impl GroupMember {
         tracing::info!(epoch, "elected");
         let options = EngineOptions {
             incarnation: Some(epoch),
-            has_mirrors: plan.needs_followers(),
+            has_followers: plan.needs_followers(),
             ..options.clone()
         };
         let damaged_segments = follower.replica.repair_requests.lock().list_segments();
@@ -271,7 +271,7 @@ impl GroupMember {
                 () = replicator.wait_for_quorum(engine.get_log().get_tip()) => {}
             }
             // Until now, a full follower outside the quorum may have limited the writes.
-            engine.wait_for_mirror_limit().await;
+            engine.wait_for_follower_limit().await;
         }
         self.confirm_own_epoch(engine.get_log().get_incarnation());
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::{Enumeration, Message};
-use xalog_engine::mirroring::MirrorReserve;
+use xalog_engine::replication::ReserveTarget;
 use xalog_log::{Identity, LogError};
 
 use self::fields::{
@@ -161,7 +161,7 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
             ..create_message(CallKind::Install)
         },
         Request::ReserveSpace { reserve, segments_digest } => {
-            let MirrorReserve { length: reserve_length, spare_segment_floor, recycling_capacity } = reserve;
+            let ReserveTarget { length: reserve_length, spare_segment_floor, recycling_capacity } = reserve;
             CallMessage {
                 reserve_length,
                 spare_segment_floor,
@@ -209,7 +209,7 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
         }
         CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
         CallKind::ReserveSpace => {
-            let reserve = MirrorReserve {
+            let reserve = ReserveTarget {
                 length: message.reserve_length,
                 spare_segment_floor,
                 recycling_capacity: message.recycling_capacity,

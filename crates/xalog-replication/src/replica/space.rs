@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use xalog_engine::{RESERVED_INODE_COUNT, mirroring::MirrorReserve, ownership::is_table_file_name};
+use xalog_engine::{RESERVED_INODE_COUNT, ownership::is_table_file_name, replication::ReserveTarget};
 use xalog_log::{IoAction, IoContext, LogError, LogTip, SegmentId, batch::BLOCK_SIZE};
 
 use super::{Content, Damage, Replica};
@@ -72,7 +72,7 @@ impl Replica {
     }
 
     /// Later spare segments leave the floor of `reserve`.
-    pub(super) fn report_space(&self, reserve: MirrorReserve, known_digest: u64) -> Result<SpaceReport> {
+    pub(super) fn report_space(&self, reserve: ReserveTarget, known_digest: u64) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
         // Batches and a snapshot may take as much again before the next report.
@@ -201,7 +201,7 @@ impl Replica {
             return Ok(false);
         }
         // The simulation accepts a missing table only on a follower that has reached this point.
-        drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
+        drop(self.files.environment.scheduler.get_delay("follower.before_table_deletion"));
         self.close_standby_files();
         self.staging.delete_files(|_, name| is_obsolete_table(name))?;
         Ok(self.staging.sync_directories().map(|()| true)?)

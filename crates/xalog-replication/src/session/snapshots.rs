@@ -61,7 +61,7 @@ impl Session<'_> {
         let last_report = self.inspect(|follower| follower.space_report.clone());
         let known_digest = last_report.as_ref().map_or(0, |report| report.segments_digest);
         let mut report =
-            link.reserve_space(self.replicator.engine.get_mirror_reserve(), known_digest).await?;
+            link.reserve_space(self.replicator.engine.get_follower_reserve(), known_digest).await?;
         if let Some(last_report) = last_report.filter(|_| report.segments_digest == known_digest) {
             report.segments = last_report.segments.clone();
         }
@@ -118,7 +118,9 @@ impl Session<'_> {
             // A cleaner that has used its budget waits for the next snapshot, as does one that lacks space.
             let deadline = Instant::now() + CHECKPOINT_INTERVAL;
             sleep(SESSION_RETRY_DELAY).await;
-            while Instant::now() < deadline && self.has_cleaning_budget() && !engine.awaits_mirror_removals()
+            while Instant::now() < deadline
+                && self.has_cleaning_budget()
+                && !engine.awaits_follower_removals()
             {
                 sleep(SESSION_RETRY_DELAY).await;
             }

@@ -27,7 +27,7 @@ use crate::{
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 
-/// Check every checksum of a stopped node, a mirror or a backup, and its index against its log
+/// Check every checksum of a stopped node, a follower or a backup, and its index against its log
 ///
 /// It changes nothing. It exits with 8 if data is or may be damaged, and with 10 if only the index
 /// or dead values are. A backup must also be one that `xalog restore` accepts.

@@ -10,7 +10,7 @@ use std::{
 
 use serde_json::{Value, json};
 use xalog_client::operation;
-use xalog_engine::{Environment, mirroring::CheckpointHeader};
+use xalog_engine::{Environment, replication::CheckpointHeader};
 use xalog_log::{format::FORMAT_VERSION, metadata_file};
 
 use crate::support::*;

@@ -219,7 +219,7 @@ async fn a_command_with_another_stores_id_has_no_effect_on_a_follower() {
     let group = TestGroup::start().await;
     let follower = (group.wait_for_leader().await + 1) % 3;
     for arguments in
-        [&["admit-member", "--accept-data-loss-risk"][..], &["transfer-leadership"], &["mirrors"]]
+        [&["admit-member", "--accept-data-loss-risk"][..], &["transfer-leadership"], &["members"]]
     {
         let store_id = "07".repeat(16);
         let arguments = [arguments, &["--store-id", &store_id]].concat();
@@ -234,7 +234,7 @@ async fn a_member_that_waits_for_its_peer_checks_the_store_id() {
     group.members[1].kill().unwrap();
     group.members[0].restart().unwrap();
     group
-        .run_command(0, &["mirrors", "--store-id", &"07".repeat(16)])
+        .run_command(0, &["members", "--store-id", &"07".repeat(16)])
         .assert_failure(8, "the caller expects store");
     let store_id = group.members[0].read_store_id().unwrap().to_string();
     group.run_command(0, &["members", "--store-id", &store_id]).assert_failure(5, "no leader answers");

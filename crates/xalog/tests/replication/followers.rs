@@ -46,7 +46,7 @@ async fn a_paused_follower_with_an_append_in_flight_becomes_unreachable_until_it
     let client = group.connect_to_leader().await;
     group.members[1].pause().unwrap();
     let put = tokio::spawn(async move { try_put(&client, "key", "value").await });
-    let is_unreachable = async || group.run_command(0, &["mirrors"]).stdout.contains("unreachable");
+    let is_unreachable = async || group.run_command(0, &["members"]).stdout.contains("unreachable");
     wait_until("the follower is unreachable", is_unreachable).await;
     assert!(!put.is_finished());
     group.members[1].resume().unwrap();

@@ -135,7 +135,7 @@ impl TestGroup {
                 follower_count += usize::from(self.get_state(index).await == Some(NodeState::Following));
             }
             follower_count + 1 == self.member_count
-                && self.run_command(leader, &["mirrors"]).stdout.matches("counting").count() + 1
+                && self.run_command(leader, &["members"]).stdout.matches("counting").count() + 1
                     == self.member_count
         };
         wait_until("all members are admitted", is_redundant).await;

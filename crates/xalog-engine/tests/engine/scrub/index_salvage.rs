@@ -1,4 +1,4 @@
-//! What a node without mirrors still answers when both its index tables and its log are damaged.
+//! What a node without followers still answers when both its index tables and its log are damaged.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -47,7 +47,7 @@ fn every_request_keeps_its_fields() {
         Request::Install { snapshot: create_snapshot(None), process_id: None },
         Request::Install { snapshot: create_snapshot(Some("")), process_id: Some(0) },
         Request::ReserveSpace {
-            reserve: MirrorReserve { length: 12, spare_segment_floor: 13, recycling_capacity: 15 },
+            reserve: ReserveTarget { length: 12, spare_segment_floor: 13, recycling_capacity: 15 },
             segments_digest: 14,
         },
         Request::DiscardCopy { token: 12 },

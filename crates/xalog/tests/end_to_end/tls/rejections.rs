@@ -18,7 +18,7 @@ async fn both_sides_name_the_cause_of_a_rejected_handshake() {
         (&other_name, &valid, "not valid for name \"127.0.0.1\"", "does not name the host"),
     ] {
         let node = start_node(node_tls);
-        for arguments in [&["get", "key"][..], &["checkpoint"], &["mirrors"]] {
+        for arguments in [&["get", "key"][..], &["checkpoint"], &["members"]] {
             run_with_tls(&node, client_tls, arguments).assert_failure(6, client_message);
         }
         wait_for_log_event(&node.process, "rejected a connection", node_message).await;

@@ -30,7 +30,7 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
             &["add-member", "--learner", &endpoint],
             &["remove-member", &endpoint],
             &["remove-member", "--accept-split-brain-risk", &endpoint],
-            &["mirrors"],
+            &["members"],
             &["branches"],
             &["checkpoint"],
             &["clean"],
@@ -106,7 +106,7 @@ async fn a_group_of_peers_serves_applications_and_obeys_only_operators() {
     let operator = authority.issue_with_unit("alice", "xalog-operator");
     wait_until("both followers count", async || {
         run_command(&application, &["status", "--endpoint"]).stdout.matches("following").count() == 2
-            && run_command(&operator, &["mirrors", "--endpoint"]).stdout.matches("counting").count() == 2
+            && run_command(&operator, &["members", "--endpoint"]).stdout.matches("counting").count() == 2
     })
     .await;
     run_command(&application, &["put", "key", "value", "--endpoint"]).assert_success();
@@ -143,7 +143,7 @@ async fn forget_and_the_list_of_mirrors_are_logged() {
     run_with_tls(&node, &application, &["forget", "1:stuck:"]).assert_failure(4, "OU=xalog-operator");
     let operator = authority.issue_with_unit("alice", "xalog-operator");
     for (arguments, expected_call) in
-        [(&["forget", "1:stuck:"][..], "Forget of 1:stuck:"), (&["mirrors"], "ListMembers")]
+        [(&["forget", "1:stuck:"][..], "Forget of 1:stuck:"), (&["members"], "ListMembers")]
     {
         run_with_tls(&node, &operator, arguments);
         let events = list_log_events(&node.process, "operator call");

@@ -106,7 +106,7 @@ public final class XalogGroup implements AutoCloseable {
         waitUntil("both followers count", () -> {
             lines.clear();
             try {
-                lines.addAll(runCommand("mirrors").lines().toList());
+                lines.addAll(runCommand("members").lines().toList());
             } catch (IOException expected) {
                 // No member leads yet.
             }

@@ -1,4 +1,4 @@
-//! Makes the mirror with the most space one more volume of the store. See `journal/mirror-space.md`.
+//! Makes the follower with the most space one more volume of the store. See `journal/mirror-space.md`.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -8,13 +8,13 @@ use xalog_proto::ErrorCode;
 use super::{DiskSpace, MIN_LARGE_RECORD_SIZE, WriteKind, inode_reserve::RESERVED_INODE_COUNT};
 use crate::{request_error::RequestError, store_view::StoreView};
 
-/// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
+/// What the node asks each follower to set aside. A follower receives every file that the node writes, so it needs the same.
 #[derive(Clone, Copy, Debug)]
-pub struct MirrorReserve {
+pub struct ReserveTarget {
     pub length: u64,
-    /// The bytes that must stay available after the mirror allocates a spare segment.
+    /// The bytes that must stay available after the follower allocates a spare segment.
     pub spare_segment_floor: u64,
-    /// The bytes of removed segments' files that the mirror may keep for new segments.
+    /// The bytes of removed segments' files that the follower may keep for new segments.
     pub recycling_capacity: u64,
 }
 
@@ -28,14 +28,14 @@ pub struct SpaceDemand {
 }
 
 impl DiskSpace {
-    pub fn record_mirror_change(&self) {
-        self.mirror_change_count.fetch_add(1, Release);
+    pub fn record_follower_change(&self) {
+        self.follower_change_count.fetch_add(1, Release);
     }
 
-    /// Whether a write may be refused by a limit from before the latest [`Self::record_mirror_change`].
-    pub fn has_outdated_mirror_limit(&self) -> bool {
-        self.applied_mirror_change_count.load(Acquire) != self.mirror_change_count.load(Acquire)
-            && self.are_mirrors_limiting.load(Relaxed)
+    /// Whether a write may be refused by a limit from before the latest [`Self::record_follower_change`].
+    pub fn has_outdated_follower_limit(&self) -> bool {
+        self.applied_follower_change_count.load(Acquire) != self.follower_change_count.load(Acquire)
+            && self.are_followers_limiting.load(Relaxed)
             && self.write_limits[WriteKind::StoresValues as usize].load(Relaxed)
                 < MIN_LARGE_RECORD_SIZE as u64
     }
@@ -56,15 +56,15 @@ impl DiskSpace {
     }
 }
 
-pub fn refuse_for_mirrors() -> RequestError {
+pub fn refuse_for_followers() -> RequestError {
     let message =
         "the volumes of too many followers are nearly full; free some space or inodes there, or delete rows";
     RequestError::new(ErrorCode::StorageFull, message)
 }
 
-/// Makes spare segments leave `floor` bytes and `inode_floor` inodes on that mirror. Returns its space, which has no
-/// limit without mirrors.
-pub fn limit_log_to_mirrors(
+/// Makes spare segments leave `floor` bytes and `inode_floor` inodes on that follower. Returns its space, which has no
+/// limit without followers.
+pub fn limit_log_to_followers(
     store: StoreView<'_>,
     floor: u64,
     inode_floor: u64,
@@ -78,7 +78,7 @@ pub fn limit_log_to_mirrors(
         eventual_inode_count: u64::MAX,
         has_snapshot_failed: false,
     };
-    let space = store.estimate_mirror_space(&manifest).unwrap_or(unlimited_space);
+    let space = store.estimate_follower_space(&manifest).unwrap_or(unlimited_space);
     let spare_count = (space.usable_bytes.saturating_sub(floor) / segment_size)
         .min(space.usable_inode_count.saturating_sub(inode_floor));
     store.log.limit_spare_segments(manifest.next_head_number + spare_count);

@@ -1,4 +1,4 @@
-//! What mirrors and backups need from the engine. `docs/replication.md` describes them.
+//! What followers and backups need from the engine. `docs/replication.md` describes them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,10 +25,10 @@ use crate::{
 pub use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
     recovery::ownership::REPLICA_FILE_NAME,
-    space::MirrorReserve,
+    space::ReserveTarget,
 };
 
-pub(crate) const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const FOLLOWER_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leading fields of a checkpoint file.
 #[derive(Deserialize)]
@@ -62,51 +62,54 @@ pub struct StorePin {
 
 impl StoreView<'_> {
     /// The cleaner starts before the replicator is set.
-    pub(crate) fn may_have_mirrors(&self) -> bool {
-        self.log.get_replicator().map_or(self.options.has_mirrors, |replicator| replicator.has_members())
+    pub(crate) fn may_have_followers(&self) -> bool {
+        self.log.get_replicator().map_or(self.options.has_followers, |replicator| replicator.has_members())
     }
 
-    /// The space of the mirror that has the most.
-    pub(crate) fn estimate_mirror_space(&self, manifest: &Manifest) -> Option<ReplicaSpace> {
+    /// The space of the follower that has the most.
+    pub(crate) fn estimate_follower_space(&self, manifest: &Manifest) -> Option<ReplicaSpace> {
         self.log.get_replicator()?.estimate_space(manifest, self.state.index.get_statistics().disk_bytes)
     }
 
-    /// The free space and the reserve: of this volume, or of the mirror that has the most if that is less.
+    /// The free space and the reserve: of this volume, or of the follower that has the most if that is less.
     pub(crate) fn measure_usable_bytes(&self) -> Result<u64, LogError> {
-        let mirror_space = self.estimate_mirror_space(&self.log.get_manifest());
-        Ok(self.space.measure_usable_bytes()?.min(mirror_space.map_or(u64::MAX, |space| space.usable_bytes)))
+        let follower_space = self.estimate_follower_space(&self.log.get_manifest());
+        Ok(self
+            .space
+            .measure_usable_bytes()?
+            .min(follower_space.map_or(u64::MAX, |space| space.usable_bytes)))
     }
 
-    /// A pass takes space on a mirror, and only the snapshot after its checkpoint frees any. So they alternate while
-    /// the mirrors use their reserves.
-    fn awaits_mirror_removals(&self) -> bool {
-        self.estimate_mirror_space(&self.log.get_manifest()).is_some_and(|space| {
+    /// A pass takes space on a follower, and only the snapshot after its checkpoint frees any. So they alternate while
+    /// the followers use their reserves.
+    fn awaits_follower_removals(&self) -> bool {
+        self.estimate_follower_space(&self.log.get_manifest()).is_some_and(|space| {
             // No plan counts inodes, so each pass also waits for the checkpoint of the one before.
-            space.usable_bytes < space.eventual_bytes.min(self.space.get_mirror_reserve().length)
+            space.usable_bytes < space.eventual_bytes.min(self.space.get_follower_reserve().length)
                 || (space.usable_inode_count < RESERVED_INODE_COUNT
                     && (space.usable_inode_count < space.eventual_inode_count
                         || !self.state.segments.lock().retired.is_empty()))
         })
     }
 
-    fn can_mirrors_follow_cleaner(&self) -> bool {
+    fn can_followers_follow_cleaner(&self) -> bool {
         match self.log.get_replicator() {
             Some(replicator) => {
-                replicator.permits_cleaning(&self.log.get_manifest()) && !self.awaits_mirror_removals()
+                replicator.permits_cleaning(&self.log.get_manifest()) && !self.awaits_follower_removals()
             }
-            None => !self.options.has_mirrors,
+            None => !self.options.has_followers,
         }
     }
 
-    /// Waits until the mirrors have room for the output of one more pass, and returns the result of
+    /// Waits until the followers have room for the output of one more pass, and returns the result of
     /// `lock_allocation_if_full`. Merges need that lock, so it is not held during the wait.
     pub(crate) async fn acquire_cleaning_permit(&self) -> Option<MutexGuard<'_, ()>> {
         loop {
-            while !self.can_mirrors_follow_cleaner() {
-                sleep(MIRROR_SPACE_POLL_INTERVAL).await;
+            while !self.can_followers_follow_cleaner() {
+                sleep(FOLLOWER_SPACE_POLL_INTERVAL).await;
             }
             let allocation_guard = self.space.lock_allocation_if_full().await;
-            if allocation_guard.is_none() || self.can_mirrors_follow_cleaner() {
+            if allocation_guard.is_none() || self.can_followers_follow_cleaner() {
                 return allocation_guard;
             }
         }
@@ -118,7 +121,7 @@ impl StoreView<'_> {
     }
 
     /// Returns whether the damage that `error` reports is gone.
-    pub(crate) async fn repair_from_mirror(&self, error: &LogError) -> bool {
+    pub(crate) async fn repair_from_follower(&self, error: &LogError) -> bool {
         let (LogError::Corrupted { path, .. } | LogError::Io { action: IoAction::Read, path, .. }) = error
         else {
             return false;
@@ -253,24 +256,24 @@ impl Engine {
         &self.get_node().environment
     }
 
-    pub fn get_mirror_reserve(&self) -> MirrorReserve {
-        self.get_node().space.get_mirror_reserve()
+    pub fn get_follower_reserve(&self) -> ReserveTarget {
+        self.get_node().space.get_follower_reserve()
     }
 
-    /// Marks the limits of writes as outdated. The caller holds the lock under which it has changed the mirrors of
+    /// Marks the limits of writes as outdated. The caller holds the lock under which it has changed the followers of
     /// [`xalog_log::Replicator::estimate_space`], so no request sees that change and gets an earlier limit.
-    pub fn record_mirror_change(&self) {
-        self.get_node().space.record_mirror_change();
+    pub fn record_follower_change(&self) {
+        self.get_node().space.record_follower_change();
     }
 
     /// Returns once no outdated limit refuses writes, or after a timeout if the monitor has stalled.
-    pub async fn wait_for_mirror_limit(&self) {
-        self.get_node().wait_for_mirror_limit(Some(3 * MONITOR_IDLE_INTERVAL)).await;
+    pub async fn wait_for_follower_limit(&self) {
+        self.get_node().wait_for_follower_limit(Some(3 * MONITOR_IDLE_INTERVAL)).await;
     }
 
-    /// Whether the cleaner waits for a snapshot to free space on the mirrors.
-    pub fn awaits_mirror_removals(&self) -> bool {
-        self.get_node().get_store_view().awaits_mirror_removals()
+    /// Whether the cleaner waits for a snapshot to free space on the followers.
+    pub fn awaits_follower_removals(&self) -> bool {
+        self.get_node().get_store_view().awaits_follower_removals()
     }
 
     /// Returns `None` if a checkpoint is being published; the caller tries again. Blocks.

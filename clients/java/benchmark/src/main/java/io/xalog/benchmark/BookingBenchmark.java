@@ -2,6 +2,7 @@ package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
 import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -94,7 +95,10 @@ public final class BookingBenchmark {
                     StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         }
         boolean isSteady = settings.endpoints.isEmpty() && settings.burstSeconds == 0;
-        return (isSteady ? "" : totals.timeline.formatSeconds() + "\n") + results.formatSummary();
+        boolean hasBurstReport = settings.burstStartSeconds > 0 && settings.deadlineMillis > 0;
+        return (isSteady ? "" : totals.timeline.formatSeconds() + "\n")
+                + (hasBurstReport ? totals.timeline.createBurstReport(settings).formatLines() + "\n" : "")
+                + results.formatSummary();
     }
 
     private void runLoad() throws Exception {
@@ -118,6 +122,12 @@ public final class BookingBenchmark {
         signalGenerators(Long.toString(startTime.toEpochMilli()));
         sleepUntil(startTime);
         addCpuTimes(-1);
+        if (settings.killedLeaderCount > 0) {
+            List<XalogNode> leaders = deployment.findLeaders(settings.killedLeaderCount);
+            sleepUntil(startTime.plusSeconds(settings.burstStartSeconds + settings.burstSeconds - 1));
+            totals.cpuMicros.add(sumCpuMicros(leaders.stream().map(leader -> leader.getProcess().getHandle())));
+            leaders.parallelStream().forEach(XalogNode::kill);
+        }
         sleepUntil(startTime.plusSeconds(settings.durationSeconds));
         // Before the stop, after which the generators and their PostgreSQL backends exit.
         addCpuTimes(1);

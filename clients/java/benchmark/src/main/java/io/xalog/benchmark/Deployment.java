@@ -29,6 +29,7 @@ final class Deployment {
     private final Settings settings;
     private final Path directory;
     private final List<String> addresses = new ArrayList<>();
+    private final List<XalogGroup> groups = new ArrayList<>();
     /** In the order in which they close. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     /** Null without TLS. */
@@ -80,11 +81,21 @@ final class Deployment {
         if (settings.usesGroups) {
             XalogGroup group = new XalogGroup(nodeDirectory, options);
             resources.push(group);
+            groups.add(group);
             return group.getEndpoint();
         }
         XalogNode node = new XalogNode(nodeDirectory, options.toArray(new String[0]));
         resources.push(node);
         return node.getEndpoint();
+    }
+
+    /** Those of the first groupCount groups. */
+    List<XalogNode> findLeaders(int groupCount) throws Exception {
+        List<XalogNode> leaders = new ArrayList<>();
+        for (XalogGroup group : groups.subList(0, groupCount)) {
+            leaders.add(group.waitForLeader());
+        }
+        return leaders;
     }
 
     private List<String> listTlsOptions() {

@@ -25,7 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -38,6 +38,8 @@ import org.apache.commons.rng.simple.RandomSource;
  */
 final class LoadGenerator {
     private static final int MAX_AMOUNT = 1000;
+    /** The most popular rows of each store. At Zipf 0.99, each other row has under 0.1% of the choices. */
+    private static final int HOT_ROW_COUNT = 80;
     private static final int FIRST_COMMIT_TIMEOUT_MINUTES = 2;
     /** xalog refuses quickly where the other backends wait, so its bookings are retried for as long. */
     private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(NodeList.MAX_LENGTH);
@@ -148,19 +150,18 @@ final class LoadGenerator {
                 BranchWork.hashBookingId(firstBookingId + settings.seed));
         DiscreteSampler accounts = RejectionInversionZipfSampler.of(random, settings.rowCount, settings.zipfExponent);
         PrimitiveIterator.OfLong bookingIds = LongStream.iterate(firstBookingId, id -> id + 1).iterator();
-        LongPredicate booking =
-                startNanos -> runBooking(runner, createBooking(bookingIds.nextLong(), accounts, random), startNanos);
+        Supplier<List<BranchWork>> bookings = () -> createBooking(bookingIds.nextLong(), accounts, random);
         if (schedule != null) {
-            runOpenLoop(booking);
+            runOpenLoop(runner, bookings);
             return;
         }
         while (isRunning) {
-            booking.test(readClockNanos());
+            runBooking(runner, bookings.get(), readClockNanos());
         }
     }
 
     /** A booking that is missed counts with its delay so far, and one that aborts with at least its timeout. */
-    private void runOpenLoop(LongPredicate booking) {
+    private void runOpenLoop(BookingRunner runner, Supplier<List<BranchWork>> bookings) {
         long durationNanos = TimeUnit.SECONDS.toNanos(settings.durationSeconds);
         while (true) {
             long nowNanos = readClockNanos();
@@ -174,14 +175,17 @@ final class LoadGenerator {
             while (readClockNanos() < startNanos) {
                 LockSupport.parkNanos(startNanos - readClockNanos());
             }
+            List<BranchWork> booking = bookings.get();
             long minLatencyNanos = 0;
             if (nowNanos - durationNanos - BACKLOG_TIMEOUT.toNanos() >= measurementStartNanos) {
                 totals.missedCount.increment();
-            } else if (!booking.test(startNanos)) {
+            } else if (!runBooking(runner, booking, startNanos)) {
                 minLatencyNanos = BOOKING_TIMEOUT.toNanos();
             }
             if (startNanos >= measurementStartNanos && startNanos - durationNanos < measurementStartNanos) {
                 totals.timeline.recordScheduledBooking(
+                        (int) TimeUnit.NANOSECONDS.toSeconds(startNanos - measurementStartNanos),
+                        booking.stream().anyMatch(work -> work.firstAccount() < HOT_ROW_COUNT),
                         TimeUnit.NANOSECONDS.toMicros(Math.max(readClockNanos() - startNanos, minLatencyNanos)));
             }
         }
@@ -189,10 +193,11 @@ final class LoadGenerator {
 
     /** Moves a start time of the evenly spaced schedule forward by the time that the burst has gained until then. */
     private long applyBurst(long startNanos) {
-        if (startNanos < measurementStartNanos) {
+        long steadyNanos = TimeUnit.SECONDS.toNanos(settings.burstStartSeconds);
+        if (startNanos - steadyNanos < measurementStartNanos) {
             return startNanos;
         }
-        long burstWorkNanos = Math.min(startNanos - measurementStartNanos,
+        long burstWorkNanos = Math.min(startNanos - steadyNanos - measurementStartNanos,
                 TimeUnit.SECONDS.toNanos(settings.burstSeconds) * settings.burstFactor);
         return startNanos - burstWorkNanos + burstWorkNanos / settings.burstFactor;
     }

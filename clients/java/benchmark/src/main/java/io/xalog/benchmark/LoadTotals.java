@@ -51,6 +51,6 @@ final class LoadTotals {
                 abortCount.sum(), missedCount.sum(), auditedCount,
                 (double) attemptCount.sum() / Math.max(1, commitCount.sum() + abortCount.sum()),
                 measuredSlotCount.sum() / settings.durationSeconds, timeline.findLongestGapMillis(), syncMicros,
-                cleanedSegmentCount.sum());
+                timeline.getColdP99Micros() / 1e3, cleanedSegmentCount.sum());
     }
 }

@@ -63,9 +63,13 @@ final class Settings {
     @Option(names = "--rate", description = "bookings that all JVMs together start in a second, with latency from"
             + " the intended start; 0 is a closed loop")
     int targetRate;
-    @Option(names = "--burst-seconds", description = "seconds at the start of the measurement in which --rate is"
-            + " multiplied by --burst-factor")
+    @Option(names = "--burst-seconds", description = "seconds in which --rate is multiplied by --burst-factor")
     int burstSeconds;
+    @Option(names = "--burst-start", description = "seconds of measurement before the burst. If this and --deadline"
+            + " are positive, the burst's goodput and the time until p99 is normal again are printed")
+    int burstStartSeconds;
+    @Option(names = "--kill-leaders", description = "groups that lose their leader 1 s before the burst ends")
+    int killedLeaderCount;
     @Option(names = "--burst-factor", description = "see --burst-seconds")
     int burstFactor = 4;
     @Option(names = "--deadline", description = "milliseconds from a booking's intended start until it is given up."
@@ -143,6 +147,16 @@ final class Settings {
                 || settings.burstFactor < 1) {
             throw new ParameterException(commandLine,
                     "--burst-factor must be positive, and --burst-seconds, --deadline and --rate must not be negative");
+        }
+        if (settings.burstStartSeconds < 0 || settings.burstStartSeconds > 0 && (settings.burstSeconds == 0
+                || settings.burstStartSeconds + settings.burstSeconds > settings.durationSeconds)) {
+            throw new ParameterException(commandLine, "--burst-start needs --burst-seconds that end within --duration");
+        }
+        if (settings.killedLeaderCount != 0 && !(settings.isXalog() && settings.usesGroups
+                && settings.burstStartSeconds > 0 && settings.killedLeaderCount > 0
+                && settings.killedLeaderCount <= settings.nodeCount)) {
+            throw new ParameterException(commandLine,
+                    "--kill-leaders must be 0 to --nodes, and needs xalog, --groups and --burst-start");
         }
         if (settings.isXalog()) {
             settings.managerLog = ManagerLog.XALOG;

@@ -19,12 +19,15 @@ final class Timeline {
     private final List<BitSet> commitTimes;
     /** For each second. */
     private final List<Histogram> latencyMicros;
-    /** In an open loop, of every booking that was to start during the measurement, whenever and however it ended. */
-    private final Histogram scheduledLatencyMicros = new Histogram(2);
+    /** In an open loop, for each second, of every booking that was to start in it, whenever and however it ended. */
+    private final List<Histogram> scheduledLatencyMicros;
+    /** Of those among them that have no hot row. */
+    private final Histogram coldLatencyMicros = new Histogram(2);
 
     Timeline(int nodeCount, int durationSeconds) {
         commitTimes = Stream.generate(BitSet::new).limit(nodeCount).toList();
         latencyMicros = Stream.generate(() -> new Histogram(2)).limit(durationSeconds).toList();
+        scheduledLatencyMicros = Stream.generate(() -> new Histogram(2)).limit(durationSeconds).toList();
     }
 
     /** Ignores a commit outside the measurement. */
@@ -37,16 +40,29 @@ final class Timeline {
         }
     }
 
-    synchronized void recordScheduledBooking(long micros) {
-        scheduledLatencyMicros.recordValue(micros);
+    synchronized void recordScheduledBooking(int startSecond, boolean hasHotRow, long micros) {
+        scheduledLatencyMicros.get(startSecond).recordValue(micros);
+        if (!hasHotRow) {
+            coldLatencyMicros.recordValue(micros);
+        }
     }
 
     private Stream<Histogram> listHistograms() {
-        return Stream.concat(Stream.of(scheduledLatencyMicros), latencyMicros.stream());
+        return Stream.of(List.of(coldLatencyMicros), scheduledLatencyMicros, latencyMicros).flatMap(List::stream);
     }
 
     synchronized Histogram getScheduledLatencyMicros() {
-        return scheduledLatencyMicros.copy();
+        return sumHistograms(scheduledLatencyMicros);
+    }
+
+    synchronized long getColdP99Micros() {
+        return coldLatencyMicros.getValueAtPercentile(99);
+    }
+
+    synchronized BurstReport createBurstReport(Settings settings) {
+        return new BurstReport(scheduledLatencyMicros.stream().map(Histogram::copy).toList(),
+                settings.burstStartSeconds, settings.burstStartSeconds + settings.burstSeconds,
+                settings.deadlineMillis);
     }
 
     /** Returns one word, for {@link #addEncoded}. */
@@ -65,8 +81,12 @@ final class Timeline {
     }
 
     synchronized Histogram sumLatencyMicros() {
+        return sumHistograms(latencyMicros);
+    }
+
+    private static Histogram sumHistograms(List<Histogram> histograms) {
         Histogram sum = new Histogram(2);
-        latencyMicros.forEach(sum::add);
+        histograms.forEach(sum::add);
         return sum;
     }
 

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,19 @@ class BookingBenchmarkTest {
         JsonObject results = runBenchmark("--rate=2000000", directory);
         assertTrue(results.get("missed_count").getAsLong() > 1_000_000, results.toString());
         assertTrue(results.get("p50_millis").getAsDouble() >= 2000, results.toString());
+    }
+
+    @Test
+    void burstReportIgnoresLateBookingsAndABriefRecovery() {
+        List<Histogram> seconds = IntStream.of(10, 12, 900, 4000, 20, 500, 500, 500, 30, 20, 500).mapToObj(millis -> {
+            Histogram micros = new Histogram(2);
+            micros.recordValueWithCount(millis * 1000L, 100);
+            return micros;
+        }).toList();
+        BurstReport report = new BurstReport(seconds, 2, 4, 1000);
+        assertEquals(50, report.computeGoodput());
+        assertEquals(4, report.findRecoverySeconds());
+        assertEquals(-1, new BurstReport(seconds.subList(0, 8), 2, 4, 1000).findRecoverySeconds());
     }
 
     @Test

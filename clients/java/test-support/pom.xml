@@ -9,5 +9,5 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>xalog-test-support</artifactId>
-  <description>Child processes for the tests and the benchmark: xalog nodes, PostgreSQL servers and JVMs.</description>
+  <description>Child processes for tests and benchmarks: xalog nodes, PostgreSQL servers and JVMs.</description>
 </project>

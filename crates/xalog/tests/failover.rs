@@ -417,7 +417,7 @@ fn invalid_peers_are_refused() {
     };
     serve(&["--peer=127.0.0.1:1,127.0.0.1:1"]).assert_failure(2, "different addresses");
     serve(&["--peer=no-port"]).assert_failure(2, "HOST:PORT");
-    serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=127.0.0.1:2"]).assert_failure(2, "other than");
+    serve(&["--peer=127.0.0.1:2", "--listen=127.0.0.1:2"]).assert_failure(2, "other than");
     serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=0.0.0.0:3", "--allow-insecure"])
         .assert_failure(2, "--advertise");
 }

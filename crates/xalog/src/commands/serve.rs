@@ -37,8 +37,8 @@ pub struct Arguments {
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
     listen: ListenAddress,
-    /// The other voters of a group that elects its leader; pass all of them, at most four. Run `xalog init` on one
-    /// member only. The group remembers its members; see `xalog add-member`
+    /// The other voters of a group that elects its leader; pass all of them, at most four. This member's own address
+    /// may be among them. Run `xalog init` on one member only. The group remembers its members; see `xalog add-member`
     #[arg(long = "peer", env = "XALOG_PEER", value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(value_parser = parse_member_address)]
     peers: Vec<String>,
@@ -107,17 +107,20 @@ fn build_group_options(arguments: &Arguments) -> Result<GroupOptions, String> {
             "peers cannot connect to {own_address}; pass this member's address as --advertise"
         ));
     }
-    if peers.len() >= MAX_VOTER_COUNT
-        || BTreeSet::from_iter(peers.iter().chain([own_address])).len() != peers.len() + 1
+    let peer_addresses = Vec::from_iter(peers.iter().filter(|address| *address != own_address).cloned());
+    // With only its own address, the member would serve alone although the operator meant a group.
+    if peer_addresses.len() >= MAX_VOTER_COUNT
+        || BTreeSet::from_iter(peers).len() != peers.len()
+        || peer_addresses.is_empty() != peers.is_empty()
     {
         let max_count = MAX_VOTER_COUNT - 1;
         return Err(format!(
-            "--peer is {peers:?}; expected at most {max_count} different addresses other than {own_address}"
+            "--peer is {peers:?}; expected 1 to {max_count} different addresses other than {own_address}"
         ));
     }
     Ok(GroupOptions {
         own_address: (!is_wildcard).then(|| own_address.clone()),
-        peer_addresses: peers.clone(),
+        peer_addresses,
         leader_priority: *leader_priority,
         vm_clock_path: Some(vm_clock.clone()),
     })

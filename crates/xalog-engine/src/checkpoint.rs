@@ -149,6 +149,8 @@ pub struct Checkpointer {
     pub compaction_trigger: Trigger,
     /// The cleaner is behind, so its retired victims do not wait for [`MAX_REMOVAL_DELAY`].
     pub is_removal_urgent: AtomicBool,
+    /// The last checkpoint has failed on a full volume, so no flush ends a throttle until space is freed.
+    pub lacks_space: AtomicBool,
     pub index_directory: PathBuf,
     published: Mutex<Arc<PublishedCheckpoint>>,
     /// Set while a checkpoint's records are durable, so that only this node's disks delay it.
@@ -165,6 +167,7 @@ impl Checkpointer {
             trigger: Trigger::default(),
             compaction_trigger: Trigger::default(),
             is_removal_urgent: AtomicBool::new(false),
+            lacks_space: AtomicBool::new(false),
             index_directory,
             base_length: AtomicU64::new(published.file_length),
             published: Mutex::new(Arc::new(published)),
@@ -294,6 +297,8 @@ impl Checkpointer {
             if !requests.is_empty() || self.is_checkpoint_due(store) {
                 let result = self.write_checkpoint(store).await;
                 *self.write_start_time.lock() = None;
+                self.lacks_space
+                    .store(result.as_ref().is_err_and(StoreError::is_storage_full), Ordering::Relaxed);
                 answer_requests(requests, &result);
                 match result {
                     Ok(()) => cleaner_trigger.wake_workers(),

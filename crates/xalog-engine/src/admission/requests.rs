@@ -1,8 +1,11 @@
 //! Connects the [`super::AdmissionQueue`] to the node's requests and to its background work.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
-use xalog_proto::ExecuteRequest;
+use xalog_proto::{ErrorCode, ExecuteRequest};
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
@@ -56,9 +59,20 @@ impl Node {
     ) -> Result<(), RequestError> {
         tokio::select! {
             biased;
-            result = self.admission_queue.admit_write(ticket, request_bytes, self.log.get_pending_bytes()) => result,
+            result = self.admission_queue.admit_write(ticket, request_bytes, self.log.get_pending_bytes()) => {
+                result.map_err(|refusal| self.explain_throttle(refusal))
+            }
             _ = self.lifetime.wait_until_stopped() => Err(self.lifetime.refuse_stopped()),
         }
+    }
+
+    fn explain_throttle(&self, refusal: RequestError) -> RequestError {
+        if !self.checkpointer.lacks_space.load(Ordering::Relaxed) {
+            return refusal;
+        }
+        let message =
+            "the volume has no space for a checkpoint, which new branches wait for; free some space";
+        RequestError::new(ErrorCode::StorageFull, message)
     }
 
     /// Passes the largest backlog to the queue. Returns [`Self::is_throttled`].

@@ -461,3 +461,29 @@ async fn rows_can_be_deleted_after_another_process_has_taken_the_reserve() {
     // No segment has a second deleted row until all have one.
     delete_rows(&node, (0..6).flat_map(|offset| (offset..row_count).step_by(6))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_throttle_names_the_volume_while_the_flush_lacks_space() {
+    let node = TestNode::create(EngineOptions { checkpoint_memtable_bytes: 256 << 10, ..get_options() });
+    node.disk.set_capacity(64 << 20);
+    commit_when_admitted(&node, "first", put("row", "value")).await;
+    let hold = node.scheduler.hold_point("checkpoint.before_cut");
+    for number in 0.. {
+        let puts = list_long_keys(number, 4).map(|key| put(&key, "")).collect();
+        if let Err(error) = node.start(&format!("fill/{number}"), puts, Commit).await {
+            assert_eq!(error.code(), ErrorCode::Overloaded, "{error:?}");
+            assert!(error.message.starts_with("the memtable flush is behind"), "{error:?}");
+            break;
+        }
+    }
+    node.disk.write_file(RESERVE_PATH, &[]);
+    node.disk.take_free_space();
+    drop(hold);
+    sleep(Duration::from_secs(1)).await;
+    let error = node.start("refused", vec![delete("row")], Commit).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::StorageFull, "{error:?}");
+    assert!(error.message.contains("no space for a checkpoint"), "{error:?}");
+
+    node.disk.set_capacity(1 << 30);
+    commit_when_admitted(&node, "admitted", delete("row")).await;
+}

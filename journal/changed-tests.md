@@ -171,7 +171,14 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 | Result | Now also accepted | Evidence |
 |---|---|---|
 | A failed backup | If the leader's process has crashed | In seed 545 of 2363ab9e, the leader lost its disk during a backup, and its next process answered "the node is starting". A crash usually cancels the backup first, but is noticed only every 10 ms |
-| `OVERLOADED` for an index repair | On the members of a leader that has damaged tables and whose repair has failed | Such a leader sends its tables unverified by design (`choose_checks`). In seed 2867 of 825d9098, its repair failed on a full volume, and a new member received the damage and then led |
+| `OVERLOADED` for an index repair | On a member whose disk holds, byte for byte, a table that a fault damaged and that a leader had when its repair had failed. At first it was accepted on every member of such a leader | Such a leader sends its tables unverified by design (`choose_checks`). In seed 2867 of 825d9098, its repair failed on a full volume, and a new member received the damage and then led |
+
+## Forced removals
+
+| Test | Change | Reason |
+|---|---|---|
+| The simulated operator | Tries the forced removal on each intact member in turn, not on a random one. The delays and the timeout are unchanged | In seed 7792 of e8805506, all 14 draws missed the only voter among three machines, so the group never got the command |
+| `only_a_member_of_every_write_quorum_may_force_a_removal`, and the test of a change's one side | They repeat the command while it is unavailable, as the command line does, and expect the same results | The command now starts an election, and succeeds only after it |
 
 ## A flagged read reveals no decision
 

@@ -68,7 +68,10 @@ async fn wait_for_redundancy(group: &RefCell<Group>) -> Result<()> {
             return Ok(());
         }
         if start_time.elapsed() > intervention_delay {
-            group.intervene_after_lost_vote(intervention_delay >= FORCED_REMOVAL_DELAY);
+            let removal_duration = intervention_delay.checked_sub(FORCED_REMOVAL_DELAY);
+            group.intervene_after_lost_vote(
+                removal_duration.map(|duration| duration.div_duration_f64(INTERVENTION_INTERVAL) as usize),
+            );
             intervention_delay += INTERVENTION_INTERVAL;
         }
         ensure!(

@@ -34,7 +34,9 @@ pub struct TableDamage {
 }
 
 impl TableDamage {
-    pub fn damage_tables(&self, disk: &SimulatedDisk) {
+    /// Returns the contents of the damaged tables that still exist.
+    pub fn damage_tables(&self, disk: &SimulatedDisk) -> Vec<Vec<u8>> {
+        let mut damaged_tables = Vec::new();
         let mut random = SmallRng::seed_from_u64(self.seed);
         let probability = choose_one(&mut random, &[0.2, 0.4, 1.0]);
         for path in disk.list_files(DATA_DIRECTORY) {
@@ -45,12 +47,17 @@ impl TableDamage {
             {
                 let offset = random.random_range(0..contents.len());
                 match random.random_range(0..5) {
-                    0 => disk.delete_file(&path),
+                    0 => {
+                        disk.delete_file(&path);
+                        continue;
+                    }
                     1 => disk.write_file(&path, &contents[..offset]),
                     _ => disk.flip_bit(&path, offset as u64, random.random_range(0..8)),
                 }
+                damaged_tables.push(disk.read_file(&path));
             }
         }
+        damaged_tables
     }
 
     /// Never returns.

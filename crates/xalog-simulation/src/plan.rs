@@ -203,7 +203,7 @@ impl World {
         plan.table_damage
             .iter()
             .filter(|damage| damage.delay.is_none())
-            .for_each(|damage| damage.damage_tables(&disk));
+            .for_each(|damage| drop(damage.damage_tables(&disk)));
         let fault_count = if plan.has_read_error() && plan.repeats_read_error { 2 } else { 1 };
         plan.fault.iter().cycle().take(fault_count).for_each(|fault| disk.schedule_fault(fault.clone()));
         if let Some(full_disk) = plan.full_disk {

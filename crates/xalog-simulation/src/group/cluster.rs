@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::channel::mpsc;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 use xalog_engine::EngineOptions;
 use xalog_platform::{
@@ -215,6 +215,7 @@ impl Group {
     pub fn restart_members(&mut self) -> Result<()> {
         for index in self.list_indexes() {
             let machine = &mut self.machines[index];
+            self.fault_history.record_received_damage(format_address(index), &machine.disk);
             machine.is_isolated ^= machine.is_flapping && self.random.random_bool(0.1);
             match machine
                 .process
@@ -321,7 +322,8 @@ impl Group {
     }
 
     /// Only the loss of a directory's ID may need the operator: without its vote, the others may be no quorum.
-    pub fn intervene_after_lost_vote(&mut self, may_force_removal: bool) -> Option<()> {
+    /// The operator does not know which member can force a removal, so `removal_attempt_index` selects each in turn.
+    pub fn intervene_after_lost_vote(&mut self, removal_attempt_index: Option<usize>) -> Option<()> {
         let emptied_index = self.loss.filter(|loss| loss.has_lost_id)?.index;
         let mut intact_indexes = self.list_indexes();
         intact_indexes.retain(|index| *index != emptied_index);
@@ -331,7 +333,7 @@ impl Group {
                 self.record_event("the operator admits a member", index);
             }
         }
-        let index = *intact_indexes.choose(&mut self.random).filter(|_| may_force_removal)?;
+        let index = intact_indexes[removal_attempt_index?.checked_rem(intact_indexes.len())?];
         self.machines[index]
             .process
             .as_ref()?

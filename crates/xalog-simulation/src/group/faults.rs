@@ -196,8 +196,10 @@ impl Group {
                 fill_volume(&self.machines[index].disk, &mut self.random);
                 self.recent_faults.filled_indexes.push(index);
             }
-            DamageTables => TableDamage { seed: self.random.random(), delay: None }
-                .damage_tables(&self.machines[index].disk),
+            DamageTables => {
+                let damage = TableDamage { seed: self.random.random(), delay: None };
+                self.fault_history.damaged_tables.extend(damage.damage_tables(&self.machines[index].disk));
+            }
             StallSync => self
                 .stalls
                 .push(self.machines[index].process.as_ref()?.host.scheduler.hold_point("log.before_sync")),

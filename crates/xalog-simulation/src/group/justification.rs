@@ -11,6 +11,7 @@ use std::{
 
 use tokio::time::{Instant, interval};
 use xalog_engine::Engine;
+use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::ErrorCode;
 use xalog_replication::control::{MemberPhase, VotingRole};
 
@@ -19,7 +20,7 @@ use super::{
     cluster::{Group, format_address},
     faults::Fault,
 };
-use crate::Process;
+use crate::{DATA_DIRECTORY, Process};
 
 /// A throttled request is refused after 2 s. The throttle may begin a little before the log stalls.
 const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
@@ -43,6 +44,15 @@ pub struct FaultHistory {
     records: Vec<FaultRecord>,
     /// The members that may have a damaged table. It outlasts the end of the faults, until a read finds it.
     table_damage_addresses: BTreeSet<String>,
+    /// The contents of each table that a fault has damaged.
+    pub damaged_tables: BTreeSet<Vec<u8>>,
+    /// Those that a leader had when its repair had failed. Only such a leader sends its tables unverified.
+    unverified_tables: BTreeSet<Vec<u8>>,
+}
+
+fn read_tables(disk: &SimulatedDisk) -> impl Iterator<Item = Vec<u8>> {
+    let paths = disk.list_files(DATA_DIRECTORY).into_iter();
+    paths.filter(|path| path.extension() == Some("table".as_ref())).map(|path| disk.read_file(path))
 }
 
 impl FaultHistory {
@@ -64,6 +74,20 @@ impl FaultHistory {
             .iter()
             .rev()
             .take_while(move |record| record.end_time.is_none_or(|time| now - time <= max_age))
+    }
+
+    fn record_failed_repair(&mut self, disk: &SimulatedDisk) {
+        self.unverified_tables.extend(read_tables(disk).filter(|table| self.damaged_tables.contains(table)));
+    }
+
+    /// Notes the member at `address` if its `disk` has received one of the unverified tables.
+    pub fn record_received_damage(&mut self, address: String, disk: &SimulatedDisk) {
+        if !self.unverified_tables.is_empty()
+            && !self.has_table_damage(&address)
+            && read_tables(disk).any(|table| self.unverified_tables.contains(&table))
+        {
+            self.table_damage_addresses.insert(address);
+        }
     }
 
     fn has_table_damage(&self, address: &str) -> bool {
@@ -145,10 +169,8 @@ pub async fn update_tolerated_codes(
         if is_stalled {
             group.last_stall_time = Some(now);
         }
-        // A leader that cannot repair its damaged tables sends them unverified.
-        if group.fault_history.has_table_damage(address) && process.engine.has_index_repair_failed() {
-            let addresses = group.list_indexes().into_iter().map(format_address);
-            group.fault_history.table_damage_addresses.extend(addresses);
+        if process.engine.has_index_repair_failed() {
+            group.fault_history.record_failed_repair(&process.disk);
         }
         let model = &mut *process.model.borrow_mut();
         model.tolerates_table_repair = group.fault_history.has_table_damage(address);

@@ -47,7 +47,11 @@ Every search is exhaustive, and found no violation. (5,3) is five voters with a 
 | (2,2) (1,1) (2,2) | 3 | 2; 1 | Any | | 75,099 |
 | (2,2) (1,1) (2,2) | 2 | 2; 1 | 1 | No `--peer` | 1,686 |
 | (3,2), one replaced | 4 | 2; 1 | Any | | 1,780,272 |
+| (3,2) (2,2) (3,2) | 3 | 2; 1 | Any | A forced removal | 553,940 |
+| (2,2) (3,2) | 3 | 3; 1 | 0 | A forced removal | 94,224 |
 | **`check large`** | | | | | |
+| (3,2) (2,2) | 3 | 3; 1 | 1 | A forced removal | 2,501,567 |
+| (2,2) (3,2) (2,2) | 3 | 3; 1 | 1 | A forced removal | 16,281,416 |
 | (3,2) | 3 | 4; 1 | Any | | 1,950,689 |
 | (5,3) | 5 | 3; 1 | Any | | 7,323,032 |
 | (3,2) (2,2) (3,2) | 3 | 3; 1 | Any | | 16,620,167 |
@@ -69,13 +73,14 @@ Every search is exhaustive, and found no violation. (5,3) is five voters with a 
 | (5,3) (4,3) (3,3) (5,3) | 5 | 2; 0 | 1 | | 12,416,155 |
 | (5,3), one replaced | 6 | 2; 0 | 1 | | 2,694,413 |
 
-`check` takes six CPU-minutes in four processes, and `check large` 24 minutes in one. `check` also refutes 30 mutations, each within bounds in which the protocol passes. Except for `SINGLE_VOTE`, two leaders of one counter do not count as a refutation, because real epochs have a random half.
+`check` takes six CPU-minutes in four processes, and `check large` 24 minutes in one. `check` also refutes 39 mutations, each within bounds in which the protocol passes. Except for `SINGLE_VOTE`, two leaders of one counter do not count as a refutation, because real epochs have a random half.
 
 ### What it omits
 
 - Liveness, timing and `PRE_VOTE`. A search without mutations must only reach a state in which the last epoch serves with the last voter set.
 - `OWN_PROMISE_FIRST` has no mutation, because a campaign begins with that promise in one step. Neither has gossip, which only enables steps.
-- Changes that leave the voter set alone, forced removals, the conversion of format 3, and copies of a directory.
+- Changes that leave the voter set alone, the conversion of format 3, and copies of a directory.
+- A second forced removal, an old disk of its candidate, and any loss after its start. The removed member may keep running.
 - A rollback of a sole voter before several voters have acknowledged a batch. Spin finds losses there, so a grown node's guarantee begins when its first change has ended.
 - A removed member's old disk counts as the one loss for ever. An emptied disk loses its confirmations at once.
 

@@ -55,8 +55,12 @@
 #ifndef HAS_PEER_FLAG
 #define HAS_PEER_FLAG 1
 #endif
-#if MEMBER_COUNT > 6 || MAX_EPOCH > 4 || MAX_CHANGE_COUNT > 6
-#error "MEMBER_COUNT and MAX_CHANGE_COUNT must be at most 6, and MAX_EPOCH at most 4"
+/* 1: one campaign may be a forced removal. It excludes every later loss, and any loss of its candidate. */
+#ifndef HAS_FORCED_REMOVAL
+#define HAS_FORCED_REMOVAL 0
+#endif
+#if MEMBER_COUNT > 6 || MAX_EPOCH > 4 || MAX_CHANGE_COUNT + HAS_FORCED_REMOVAL > 6
+#error "MEMBER_COUNT and MAX_CHANGE_COUNT + HAS_FORCED_REMOVAL must be at most 6, and MAX_EPOCH at most 4"
 #endif
 
 /* -DWITHOUT=RULE removes one rule, and must make the check fail. */
@@ -66,7 +70,8 @@ mtype = {
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
   JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, JOINT_LEADER_SYNC, RETAINED_LOG,
-  SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE
+  SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE,
+  FORCED_NECESSITY, FORCED_QUORUM, FORCED_ADMISSION, FORCED_ADOPTION, FORCED_RENEWAL
 }
 #ifndef WITHOUT
 #define WITHOUT NO_RULE
@@ -78,6 +83,8 @@ mtype = {
 #define FOLLOWER 0
 #define CANDIDATE 1
 #define LEADER 2
+/* The winner of a forced removal, which serves nothing before it is the sole voter. */
+#define FORCING 3
 
 /* No field holds a member's index, so sorting the members merges the states that differ only in their names. */
 typedef Member {
@@ -88,7 +95,7 @@ typedef Member {
   unsigned promise : 3;
   /* In memory. */
   unsigned role : 2;
-  bit is_admitted;
+  bit is_admitted, is_forced_candidate;
   /* The process remembers `log`, which nobody can read. A restart then is a loss, which roll_back_log covers. */
   bit is_discarded;
   /* The fault model: this disk is old or damaged, and no other may be until this member is admitted. */
@@ -108,16 +115,19 @@ Member member[MEMBER_COUNT];
 byte sent_log[MAX_EPOCH + 1], retained_log[MAX_EPOCH + 1];
 
 /* By version: the two sides of a membership, which are equal unless it is joint, or 0 if no leader stored it. */
-#define VERSIONS_PER_EPOCH (2 * MAX_CHANGE_COUNT + 1)
+#define VERSIONS_PER_EPOCH (2 * MAX_CHANGE_COUNT + 1 + HAS_FORCED_REMOVAL)
 #define MAX_VERSION (MAX_EPOCH * VERSIONS_PER_EPOCH)
 byte old_set[MAX_VERSION + 1], new_set[MAX_VERSION + 1];
 /* By epoch, only without VERSION_RENEWAL: the version that its leader inherited. */
 byte inherited_version[MAX_EPOCH + 1];
 
 /* By voter set: its index in VOTER_SETS. */
-byte plan_index[MAX_CHANGE_COUNT + 2];
+byte plan_index[MAX_CHANGE_COUNT + 2 + HAS_FORCED_REMOVAL];
 byte last_set = 1;
-hidden byte plan[8] = { VOTER_SETS, 0 };
+hidden byte plan[10] = { VOTER_SETS, 0 };
+/* The voter set of a forced removal, and its index in `plan`, after which no change is planned. */
+#define FORCED_SET (MAX_CHANGE_COUNT + 2)
+#define FORCED_PLAN_INDEX 8
 
 byte acknowledged, used_counters, loss_count, empty_disk_count;
 /* Of the membership that ended a change to one voter. Every later membership carries it. */
@@ -125,6 +135,7 @@ byte shrink_version;
 /* A sole voter has the only copy, so no disk loses data until several voters have acknowledged a batch after it.
  * Only the first two voter sets may have one voter. */
 bit is_replicated;
+bit has_forced_campaign;
 
 /* The parameters of one step, which are 0 between steps. */
 byte self, peer, chosen_epoch, chosen_version, chosen_log, chosen_members;
@@ -211,7 +222,7 @@ inline become_follower(m) {
   }
   if :: bit_mask -> retained_log[member[m].promise] = 0 :: else fi;
   release_nonce(m);
-  member[m].role = FOLLOWER
+  member[m].role = FOLLOWER; member[m].is_forced_candidate = 0
 }
 
 inline store_promise(m, epoch) {
@@ -242,7 +253,7 @@ inline store_membership() {
 
 #define FOLLOWS(m, epoch) (EPOCH_OF(member[m].version) == epoch && (member[m].promise == epoch || OMITS(FENCING)))
 #define OFFERED_LOG sent_log[EPOCH_OF(SELF.version)]
-#define MAY_SYNC_LOG (FOLLOWS(self, EPOCH_OF(SELF.version)) && SELF.log != OFFERED_LOG)
+#define MAY_SYNC_LOG (FOLLOWS(self, EPOCH_OF(SELF.version)) && OFFERED_LOG > 0 && SELF.log != OFFERED_LOG)
 
 /* Appends one batch, or replaces a diverged or damaged log by a file transfer. The leader's own sync is this step too. */
 inline sync_log() {
@@ -336,21 +347,62 @@ inline grant_vote() {
 }
 
 /* Two leaders of one counter are no wrong answer by themselves, so the other mutations must violate more. */
-#define MAY_BECOME_LEADER (SELF.role == CANDIDATE && (SENT_LOG == 0 || OMITS(NO_RULE) || OMITS(SINGLE_VOTE)) && \
+#define MAY_BECOME_LEADER (SELF.role == CANDIDATE && !SELF.is_forced_candidate && (SENT_LOG == 0 || OMITS(NO_RULE) || OMITS(SINGLE_VOTE)) && \
   IS_ELECTED_BY(OLD_SET) && (IS_ELECTED_BY(NEW_SET) || OMITS(JOINT_ELECTION)))
+
+inline adopt_log(rule) {
+  FOR_EACH_MEMBER(i) {
+    SELF.log = (HAS_VOTED(i) && member[i].log > SELF.log && !member[i].is_discarded && !OMITS(rule) -> member[i].log : SELF.log)
+  }
+}
 
 inline become_leader() {
   printf("%c leads epoch %d", name[self], SELF.promise);
   assert(SENT_LOG == 0);
-  FOR_EACH_MEMBER(i) {
-    SELF.log = (HAS_VOTED(i) && member[i].log > SELF.log && !member[i].is_discarded && !OMITS(LOG_ADOPTION) ->
-      member[i].log : SELF.log)
-  }
+  adopt_log(LOG_ADOPTION);
   SENT_LOG = SELF.log | (OMITS(FIRST_BATCH) -> 0 : FIRST_BATCH_OF(SELF.promise));
   admit_member(self);
   SELF.role = LEADER;
   inherited_version[SELF.promise] = (OMITS(VERSION_RENEWAL) -> RANK(SELF.version) : 0);
   publish_membership(FIRST_VERSION_OF(SELF.promise), OLD_SET, NEW_SET)
+}
+
+/* ---- Forced removal ---- */
+
+/* The removed member may even keep running. */
+#define IS_NEEDED_IN(set) (HAS_BIT(SELF.voter_sets, set) && SIZE(set) == QUORUM(set))
+#define MAY_FORCE_REMOVAL (HAS_FORCED_REMOVAL && !has_forced_campaign && !SELF.has_lost_data && !SELF.is_discarded && \
+  !HAS_BIT(used_counters, chosen_epoch) && (IS_NEEDED_IN(OLD_SET) || IS_NEEDED_IN(NEW_SET) || OMITS(FORCED_NECESSITY)))
+
+inline start_forced_campaign() {
+  start_campaign();
+  printf("%c forces a removal\n", name[self]);
+  SELF.is_forced_candidate = 1; has_forced_campaign = 1
+}
+
+#define BLOCKS(set, P) (COUNT_VOTERS(set, P) > SIZE(set) - QUORUM(set))
+#define IS_FORCED_QUORUM(P) (BLOCKS(OLD_SET, P) && BLOCKS(NEW_SET, P) || OMITS(FORCED_QUORUM))
+#define IS_TRUSTED_VOTE(m) (m == self || HAS_VOTED_WHILE_ADMITTED(m) || OMITS(FORCED_ADMISSION) && HAS_VOTED(m))
+#define HAS_RENEWED_VERSION(m) (member[m].promise == SELF.promise && member[m].version == SELF.version)
+
+inline win_forced_election() {
+  printf("%c wins the forced election of epoch %d", name[self], SELF.promise);
+  adopt_log(FORCED_ADOPTION);
+  admit_member(self);
+  SELF.role = FORCING;
+  publish_membership(FIRST_VERSION_OF(SELF.promise), OLD_SET, NEW_SET)
+}
+
+#define MAY_BECOME_SOLE_VOTER (SELF.role == FORCING && (IS_FORCED_QUORUM(HAS_RENEWED_VERSION) || OMITS(FORCED_RENEWAL)))
+
+inline become_sole_voter() {
+  printf("%c becomes the sole voter", name[self]);
+  assert(SENT_LOG == 0);
+  plan_index[FORCED_SET] = FORCED_PLAN_INDEX;
+  SELF.voter_sets = BIT(FORCED_SET); SELF.role = LEADER; SELF.is_forced_candidate = 0;
+  SENT_LOG = SELF.log | FIRST_BATCH_OF(SELF.promise);
+  publish_membership(SELF.version + 1, FORCED_SET, FORCED_SET);
+  shrink_version = SELF.version
 }
 
 /* ---- Leading ---- */
@@ -392,7 +444,7 @@ inline receive_confirmations() {
 }
 
 /* SOLE_VOTER_WAIT: until its first change has ended, no peer need know that the sole voter's image is old. */
-#define HAS_GROWN (SIZE(OLD_SET) > 1 || OMITS(SOLE_VOTER_WAIT) && IS_JOINT)
+#define HAS_GROWN (SIZE(OLD_SET) > 1 || OLD_SET == FORCED_SET || OMITS(SOLE_VOTER_WAIT) && IS_JOINT)
 #define MAY_SERVE (HAS_GROWN && (HAS_PEER_FLAG || SELF.promise == 1))
 #define IS_LOG_DURABLE (IS_WRITE_QUORUM(HAS_CONFIRMED_LOG) || OMITS(JOINT_WRITES) && IS_QUORUM_OF(OLD_SET, HAS_CONFIRMED_LOG))
 
@@ -426,7 +478,7 @@ inline receive_replies() {
 
 #define HAS_LOST_DATA(m) member[m].has_lost_data
 #define MAY_LOSE_DATA \
-  (SELF.has_lost_data || is_replicated && loss_count != MAX_LOSS_COUNT && COUNT_MEMBERS(HAS_LOST_DATA) == 0)
+  (!has_forced_campaign && (SELF.has_lost_data || is_replicated && loss_count != MAX_LOSS_COUNT && COUNT_MEMBERS(HAS_LOST_DATA) == 0))
 
 inline restart_member() {
   printf("%c restarts\n", name[self]);
@@ -477,7 +529,7 @@ inline empty_disk() {
 /* ---- The search ---- */
 
 inline create_group() {
-  old_set[1] = 1; new_set[1] = 1; sent_log[1] = 1; acknowledged = 1;
+  old_set[1] = 1; new_set[1] = 1; sent_log[1] = 1; acknowledged = 1; plan[FORCED_PLAN_INDEX] = 11;
   is_replicated = plan[0] != 11 && plan[1] != 11;
   FOR_EACH_MEMBER(i) {
     name[i] = 'A' + i;
@@ -525,6 +577,11 @@ active proctype run_group() {
        :: SELF.promise < MAX_EPOCH && HAS_BIT(SELF.voter_sets, NEW_SET) ->
           select(chosen_epoch : SELF.promise + 1 .. MAX_EPOCH);
           TRY_STEP(MAY_START_CAMPAIGN, start_campaign())
+       :: HAS_FORCED_REMOVAL && SELF.promise < MAX_EPOCH ->
+          select(chosen_epoch : SELF.promise + 1 .. MAX_EPOCH);
+          TRY_STEP(MAY_FORCE_REMOVAL, start_forced_campaign())
+       :: STEP(SELF.role == CANDIDATE && SELF.is_forced_candidate && IS_FORCED_QUORUM(IS_TRUSTED_VOTE), win_forced_election())
+       :: STEP(MAY_BECOME_SOLE_VOTER, become_sole_voter())
        :: SELF.role == CANDIDATE ->
           select(peer : 0 .. MEMBER_COUNT - 1);
           TRY_STEP(MAY_GRANT_VOTE, grant_vote())

@@ -11,6 +11,7 @@ mod degradation;
 mod delays;
 mod election;
 mod follower;
+mod forced_removal;
 mod leader;
 mod leader_health;
 mod membership;
@@ -39,6 +40,7 @@ use self::{
     degradation::HealthMonitor,
     election::{Campaign, ElectionTimers},
     follower::LagMonitor,
+    forced_removal::ForcedRemoval,
     leader::Leadership,
     leader_health::LeaderTimeouts,
     peers::Peers,
@@ -215,6 +217,7 @@ enum Phase {
 pub struct Machine {
     config: Config,
     phase: Phase,
+    forced_removal: Option<ForcedRemoval>,
     stored: StoredState,
     /// Being written. Nobody learns of it until it is stored.
     pending_state: Option<StoredState>,
@@ -245,6 +248,7 @@ impl Machine {
         Self {
             config,
             phase: Phase::Closed,
+            forced_removal: None,
             stored: StoredState::default(),
             pending_state: None,
             store_delay_tick_count: 0,
@@ -275,7 +279,7 @@ impl Machine {
         match self.phase {
             Phase::Follower => self.campaign_if_due(),
             Phase::Leader(_) => self.lead_group(),
-            _ => {}
+            _ => self.finish_forced_removal(),
         }
         self.count_votes();
         if std::mem::take(&mut self.needs_broadcast) || urgent_state != self.get_urgent_state() {
@@ -319,7 +323,8 @@ impl Machine {
             Event::StateStored { stored, log } if self.pending_state.as_ref() == Some(&stored) => {
                 self.set_stored_state(stored);
                 log.into_iter().for_each(|log| self.set_log(log));
-                if matches!(self.phase, Phase::Elected) {
+                self.forced_removal.take_if(|removal| removal.new_id == self.stored.id);
+                if matches!(self.phase, Phase::Elected) && self.forced_removal.is_none() {
                     self.phase = Phase::Leader(Box::default());
                     self.actions.push(Action::OpenEngine);
                 }

@@ -1,11 +1,6 @@
 //! The operator's commands. A change only records the intention, and may be repeated.
 
-use xalog_log::Incarnation;
-
-use super::{
-    Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, Membership, Phase, StoredState, Version,
-    VoterSet,
-};
+use super::{Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, Membership, Phase};
 use crate::tuning::MAX_MEMBER_COUNT;
 
 /// Each `directory` is the reply of the new member to a heartbeat.
@@ -46,12 +41,13 @@ macro_rules! reject {
         return Err(CommandError::$variant(format!($($message)*)))
     };
 }
+pub(super) use reject;
 
 impl Machine {
     pub(super) fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
         let planned = match command {
             Command::ForceAdmission => return self.force_admission(),
-            Command::ForceRemoval { address, new_id } => return self.force_removal(&address, new_id),
+            Command::ForceRemoval { address, new_id } => return self.force_removal(address, new_id),
             _ if self.get_engine_report().is_none() => {
                 reject!(Unavailable, "this member does not lead its group")
             }
@@ -163,7 +159,7 @@ impl Machine {
         Ok(planned)
     }
 
-    fn require_intact_follower(&self) -> Result<(), CommandError> {
+    pub(super) fn require_intact_follower(&self) -> Result<(), CommandError> {
         if !matches!(self.phase, Phase::Follower) || !self.can_store_state() {
             reject!(Unavailable, "this member leads, is starting, or is storing a promise");
         }
@@ -178,42 +174,5 @@ impl Machine {
 
     fn force_admission(&mut self) -> Result<(), CommandError> {
         self.require_intact_follower().map(|()| self.is_admitted = true)
-    }
-
-    /// The other members return as demoted voters. The removed one cannot elect anybody with the new ID.
-    fn force_removal(&mut self, address: &str, new_id: u64) -> Result<(), CommandError> {
-        if !self.can_change_to(&self.stored.membership.voters) {
-            self.step_down("the operator forces a removal");
-        }
-        self.require_intact_follower()?;
-        let StoredState { id, mut membership, promised_epoch, store_id } = self.stored.clone();
-        let Some(removed) = membership.find_by_address(address) else { return Ok(()) };
-        if removed.id == id || self.peers.find_responsive(removed).is_some() || self.find_leader().is_some() {
-            reject!(Unavailable, "{address} or a leader still answers, so the removal needs no force");
-        }
-        let has_records_of = |voter_id| {
-            voter_id == id
-                || self
-                    .find_responsive_peer(voter_id)
-                    .is_some_and(|peer| peer.is_admitted && peer.tip.is_some() && peer.tip <= self.log.tip)
-        };
-        if membership.can_spare(id) || !membership.intersects_quorums_of_each_side(has_records_of) {
-            reject!(
-                Refused,
-                "the other voters may have acknowledged records without this member; see `xalog accept-data-loss`"
-            );
-        }
-        let promises = self.list_responsive_peers().map(|peer| peer.stored.promised_epoch);
-        let epoch = Incarnation::generate_id(promises.fold(promised_epoch, u64::max), new_id);
-        membership.members.retain(|member| member.address != address);
-        for member in membership.members.iter_mut().filter(|member| member.id == id) {
-            *member = Member::new(&member.address, new_id, MemberKind::Voter);
-        }
-        (membership.voters, membership.old_voters) = (VoterSet::new(vec![new_id], 1), None);
-        membership.version = Version { epoch, change_count: 0 };
-        membership.shrink_version = membership.version;
-        self.config.peer_addresses.clear();
-        self.store_state(StoredState { id: new_id, store_id, promised_epoch: epoch, membership });
-        Ok(())
     }
 }

@@ -78,9 +78,19 @@ impl Machine {
         Vote { is_admitted: self.is_admitted, has_log: self.log.tip.is_some() || self.stored.is_sole_voter() }
     }
 
+    fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
+        match self.forced_removal {
+            None => self.stored.membership.is_election_quorum(find_vote),
+            // `FORCED_QUORUM`, `FORCED_ADMISSION`: the operator vouches only for this member's disk.
+            Some(_) => self.stored.membership.is_blocking_quorum(|id| {
+                id == self.stored.id || find_vote(id).is_some_and(|vote| vote.is_admitted)
+            }),
+        }
+    }
+
     /// Whether this member and the responsive peers for which `is_voting` holds are an election quorum.
-    fn has_election_quorum(&self, is_voting: impl Fn(&Heartbeat) -> bool) -> bool {
-        self.stored.membership.is_election_quorum(|id| match id == self.stored.id {
+    pub(super) fn has_election_quorum(&self, is_voting: impl Fn(&Heartbeat) -> bool) -> bool {
+        self.is_election_quorum(|id| match id == self.stored.id {
             true => Some(self.get_own_vote()),
             false => self
                 .find_responsive_peer(id)
@@ -176,11 +186,14 @@ impl Machine {
         let is_due = |better_count| {
             self.timers.eligible_tick_count >= (better_count + penalty) * CANDIDATE_DELAY_TICKS
         };
-        if self.timers.unobserved_tick_count > MAX_UNOBSERVED_TICKS
-            || !self.count_better_candidates().is_some_and(is_due)
+        if self.timers.unobserved_tick_count <= MAX_UNOBSERVED_TICKS
+            && self.count_better_candidates().is_some_and(is_due)
         {
-            return;
+            self.start_campaign();
         }
+    }
+
+    pub(super) fn start_campaign(&mut self) {
         let peers =
             self.list_other_members().filter_map(|member| self.peers.find_responsive_at(&member.address));
         let promises = peers
@@ -233,7 +246,7 @@ impl Machine {
             peer.stored.promised_epoch == epoch
                 || get_epoch_counter(peer.stored.promised_epoch) < get_epoch_counter(epoch)
         };
-        if self.stored.membership.is_election_quorum(find_vote) {
+        if self.is_election_quorum(find_vote) {
             self.start_adoption(serial_number);
         } else if !self.has_election_quorum(may_vote) {
             self.abandon_election();
@@ -267,7 +280,7 @@ impl Machine {
     /// Does nothing unless this member is a candidate, or has not yet begun to open its engine.
     pub(super) fn abandon_election(&mut self) {
         if matches!(self.phase, Phase::Candidate(_) | Phase::Elected) {
-            (self.phase, self.timers.eligible_tick_count) = (Phase::Follower, 0);
+            (self.phase, self.forced_removal, self.timers.eligible_tick_count) = (Phase::Follower, None, 0);
             self.timers.failed_election_count = self.timers.failed_election_count.saturating_add(1);
         }
     }

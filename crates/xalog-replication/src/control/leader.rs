@@ -147,7 +147,7 @@ impl Machine {
     /// the step with `serial_number`. One of the witnesses would know.
     fn has_witnesses(&self, subject_id: u64, serial_number: u64) -> bool {
         let membership = &self.stored.membership;
-        membership.is_witness_quorum(|id| {
+        membership.is_blocking_quorum(|id| {
             let peer = membership
                 .find_by_id(id)
                 .and_then(|member| self.peers.find_later_than(member, serial_number));

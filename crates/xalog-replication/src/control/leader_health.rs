@@ -130,7 +130,7 @@ impl Machine {
         } else if let Some((successor, cause)) = self.plan_transfer_for_degradation() {
             self.actions.push(Action::TransferLeadership { address: Some(successor.address), cause });
         }
-        if !self.is_leader() {
+        if !self.is_leader() || self.forced_removal.is_some() {
             return;
         }
         let membership = &self.stored.membership;

@@ -138,12 +138,6 @@ impl Membership {
         self.is_write_quorum(|other_id| other_id != id)
     }
 
-    /// Whether one of the selected voters has each acknowledged record. The old voters acknowledged
-    /// records alone before the change, and the new ones may have since its end.
-    pub(super) fn intersects_quorums_of_each_side(&self, is_selected: impl Fn(u64) -> bool) -> bool {
-        self.holds_on_each_side(|side| side.count_voters(|id| !is_selected(id)) < side.write_quorum)
-    }
-
     /// `VOTER_ADMISSION`: a voter that is not admitted may have lost promises and records. Only one has, so one
     /// further vote makes up for it. A voter without a log is that one.
     pub(super) fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
@@ -158,8 +152,8 @@ impl Membership {
         })
     }
 
-    /// Whether the other voters are too few to have elected a successor.
-    pub(super) fn is_witness_quorum(&self, is_witness: impl Fn(u64) -> bool) -> bool {
+    /// Whether the other voters are too few, on each side, to have elected a leader or acknowledged a record.
+    pub(super) fn is_blocking_quorum(&self, is_witness: impl Fn(u64) -> bool) -> bool {
         self.holds_on_each_side(|side| side.count_voters(&is_witness) >= side.get_blocking_count())
     }
 
@@ -233,7 +227,7 @@ mod tests {
             assert_eq!(find_min_count(&|count| is_elected(count, true)), Some(write_quorum));
             assert_eq!(find_min_count(&|count| is_elected(count, false)), Some(unadmitted_count));
             assert_eq!(
-                find_min_count(&|count| membership.is_witness_quorum(|id| id < count)),
+                find_min_count(&|count| membership.is_blocking_quorum(|id| id < count)),
                 Some(witness_count)
             );
         }

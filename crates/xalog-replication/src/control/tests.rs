@@ -1,5 +1,6 @@
 mod cluster;
 mod degradation;
+mod forced_removal;
 mod random_faults;
 mod upgrade;
 
@@ -244,51 +245,6 @@ fn a_learner_neither_confirms_nor_leads() {
     cluster.restart_node(1);
     assert_no_commit(&mut cluster);
     assert_eq!(cluster.find_leader(), None);
-}
-
-#[test]
-fn only_a_member_of_every_write_quorum_may_force_a_removal() {
-    let command = Event::Command(Command::ForceRemoval { address: "1".into(), new_id: 99 });
-    for is_third_demoted in [false, true] {
-        let mut cluster = Cluster::new(1, 3, 3);
-        if is_third_demoted {
-            kill_and_demote(&mut cluster, 2);
-        }
-        (cluster.nodes[1].process, cluster.nodes[2].process) = (None, None);
-        assert_no_commit(&mut cluster);
-        // A leader steps down first.
-        cluster.step_machine(0, command.clone()).unwrap_err();
-        cluster.run_ticks(1);
-        assert_eq!(cluster.step_machine(0, command.clone()).is_ok(), is_third_demoted);
-        if is_third_demoted {
-            cluster.wait_for_commit(FAILOVER_TICKS);
-            cluster.restart_node(2);
-            cluster.wait_until_healthy();
-            assert_eq!(list_addresses(&cluster), ["0", "2"]);
-        }
-    }
-}
-
-#[test]
-fn no_member_forces_a_removal_if_only_one_side_of_a_change_requires_it() {
-    for voter_count in [3, 2] {
-        let mut cluster = Cluster::new(1, voter_count, 3);
-        let change = match voter_count {
-            3 => Command::RemoveMember { address: "2".into() },
-            _ => cluster.create_addition(2, false),
-        };
-        let old_voters = cluster.nodes[1].disk.stored.membership.voters.clone();
-        cluster.run_command(change).unwrap();
-        cluster.wait_until_healthy();
-        (cluster.nodes[0].process, cluster.nodes[2].process) = (None, None);
-        // It has missed the end of the change.
-        cluster.nodes[1].disk.stored.membership.old_voters = Some(old_voters);
-        cluster.restart_node(1);
-        assert_no_commit(&mut cluster);
-        let command = Event::Command(Command::ForceRemoval { address: "0".into(), new_id: 99 });
-        let result = cluster.step_machine(1, command);
-        assert!(format!("{result:?}").contains("without this member"), "{voter_count} voters: {result:?}");
-    }
 }
 
 #[test]

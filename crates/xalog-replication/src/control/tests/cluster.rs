@@ -16,7 +16,7 @@ const STORE_ID: [u8; 16] = [7; 16];
 pub struct Disk {
     pub stored: StoredState,
     /// The epoch of each batch.
-    log: Vec<u64>,
+    pub log: Vec<u64>,
     /// 0 stands for the initial one.
     pub log_format: u32,
 }
@@ -69,6 +69,8 @@ pub struct Node {
     pub lacks_space: bool,
     /// Until a later leader's log arrives.
     pub has_discarded_copy: bool,
+    /// Any further write of its state fails.
+    pub remaining_write_count: Option<u32>,
     pub degradation: Degradation,
 }
 
@@ -377,7 +379,9 @@ impl Cluster {
         } else {
             Disk::default()
         };
-        let Node { disk, process: Some(process), config, log_phase, .. } = &mut self.nodes[index] else {
+        let Node { disk, process: Some(process), config, log_phase, remaining_write_count, .. } =
+            &mut self.nodes[index]
+        else {
             return;
         };
         let process_id = config.process_id;
@@ -410,10 +414,13 @@ impl Cluster {
             }
             // The driver drops the write of a leadership that has ended.
             Task::Write(stored) if process.machine.pending_state.as_ref() != Some(&stored) => return,
-            Task::Write(stored) if self.random.random_bool(self.fault_probability) => {
+            Task::Write(stored)
+                if self.random.random_bool(self.fault_probability) || *remaining_write_count == Some(0) =>
+            {
                 Event::StoreFailed(stored)
             }
             Task::Write(stored) => {
+                *remaining_write_count = remaining_write_count.map(|count| count - 1);
                 disk.stored = stored.clone();
                 Event::StateStored { stored, log: process.is_follower_open.then(|| disk.describe_log()) }
             }

@@ -90,4 +90,4 @@ With four syncs, the client is still waiting for the first response, learns of t
 
 The caller was told of the split, and the runbook tells the operator to stop the manager first. But sending all commits at once was rejected because that split would be rare, not impossible, and the same holds here. The removal costs the gain in the table above, about 20%. The commit "Wait for the first commit's sync before the siblings' commits" also removes the field, so an outcome in a response is always durable again.
 
-Four syncs still split a booking if an operator contradicts a later branch, or the first one after a timeout or a crash of the JVM. So does recovery from an old copy of the log while a commit of the dead JVM is still in the network, because `OrphanResolver` sets no fence. The model excludes that schedule, and fails without the exclusion. It has no databases, expiry or restored stores.
+Four syncs still split a booking if an operator contradicts a later branch, or the first one after a timeout or a crash of the JVM. So did [recovery from an old copy of the log](bugs/old-jta-log-races-with-commit.md). The model has no databases, expiry or restored stores.

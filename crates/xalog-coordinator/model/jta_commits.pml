@@ -1,8 +1,8 @@
 /*
- * The second phase of docs/java-two-phase.md under Narayana, with one resource for each store, for Spin. Every branch
- * has voted yes, and the commit record is durable. Nodes lose unsynced commits, calls time out, an operator decides
- * one branch, and a crashed JVM recovers from its log or from a copy without the record. A copy is restored only
- * after the JVM's last request has arrived or been lost.
+ * The second phase of docs/java-two-phase.md under Narayana, for Spin. Every branch has voted yes, and the commit
+ * record is durable; unmarked.pml has late votes and unsynced fences. Nodes lose unsynced commits, calls time out, an
+ * operator decides one branch, and a crashed JVM recovers from its log. A copy of the log without the record starts
+ * its recovery at any time: beside the JVM, while a dead JVM's requests are in flight, or before the log returns.
  *
  * Each -DWITHOUT_* removes one rule, and must make the check fail. -DEARLY_RESPONSE answers the first commit before
  * its sync, and repeats it. That fails too, unless -DNO_OPERATOR is set: see journal/java-two-phase-cost.md.
@@ -19,15 +19,21 @@ mtype = { PREPARED, UNSYNCED_COMMIT, COMMITTED, ROLLED_BACK, MIXED };
 mtype state[NODE_COUNT] = PREPARED;
 mtype reported_outcome;
 /* A request takes effect at any time after it is sent, and any number of times. */
-byte commit_requests, rollback_requests;
+byte rollback_requests;
+/* A manager's commits have unless_fenced, and a resolver's do not. */
+byte commit_requests, unconditional_commit_requests;
+/* Rollbacks with UNLESS_VOTED. */
+byte fence_requests;
 byte fenced_nodes, heuristic_nodes;
 bit has_record = 1;
 bit has_timed_out, has_crashed, uses_copy;
+/* A fleet's resource sends all commits at once. */
+bit is_fleet;
 
-#ifdef WITHOUT_IGNORING_FENCES
-#define REFUSES_COMMIT(node) CONTAINS(fenced_nodes, node)
-#else
+#ifdef WITHOUT_CONDITIONAL_COMMIT
 #define REFUSES_COMMIT(node) false
+#else
+#define REFUSES_COMMIT(node) CONTAINS(fenced_nodes, node)
 #endif
 
 active proctype run_manager() {
@@ -37,6 +43,10 @@ active proctype run_manager() {
 #ifdef WITHOUT_WAITING_FOR_FIRST_COMMIT
     commit_requests = ALL_NODES;
 #endif
+    if
+    :: atomic { is_fleet = 1; commit_requests = ALL_NODES }
+    :: true
+    fi;
     for (node : 0 .. NODE_COUNT - 1) {
       commit_requests = commit_requests | (1 << node);
 #ifdef EARLY_RESPONSE
@@ -53,7 +63,7 @@ active proctype run_manager() {
       :: state[node] == ROLLED_BACK ->
          if
 #ifdef WITHOUT_REVERSING_ONLY_AT_FIRST_COMMIT
-         :: true ->
+         :: !is_fleet ->
 #else
          :: commit_requests == 1 ->
 #endif
@@ -64,6 +74,7 @@ active proctype run_manager() {
          :: else -> outcome = MIXED
 #endif
          fi
+      /* The resolver has found no decision in time. */
       :: state[node] == PREPARED && REFUSES_COMMIT(node) -> outcome = MIXED
       :: has_timed_out = 1
       fi
@@ -77,36 +88,50 @@ active proctype run_manager() {
   } unless { has_crashed }
 }
 
-/* Without a record, this is OrphanResolver, whose GetBranch shows only durable states. */
-active proctype run_recovery() {
-  byte node, sibling, committed_nodes;
-  has_crashed = 1;
-  if
-  :: true
-  :: atomic { uses_copy = 1; has_record = 0; commit_requests = 0 }
-  fi;
+active proctype run_faults() {
   do
-  :: has_record -> commit_requests = ALL_NODES
-  :: atomic { !has_record -> committed_nodes = 0; select(node : 0 .. NODE_COUNT - 1) };
-     for (sibling : 0 .. NODE_COUNT - 1) {
-       atomic {
-         if
-         :: state[sibling] == COMMITTED -> committed_nodes = committed_nodes | (1 << sibling)
+  :: has_crashed = 1
+  :: uses_copy = 1
+  :: atomic { has_crashed && has_record -> commit_requests = ALL_NODES }
+  od
+}
+
+/*
+ * OrphanResolver, for a branch whose log has no record, or that has refused its manager's commit. It sees only
+ * durable states. Each process decides one node's branch.
+ */
+active [NODE_COUNT] proctype run_resolver() {
+  byte node = _pid - 2, sibling;
+  bit has_operator_commit;
+  uses_copy || has_crashed && !has_record || CONTAINS(fenced_nodes, node);
+#ifndef WITHOUT_FENCE
+  fence_requests = fence_requests | (ALL_NODES & ~(1 << node));
+#endif
+  do
+  :: atomic {
+       sibling < NODE_COUNT;
+       if
+       :: sibling == node
+       :: state[sibling] == COMMITTED && !CONTAINS(heuristic_nodes, sibling) ->
+          unconditional_commit_requests = unconditional_commit_requests | (1 << node); sibling = NODE_COUNT + 1
+       :: state[sibling] == COMMITTED && CONTAINS(heuristic_nodes, sibling) -> has_operator_commit = 1
+       :: state[sibling] == ROLLED_BACK
+#ifdef WITHOUT_FENCE
+       :: state[sibling] == PREPARED
+#else
+       :: state[sibling] == PREPARED && CONTAINS(fenced_nodes, sibling)
+#endif
 #ifdef WITHOUT_DURABLE_LOOKUP
-         :: state[sibling] == UNSYNCED_COMMIT
+       :: state[sibling] == UNSYNCED_COMMIT
 #endif
 #ifdef WITHOUT_ASKING_SIBLINGS
-         :: true
+       :: true
 #endif
-         :: state[sibling] == PREPARED || state[sibling] == ROLLED_BACK
-         fi
-       }
+       fi;
+       sibling++
      }
-     if
-     :: (committed_nodes & ~heuristic_nodes) != 0 -> commit_requests = commit_requests | (1 << node)
-     :: committed_nodes == 0 -> rollback_requests = rollback_requests | (1 << node)
-     :: else
-     fi
+  :: atomic { sibling == NODE_COUNT && !has_operator_commit -> rollback_requests = rollback_requests | (1 << node) };
+     break
   od
 }
 
@@ -118,11 +143,12 @@ active proctype run_nodes() {
        if
        :: state[node] == PREPARED && CONTAINS(commit_requests, node) && !REFUSES_COMMIT(node) ->
           state[node] = UNSYNCED_COMMIT
+       :: state[node] == PREPARED && CONTAINS(unconditional_commit_requests, node) -> state[node] = UNSYNCED_COMMIT
        :: state[node] == UNSYNCED_COMMIT -> state[node] = COMMITTED
        /* A power loss or a failover. */
        :: state[node] == UNSYNCED_COMMIT -> state[node] = PREPARED
        :: state[node] == PREPARED && CONTAINS(rollback_requests, node) -> state[node] = ROLLED_BACK
-       :: state[node] == PREPARED && fenced_nodes == 0 -> fenced_nodes = 1 << node
+       :: state[node] == PREPARED && CONTAINS(fence_requests, node) -> fenced_nodes = fenced_nodes | (1 << node)
 #ifndef NO_OPERATOR
        :: state[node] == PREPARED && heuristic_nodes == 0 ->
           heuristic_nodes = 1 << node;
@@ -136,11 +162,11 @@ active proctype run_nodes() {
        node = 0;
        /* Only an operator splits a transaction, and not by the first branch while the manager gets its responses. */
        assert(!(ANY_IS(COMMITTED) && ANY_IS(ROLLED_BACK)) || heuristic_nodes > 1 ||
-              heuristic_nodes == 1 && (has_timed_out || has_crashed));
-       assert(reported_outcome != MIXED || heuristic_nodes != 0);
+              heuristic_nodes == 1 && (has_timed_out || has_crashed || uses_copy || is_fleet));
+       assert(reported_outcome != MIXED || heuristic_nodes != 0 || uses_copy);
        assert(reported_outcome != ROLLED_BACK || state[0] == ROLLED_BACK);
        /* A reported commit is durable, or after a timeout has a record for recovery. */
-       assert(reported_outcome != COMMITTED || has_timed_out && (has_record || uses_copy) ||
+       assert(reported_outcome != COMMITTED || has_timed_out && has_record ||
               !(ANY_IS(PREPARED) || ANY_IS(UNSYNCED_COMMIT) || ANY_IS(ROLLED_BACK)))
      }
   od

@@ -4,19 +4,26 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.xalog.client.log.RunHistory;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
  * The coordinator_context of a branch: the manager's run that prepared it, and the other branches of its transaction
- * that write. The text is RUN_ID, and then " STORE_ID:BRANCH_QUALIFIER" for each sibling, all in hexadecimal.
- * Release 0.2 wrote LOG_ID/RUN_ID, which parses as the run LOG_ID without siblings.
+ * that write. The text is RUN_ID, and then " STORE_ID/LENGTH:SUFFIX" for each sibling, all in hexadecimal. The
+ * sibling's branch qualifier is the first LENGTH bytes of this branch's, and then SUFFIX. " ..." follows if not all
+ * siblings fit. Earlier clients wrote no /LENGTH, and release 0.2 wrote LOG_ID/RUN_ID, which parses as the run LOG_ID
+ * without siblings.
  */
-record BranchContext(String runId, List<Sibling> siblings) {
+record BranchContext(String runId, List<Sibling> siblings, boolean isTruncated) {
     /** The node's limit. */
     private static final int MAX_LENGTH = 4096;
-    private static final Pattern SIBLING_PATTERN = Pattern.compile(" (\\p{XDigit}{32}):((\\p{XDigit}{2}){0,64})");
+    private static final String TRUNCATION_MARKER = " ...";
+    private static final HexFormat HEX = HexFormat.of();
+    private static final Pattern SIBLING_PATTERN =
+            Pattern.compile(" (\\p{XDigit}{32})(?:/(\\p{XDigit}{2}))?:((\\p{XDigit}{2}){0,64})");
 
     record Sibling(String storeId, XalogXid xid) {
     }
@@ -24,21 +31,35 @@ record BranchContext(String runId, List<Sibling> siblings) {
     /** Accepts any bytes, because other managers share the node. runId is empty if the context is. */
     static BranchContext parseContext(XalogXid xid, ByteString context) {
         String text = context.toString(ISO_8859_1);
-        List<Sibling> siblings = SIBLING_PATTERN.matcher(text).results()
-                .map(match -> new Sibling(match.group(1), new XalogXid(
-                        xid.getFormatId(), xid.getGlobalTransactionId(), HexFormat.of().parseHex(match.group(2)))))
-                .toList();
-        return new BranchContext(text.substring(0, Math.min(text.length(), RunHistory.RUN_ID_LENGTH)), siblings);
+        List<Sibling> siblings =
+                SIBLING_PATTERN.matcher(text).results().map(match -> parseSibling(xid, match)).toList();
+        return new BranchContext(text.substring(0, Math.min(text.length(), RunHistory.RUN_ID_LENGTH)), siblings,
+                text.endsWith(TRUNCATION_MARKER));
     }
 
-    /** Omits the siblings that do not fit, after at least 25. Managers commit the first ones first. */
-    ByteString encodeContext() {
+    private static Sibling parseSibling(XalogXid xid, MatchResult match) {
+        int sharedLength = match.group(2) == null ? 0 : HexFormat.fromHexDigits(match.group(2));
+        byte[] qualifier = ByteString.copyFrom(Arrays.copyOf(xid.getBranchQualifier(), sharedLength))
+                .concat(ByteString.fromHex(match.group(3))).toByteArray();
+        return new Sibling(match.group(1), new XalogXid(xid.getFormatId(), xid.getGlobalTransactionId(),
+                Arrays.copyOf(qualifier, Math.min(qualifier.length, XalogXid.MAXBQUALSIZE))));
+    }
+
+    /** At least 24 siblings fit, about 60 with Narayana's branch qualifiers, and 109 of a fleet. */
+    static ByteString encodeContext(XalogXid xid, String runId, List<Sibling> siblings) {
         StringBuilder text = new StringBuilder(runId);
+        byte[] ownQualifier = xid.getBranchQualifier();
         for (Sibling sibling : siblings) {
-            String entry = " " + sibling.storeId() + ":" + HexFormat.of().formatHex(sibling.xid().getBranchQualifier());
-            if (text.length() + entry.length() <= MAX_LENGTH) {
-                text.append(entry);
+            byte[] qualifier = sibling.xid().getBranchQualifier();
+            int mismatchIndex = Arrays.mismatch(ownQualifier, qualifier);
+            int sharedLength = mismatchIndex < 0 ? qualifier.length : mismatchIndex;
+            String entry = " " + sibling.storeId() + "/" + HEX.toHexDigits((byte) sharedLength) + ":"
+                    + HEX.formatHex(qualifier, sharedLength, qualifier.length);
+            if (text.length() + entry.length() + TRUNCATION_MARKER.length() > MAX_LENGTH) {
+                text.append(TRUNCATION_MARKER);
+                break;
             }
+            text.append(entry);
         }
         return ByteString.copyFromUtf8(text.toString());
     }

@@ -160,7 +160,7 @@ public abstract class ManagerAdapter {
                 .filter(sibling -> sibling != branch && sibling.hasWrites())
                 .map(sibling -> new BranchContext.Sibling(findStoreId(sibling.getClient()), sibling.getXid()))
                 .toList();
-        return new BranchContext(adapter.runs.getCurrentRunId(), siblings).encodeContext();
+        return BranchContext.encodeContext(branch.getXid(), adapter.runs.getCurrentRunId(), siblings);
     }
 
     private static String findStoreId(XalogClient client) {

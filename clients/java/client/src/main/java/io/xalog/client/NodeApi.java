@@ -5,6 +5,7 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.BranchFilter;
 import io.xalog.v1.CommitRequest;
 import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.ForgetRequest;
 import io.xalog.v1.GetBranchRequest;
@@ -112,8 +113,35 @@ final class NodeApi {
         return call.getResponse().getRead().getResultsList();
     }
 
+    /** For a manager's decision. */
     Decision startCommit(XalogXid xid) {
-        return startDecision(buildCommit(xid), requestTimeout);
+        return startManagerCommit(xid, requestTimeout);
+    }
+
+    /** Requires that the transaction's other branches cannot roll back, because it ignores a fence. */
+    void commitUnconditionally(XalogXid xid) {
+        startDecision(buildCommit(xid), requestTimeout).response().get();
+    }
+
+    /** A JVM with an older copy of the manager's log may be presuming the abort, so a fence refuses the commit. */
+    private Decision startManagerCommit(XalogXid xid, Duration retryDuration) {
+        Decision decision = startDecision(buildManagerCommit(xid), retryDuration);
+        return new Decision(decision.firstCall(), () -> {
+            try {
+                return decision.response().get();
+            } catch (XalogException refusal) {
+                if (!refusal.hasLeftBranchPrepared()) {
+                    throw refusal;
+                }
+                try {
+                    new SiblingResolver(this).resolveFencedBranch(xid);
+                    return callOnce(buildManagerCommit(xid));
+                } catch (XalogException failure) {
+                    // A manager takes UNAVAILABLE for a commit that its recovery will deliver.
+                    throw failure.getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED ? failure : refusal;
+                }
+            }
+        });
     }
 
     /**
@@ -122,9 +150,9 @@ final class NodeApi {
      */
     Decision replayCommit(XalogXid xid) {
         if (pendingDecisions.isEmpty()) {
-            return startDecision(buildCommit(xid), Duration.ZERO);
+            return startManagerCommit(xid, Duration.ZERO);
         }
-        resendInBackground(buildCommit(xid).build());
+        resendInBackground(buildManagerCommit(xid).build());
         throw XalogException.createUnavailable(
                 "the commit of XID " + xid + " is queued behind decisions that the node has not answered", true, null);
     }
@@ -239,6 +267,11 @@ final class NodeApi {
 
     static MultiplexRequest.Builder buildCommit(XalogXid xid) {
         return MultiplexRequest.newBuilder().setCommit(CommitRequest.newBuilder().setXid(xid.message()));
+    }
+
+    private static MultiplexRequest.Builder buildManagerCommit(XalogXid xid) {
+        return MultiplexRequest.newBuilder()
+                .setCommit(CommitRequest.newBuilder().setXid(xid.message()).setUnlessFenced(true));
     }
 
     static MultiplexRequest.Builder buildRollback(XalogXid xid) {

@@ -111,6 +111,11 @@ public sealed class XalogException extends RuntimeException
         return arrivalNanos;
     }
 
+    /** A decision was refused, because of a fence or an accepted loss of data. */
+    boolean hasLeftBranchPrepared() {
+        return getCode() == ErrorCode.ERROR_CODE_INVALID_STATE && error.getState() == BranchState.BRANCH_STATE_PREPARED;
+    }
+
     boolean isDecidedAs(BranchState state) {
         return getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED && error.getState() == state;
     }

@@ -13,6 +13,7 @@ import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.RollbackCondition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -39,6 +40,7 @@ class OrphanResolverTest {
     /** By the node's clock. By the JVM's, the prepare has just happened. */
     private volatile Duration branchAge = Duration.ZERO;
     private volatile boolean isSiblingFull;
+    private volatile int siblingCount = 1;
     private final AtomicBoolean failsNextLookup = new AtomicBoolean();
 
     /** A manager that has seen every transaction begin, and has no record. */
@@ -80,12 +82,13 @@ class OrphanResolverTest {
         if (request.hasRecover()) {
             response.getRecoverBuilder();
             if (request.getRecover().getFilter().getMinAgeMs() <= branchAge.toMillis()) {
-                listBranch(response, FIRST_XID, List.of(new BranchContext.Sibling(siblingStoreId, SIBLING_XID)));
-                listBranch(response, LAST_XID, List.of());
+                listBranch(response, FIRST_XID);
+                listBranch(response, LAST_XID);
             }
         } else if (request.hasGetBranch()) {
             response.getGetBranchBuilder().setState(BranchState.BRANCH_STATE_PREPARED)
-                    .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis());
+                    .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis())
+                    .setCoordinatorContext(encodeContext(new XalogXid(request.getGetBranch().getXid())));
         } else if (request.hasRollback()) {
             rolledBackXids.add(new XalogXid(request.getRollback().getXid()));
             response.getRollbackBuilder();
@@ -94,11 +97,17 @@ class OrphanResolverTest {
         }
     }
 
-    private void listBranch(MultiplexResponse.Builder response, XalogXid xid, List<BranchContext.Sibling> siblings) {
+    private void listBranch(MultiplexResponse.Builder response, XalogXid xid) {
         response.getRecoverBuilder().addBranchesBuilder()
                 .setXid(xid.message())
                 .setPrepareTimeUnixMs(System.currentTimeMillis())
-                .setCoordinatorContext(new BranchContext(earlierRunId, siblings).encodeContext());
+                .setCoordinatorContext(encodeContext(xid));
+    }
+
+    private ByteString encodeContext(XalogXid xid) {
+        BranchContext.Sibling sibling = new BranchContext.Sibling(siblingStoreId, SIBLING_XID);
+        int count = xid.equals(FIRST_XID) ? siblingCount : 0;
+        return BranchContext.encodeContext(xid, earlierRunId, Collections.nCopies(count, sibling));
     }
 
     private void answerAsSibling(MultiplexRequest request, MultiplexResponse.Builder response) {
@@ -133,6 +142,12 @@ class OrphanResolverTest {
     void fullSiblingDoesNotKeepAnOrphanInDoubt() throws Exception {
         isSiblingFull = true;
         assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void orphanStaysInDoubtIfItsContextOmitsASibling() throws Exception {
+        siblingCount = 200;
+        assertEquals(List.of(LAST_XID), runResolver());
     }
 
     @Test

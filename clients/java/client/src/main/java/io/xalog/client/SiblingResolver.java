@@ -1,0 +1,204 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.GetBranchResponse;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.RollbackCondition;
+import io.xalog.v1.RollbackResponse;
+import java.lang.System.Logger.Level;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides one node's two-phase branches by their siblings' states, where copies of a decision log may disagree.
+ * model/jta_commits.pml checks the protocol.
+ *
+ * <p>A branch is committed if a sibling has committed. It is rolled back only once no sibling can be the first to
+ * commit: each is fenced or rolled back, and a manager's commit has unless_fenced. It waits for a sibling that does not
+ * answer, and is left to an operator if a sibling's commit may have expired, or if an operator has committed a sibling.
+ */
+final class SiblingResolver {
+    private static final System.Logger LOGGER = System.getLogger(SiblingResolver.class.getName());
+
+    private enum Decision { COMMIT, ROLL_BACK, WAIT }
+
+    /** What one sibling shows of the manager's decision. */
+    private enum Answer { COMMITTED, POSSIBLY_COMMITTED, ROLLED_BACK, NO_DECISION }
+
+    /** doubt says why only a sibling's decision can decide the branch, or is null. */
+    private record Vote(XalogXid xid, ByteString encodedContext, BranchContext context, String doubt) {
+    }
+
+    private final NodeApi node;
+    private final Set<String> reportedStoreIds = ConcurrentHashMap.newKeySet();
+    private final Set<XalogXid> reportedXids = ConcurrentHashMap.newKeySet();
+
+    SiblingResolver(NodeApi node) {
+        this.node = node;
+    }
+
+    /** Asks no store in unreachableStoreIds, and adds those that do not answer. */
+    void resolveOrphan(XalogXid xid, boolean hasSeenTransaction, Set<String> unreachableStoreIds) {
+        Vote vote = findVote(xid, hasSeenTransaction);
+        if (vote != null) {
+            sendDecision(xid, findDecision(vote, unreachableStoreIds));
+        }
+    }
+
+    /** For a branch whose fence has refused its manager's commit. The branch may stay in doubt. */
+    void resolveFencedBranch(XalogXid xid) {
+        Vote vote = findVote(xid, true);
+        if (vote == null) {
+            return;
+        }
+        if (vote.context().siblings().isEmpty()) {
+            // No other writer's rollback relies on this fence.
+            node.commitUnconditionally(xid);
+            return;
+        }
+        LOGGER.log(Level.WARNING, "XID " + xid + " follows its siblings instead of its logged commit, because a JVM"
+                + " with an older copy of the decision log has presumed its abort; check the transaction's branches in"
+                + " resources other than xalog");
+        sendDecision(xid, findDecision(vote, new HashSet<>()));
+    }
+
+    /** Returns null unless the branch is in doubt. */
+    private Vote findVote(XalogXid xid, boolean hasSeenTransaction) {
+        GetBranchResponse branch = node.getBranch(xid);
+        if (!branch.hasInDoubt()) {
+            return null;
+        }
+        ByteString encodedContext = branch.getInDoubt().getCoordinatorContext();
+        BranchContext context = BranchContext.parseContext(xid, encodedContext);
+        String doubt = null;
+        if (branch.getMayHaveLostRecords()) {
+            doubt = "its store has accepted a loss of data, which may include its commit";
+        } else if (!hasSeenTransaction) {
+            doubt = "the decision log has not seen its transaction begin";
+        } else if (context.isTruncated()) {
+            doubt = "its vote names only " + context.siblings().size() + " of its siblings";
+        }
+        return new Vote(xid, encodedContext, context, doubt);
+    }
+
+    /** A fence can defeat another copy's logged commit, so none is set while the branch would wait anyway. */
+    private Decision findDecision(Vote vote, Set<String> unreachableStoreIds) {
+        Decision decision = askSiblings(vote, false, unreachableStoreIds);
+        return decision == Decision.ROLL_BACK ? askSiblings(vote, true, unreachableStoreIds) : decision;
+    }
+
+    private Decision askSiblings(Vote vote, boolean setsFences, Set<String> unreachableStoreIds) {
+        Set<Answer> answers = EnumSet.noneOf(Answer.class);
+        for (BranchContext.Sibling sibling : vote.context().siblings()) {
+            Answer answer =
+                    unreachableStoreIds.contains(sibling.storeId()) ? null : tryAskSibling(vote, sibling, setsFences);
+            if (answer == Answer.COMMITTED) {
+                return Decision.COMMIT;
+            }
+            if (answer == null) {
+                unreachableStoreIds.add(sibling.storeId());
+            }
+            answers.add(answer == null ? Answer.POSSIBLY_COMMITTED : answer);
+        }
+        if (answers.contains(Answer.POSSIBLY_COMMITTED)) {
+            return Decision.WAIT;
+        }
+        if (vote.doubt() != null && !answers.contains(Answer.ROLLED_BACK)) {
+            reportDoubt(vote.xid(), vote.doubt());
+            return Decision.WAIT;
+        }
+        return Decision.ROLL_BACK;
+    }
+
+    /** Returns null if the sibling's store does not answer, or is still running a request of the sibling. */
+    private Answer tryAskSibling(Vote vote, BranchContext.Sibling sibling, boolean setsFence) {
+        String reason = "no single registered client reaches it";
+        try {
+            XalogClient client = OpenClients.findClient(sibling.storeId());
+            if (client != null) {
+                return askSibling(vote, sibling, client.getNode(), setsFence);
+            }
+        } catch (XalogException exception) {
+            reason = exception.getMessage();
+        }
+        if (reportedStoreIds.add(sibling.storeId())) {
+            LOGGER.log(Level.WARNING, "undecided branches stay in doubt until store " + sibling.storeId()
+                    + " reports the state of their siblings, such as XID " + sibling.xid() + ": " + reason);
+        }
+        return null;
+    }
+
+    private Answer askSibling(Vote vote, BranchContext.Sibling sibling, NodeApi siblingNode, boolean setsFence) {
+        GetBranchResponse branch = siblingNode.getBranch(sibling.xid());
+        boolean mayHaveExpired = branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED && vote.doubt() == null;
+        if (setsFence || mayHaveExpired) {
+            // Only a rollback reports the retention, of which the node keeps half as a margin for other clocks.
+            // A commit of the sibling would be later than this branch's vote.
+            RollbackResponse response = preventFirstCommit(siblingNode, sibling.xid());
+            if (vote.doubt() == null && response.hasRetainedAgeMs()
+                    && node.mayHaveReachedAge(vote.xid(), vote.encodedContext(), response.getRetainedAgeMs())) {
+                return reportSibling(vote, sibling, "its outcome may have expired");
+            }
+            branch = siblingNode.getBranch(sibling.xid());
+        }
+        boolean isHeuristic = branch.hasHeuristic() || branch.getWasHeuristic();
+        if (branch.getState() == BranchState.BRANCH_STATE_COMMITTED) {
+            return isHeuristic ? reportSibling(vote, sibling, "an operator has committed it") : Answer.COMMITTED;
+        }
+        boolean isRolledBack = branch.getState() == BranchState.BRANCH_STATE_ROLLED_BACK && !isHeuristic
+                && !branch.getMayHaveLostRecords();
+        return isRolledBack ? Answer.ROLLED_BACK : Answer.NO_DECISION;
+    }
+
+    /** Returns once the branch is durably fenced or decided. The response is empty unless it is rolled back. */
+    private static RollbackResponse preventFirstCommit(NodeApi siblingNode, XalogXid xid) {
+        MultiplexRequest.Builder request = NodeApi.buildRollback(xid);
+        request.getRollbackBuilder().setCondition(RollbackCondition.ROLLBACK_CONDITION_UNLESS_VOTED);
+        try {
+            return siblingNode.startCall(request).getResponse().getRollback();
+        } catch (XalogException refusal) {
+            if (refusal.getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED || refusal.hasLeftBranchPrepared()) {
+                return RollbackResponse.getDefaultInstance();
+            }
+            throw refusal;
+        }
+    }
+
+    private Answer reportSibling(Vote vote, BranchContext.Sibling sibling, String reason) {
+        reportDoubt(vote.xid(),
+                "its sibling " + sibling.xid() + " is in store " + sibling.storeId() + ", and " + reason);
+        return Answer.POSSIBLY_COMMITTED;
+    }
+
+    void reportDoubt(XalogXid xid, String reason) {
+        if (reportedXids.add(xid)) {
+            LOGGER.log(Level.WARNING, "XID " + xid + " may stay in doubt for an operator: " + reason);
+        }
+    }
+
+    private void sendDecision(XalogXid xid, Decision decision) {
+        try {
+            if (decision == Decision.COMMIT) {
+                LOGGER.log(Level.WARNING, "committing XID " + xid + " like its sibling, although a decision log has"
+                        + " no record of it; check the transaction's branches in resources other than xalog");
+                node.commitUnconditionally(xid);
+            } else if (decision == Decision.ROLL_BACK) {
+                node.startRollback(xid).response().get();
+            }
+        } catch (XalogException exception) {
+            // The node leaves a vote from before an accepted loss to an operator. The other orphans must not wait.
+            if (decision == Decision.ROLL_BACK && exception.hasLeftBranchPrepared()) {
+                reportDoubt(xid, exception.getMessage());
+                return;
+            }
+            // An operator has decided it, or the manager has committed it and removed its record since the listing.
+            if (exception.getCode() != ErrorCode.ERROR_CODE_ALREADY_DECIDED) {
+                throw exception;
+            }
+        }
+    }
+}

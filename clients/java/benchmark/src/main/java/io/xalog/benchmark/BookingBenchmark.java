@@ -96,7 +96,8 @@ public final class BookingBenchmark {
         }
         boolean isSteady = settings.endpoints.isEmpty() && settings.burstSeconds == 0;
         boolean hasBurstReport = settings.burstStartSeconds > 0 && settings.deadlineMillis > 0;
-        return (isSteady ? "" : totals.timeline.formatSeconds() + "\n")
+        return (isSteady && !settings.showsDetails ? "" : totals.timeline.formatSeconds() + "\n")
+                + (settings.showsDetails ? totals.formatDetails() : "")
                 + (hasBurstReport ? totals.timeline.createBurstReport(settings).formatLines() + "\n" : "")
                 + results.formatSummary();
     }

@@ -13,6 +13,8 @@ import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,14 +133,23 @@ final class LoadGenerator {
         long delayMillis = Long.parseLong(input.readLine()) - System.currentTimeMillis();
         measurementStartNanos = readClockNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
         TimeUnit.MILLISECONDS.sleep(delayMillis);
-        totals.measuredSlotCount.add(-slotCount.sum());
+        addMeasuredCounters(-1);
         input.readLine();
-        totals.measuredSlotCount.add(slotCount.sum());
+        addMeasuredCounters(1);
         isRunning = false;
         for (Thread thread : threads) {
             thread.join();
         }
         return totals.encode();
+    }
+
+    private void addMeasuredCounters(int sign) {
+        totals.measuredSlotCount.add(sign * slotCount.sum());
+        totals.compilationMillis.add(sign * ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            totals.collectionCount.add(sign * collector.getCollectionCount());
+            totals.collectionMillis.add(sign * collector.getCollectionTime());
+        }
     }
 
     private long readClockNanos() {
@@ -219,6 +230,8 @@ final class LoadGenerator {
             if (exception instanceof RollbackException || exception instanceof XalogException failure
                     && failure.getCode() == ErrorCode.ERROR_CODE_OVERLOADED) {
                 totals.abortCount.increment();
+                totals.recordAbortReason("after " + TimeUnit.NANOSECONDS.toMillis(readClockNanos() - startNanos)
+                        + " ms" + (startNanos < measurementStartNanos ? " of the warm-up" : ""), exception);
                 return false;
             }
             throw new IllegalStateException("booking " + lastWork.bookingId() + " failed", exception);

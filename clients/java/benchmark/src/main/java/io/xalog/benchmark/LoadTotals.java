@@ -1,13 +1,21 @@
 package io.xalog.benchmark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /** What one generator, or the sum of several, has observed. Thread-safe. {@link Results} explains the fields. */
 final class LoadTotals {
+    private static final int MAX_ABORT_REASON_COUNT = 3;
+
     final Timeline timeline;
     final LongAdder commitCount = new LongAdder();
     final LongAdder commitHash = new LongAdder();
@@ -18,6 +26,10 @@ final class LoadTotals {
     final LongAdder cpuMicros = new LongAdder();
     final LongAdder jvmCpuMicros = new LongAdder();
     final LongAdder cleanedSegmentCount = new LongAdder();
+    final LongAdder compilationMillis = new LongAdder();
+    final LongAdder collectionCount = new LongAdder();
+    final LongAdder collectionMillis = new LongAdder();
+    private final Queue<String> abortReasons = new ArrayBlockingQueue<>(MAX_ABORT_REASON_COUNT);
     private final Settings settings;
 
     LoadTotals(Settings settings) {
@@ -27,18 +39,33 @@ final class LoadTotals {
 
     private List<LongAdder> listCounters() {
         return List.of(commitCount, commitHash, abortCount, missedCount, measuredSlotCount, attemptCount, cpuMicros,
-                jvmCpuMicros, cleanedSegmentCount);
+                jvmCpuMicros, cleanedSegmentCount, compilationMillis, collectionCount, collectionMillis);
+    }
+
+    /** Keeps only the first few. */
+    void recordAbortReason(String time, Throwable failure) {
+        // Narayana attaches the resource's exception as a suppressed one.
+        Throwable cause = failure.getSuppressed().length > 0 ? failure.getSuppressed()[0] : failure;
+        abortReasons.offer("aborted " + time + ": " + cause.getMessage());
+    }
+
+    /** Returns one line for the JVMs, and one for each recorded abort. */
+    String formatDetails() {
+        return "compilation=" + compilationMillis + "ms collections=" + collectionCount + " collection_time="
+                + collectionMillis + "ms\n" + abortReasons.stream().map(reason -> reason + "\n").collect(joining());
     }
 
     /** Returns one line, for {@link #addEncoded}. */
     String encode() {
-        return listCounters().stream().map(counter -> counter + " ").collect(Collectors.joining()) + timeline.encode();
+        return listCounters().stream().map(counter -> counter + " ").collect(joining()) + timeline.encode()
+                + abortReasons.stream().map(reason -> " " + URLEncoder.encode(reason, UTF_8)).collect(joining());
     }
 
     void addEncoded(String line) {
         Iterator<String> fields = List.of(line.strip().split(" ")).iterator();
         listCounters().forEach(counter -> counter.add(Long.parseLong(fields.next())));
         timeline.addEncoded(fields.next());
+        fields.forEachRemaining(reason -> abortReasons.offer(URLDecoder.decode(reason, UTF_8)));
     }
 
     Results computeResults(long auditedCount, long syncMicros) {

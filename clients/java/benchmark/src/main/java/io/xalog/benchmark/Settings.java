@@ -98,6 +98,9 @@ final class Settings {
     ManagerLog managerLog = ManagerLog.JOURNAL;
     @Option(names = "--results-file", description = "appends the settings and results as one line of JSON")
     transient Path resultsFile;
+    @Option(names = "--details", description = "also prints each second's rate and p99, the JVMs' time for compilation"
+            + " and garbage collection, and the reasons of the first aborts")
+    transient boolean showsDetails;
     @Option(names = "--help", usageHelp = true, description = "prints this text")
     transient boolean showsHelp;
 

@@ -9,3 +9,18 @@ On one machine, four groups and eight JVMs share 32 cores and one disk, and each
 3. What do the loss of a zone and of a tenth of the JVMs cost?
 
 Ten groups at a quarter of the load come first, to find faults on a small cluster.
+
+## Ten groups
+
+089252a0 without LTO. Each member has a 2-core AMD EPYC VM, in one of three zones, with syncs of about 0.6 ms. Three 8-core VMs run twelve JVMs of 64 threads. User-space tunnels join them, with a round trip of 2 ms or more. One resource, mutual TLS, Zipf 0.7, 250,000 rows a store, 7,500 bookings/s after a warm-up of 40 s. One run each, in which the cleaner did not run; both audits passed.
+
+| Run | p50; p99, ms | Longest gap on a store |
+|---|---|---|
+| The echo program, 20 s, on each generator | 6.9 to 9.0; 23 to 34 | |
+| No fault, 60 s | 11.3; 40 | 75 ms |
+| A zone is cut off and loses power, and returns 25 s later, 70 s | 15.7; 823 | 646 ms |
+
+A JVM took 650 µs a booking, twice as much as on one machine. Each run aborted about 320 bookings, warm-up included. The second showed two faults:
+
+- After the zone's loss the rate was back within 2 s, but p99 stayed above 1 s for 7 s, and above 300 ms for 10. Bookings without a hot row were as slow.
+- When the zone returned, six of ten leaders handed over, five of them for a delay of 5 to 11 ms from their CPU, while they sent the catch-up. p99 exceeded 300 ms for 4 s.

@@ -6,7 +6,7 @@ A new branch must prove that its XID has no outcome. Beside 30 million random XI
 
 ## Options
 
-No structure proves the absence of a random key in memory that is independent of the key count. The bound is therefore `--cache-size`, and `docs/index.md` has the rule.
+No structure proves the absence of a random key in memory that is independent of the key count. The bound is therefore `--cache-size`, and `docs/lsm-index.md` has the rule.
 
 The counts are of the index alone, with 30 million outcomes, 19 million rows, the default cache with fixed shares, and two uniform rows for each branch.
 

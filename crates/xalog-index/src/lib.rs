@@ -1,4 +1,4 @@
-//! A log-structured merge index without a log or threads of its own. `docs/index.md` describes it.
+//! A log-structured merge index without a log or threads of its own. `docs/lsm-index.md` describes it.
 //!
 //! The first byte of a key is its key space. Each key space is a separate tree of sorted runs.
 

@@ -16,9 +16,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         .build_server(has_grpc)
         // The rows of a scan share one buffer, which saves two allocations a row on each side.
         .bytes(".xalog.v1.KeyValue")
-        // Every request is moved several times, and most have no new XID.
+        // Every request and response is moved several times, and most have none of these.
         .boxed(".xalog.v1.ExecuteRequest.new_xid")
         .boxed(".xalog.v1.PrepareRequest.new_xid")
+        .boxed(".xalog.v1.Error.holder")
         .compile_fds(descriptors)?;
     Ok(())
 }

@@ -57,6 +57,11 @@ impl AdminClient {
         self.convert_result(self.create_stub().await?.list_branches(call).await)
     }
 
+    pub async fn get_diagnostics(&self, request: GetDiagnosticsRequest) -> Result<Diagnostics, ClientError> {
+        let call = self.create_call(request, Some(self.request_timeout));
+        self.convert_result(self.create_stub().await?.get_diagnostics(call).await)
+    }
+
     pub async fn get_transaction(&self, xid: Xid) -> Result<GetTransactionResponse, ClientError> {
         let call = self.create_call(GetTransactionRequest { xid: Some(xid) }, Some(self.request_timeout));
         self.convert_result(self.create_stub().await?.get_transaction(call).await)

@@ -29,6 +29,7 @@ use xalog_proto::{
 
 use crate::{
     ClientError, ClientOptions,
+    client_name::add_client_name,
     error::{decode_refusal, describe_status},
     failure_detector::FailureDetector,
     members::{Leader, MemberSet},
@@ -301,8 +302,10 @@ impl Connection {
             Grpc::new(leader.channel.clone().map_request(replace_body)).max_decoding_message_size(usize::MAX);
         service.ready().await.map_err(|error| convert_status(Status::from_error(error.into())))?;
         let path = http::uri::PathAndQuery::from_static(MULTIPLEX_PATH);
+        let mut call = tonic::Request::new(stream::empty());
+        add_client_name(call.metadata_mut(), self.options.application_name.as_deref());
         let mut responses = service
-            .streaming(tonic::Request::new(stream::empty()), path, ResponseCodec)
+            .streaming(call, path, ResponseCodec)
             .await
             .map_err(|status| match status.code() {
                 // A TLS server closes a plaintext connection without a reason that HTTP/2 could carry.

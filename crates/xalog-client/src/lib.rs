@@ -17,6 +17,7 @@ mod archive_source;
 mod branch;
 mod change_feed;
 mod client;
+mod client_name;
 mod commit_record;
 mod commit_time;
 mod concurrency_limit;

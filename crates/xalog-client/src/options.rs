@@ -40,6 +40,8 @@ pub struct ClientOptions {
     /// Replaces `tls` with credentials that can change, from [`xalog_tls::TlsFiles::start_reloading`].
     pub tls_context: Option<TlsContext>,
     pub handshake_hook: Option<Arc<dyn HandshakeHook>>,
+    /// Operators see this process as `PID@HOST/APPLICATION`, truncated to 120 bytes. By default it is the program's name.
+    pub application_name: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -58,6 +60,7 @@ impl Default for ClientOptions {
             tls: None,
             tls_context: None,
             handshake_hook: None,
+            application_name: None,
         }
     }
 }

@@ -55,6 +55,8 @@ pub struct CoordinatorOptions {
     /// Accepts an endpoint that serves another store than the one logged for it. Off by default,
     /// because that is also what a wrong or reinitialized disk looks like.
     pub repin_endpoints: bool,
+    /// As in [`xalog_client::ClientOptions`].
+    pub application_name: Option<String>,
 }
 
 impl Default for CoordinatorOptions {
@@ -79,6 +81,7 @@ impl Default for CoordinatorOptions {
             retired_stores: Vec::new(),
             accepted_loss_stores: Vec::new(),
             repin_endpoints: false,
+            application_name: None,
         }
     }
 }

@@ -194,6 +194,7 @@ pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOption
         tls: options.tls.clone(),
         tls_context: options.tls_context.clone(),
         detects_failures: true,
+        application_name: options.application_name.clone(),
         ..Default::default()
     }
 }

@@ -25,6 +25,7 @@ use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 use crate::{
     background::trigger::{Trigger, answer_requests},
     error::StoreError,
+    format::records::PrepareRecord,
     recovery::{
         counter_recovery::HeldCounters,
         lineage::{SealedIdentity, identify_newest_output},
@@ -46,7 +47,7 @@ pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// [`crate::replication::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters)> {
+pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters, Vec<Arc<str>>)> {
     pub store_id: StoreId,
     /// With `position`, a point that the log's history must contain.
     pub incarnation: u64,
@@ -99,10 +100,18 @@ impl EncodedBranches {
 
     pub fn decode_branches(self) -> Result<(Vec<PreparedBranch>, HeldCounters), StoreError> {
         let Some((path, bytes, range)) = self.file else { return Ok(Default::default()) };
-        let decode = || match metadata_file::decode_fields(&bytes[range], &path)? {
-            // Format version 1 ends after the branches.
-            (branches, []) => Ok((branches, HeldCounters::default())),
-            (branches, rest) => Ok((branches, metadata_file::decode_fields(rest, &path)?.0)),
+        let decode = || {
+            let (mut branches, rest): (Vec<PreparedBranch>, _) =
+                metadata_file::decode_fields(&bytes[range], &path)?;
+            // Format version 1 ends after the branches, and versions 2 and 3 after the counters.
+            let (counters, rest) =
+                if rest.is_empty() { Default::default() } else { metadata_file::decode_fields(rest, &path)? };
+            let (names, _): (Vec<String>, _) =
+                if rest.is_empty() { Default::default() } else { metadata_file::decode_fields(rest, &path)? };
+            for (branch, name) in branches.iter_mut().zip(names) {
+                PrepareRecord::set_client_name(&mut branch.vote, &name);
+            }
+            Ok((branches, counters))
         };
         decode().map_err(|error: LogError| StoreError::IndexDamaged(error.to_string()))
     }
@@ -356,6 +365,8 @@ impl Checkpointer {
             }
         };
         let index_pin = state.index.pin_state();
+        let client_names =
+            Vec::from_iter(prepared.iter().map(|branch| branch.vote.client_name.clone().unwrap_or_default()));
         let checkpoint = Checkpoint {
             store_id: store.log.get_store_id(),
             incarnation: store.log.get_incarnation(),
@@ -363,7 +374,7 @@ impl Checkpointer {
             index: index_pin.get_state(),
             segments,
             released: released.clone(),
-            prepared: (newest_output, prepared, counters),
+            prepared: (newest_output, prepared, counters, client_names),
         };
         self.record_base_length(&checkpoint.index, &checkpoint.segments, &released);
         let file_length = metadata_file::measure_length(&checkpoint);

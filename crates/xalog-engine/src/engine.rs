@@ -4,24 +4,26 @@ use std::{path::Path, sync::Arc};
 
 use xalog_log::{LogError, StoreId};
 use xalog_platform::Environment;
-use xalog_proto::{Request, Response};
+use xalog_proto::{OverloadLimit, Request, Response};
 
 use crate::{
     background::monitor::start_monitor,
     checkpoint::{self},
     cleaner::{self},
     error::{Failure, StoreError},
+    format::branch_id::BranchId,
     node::Node,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node, standby::Promotion},
     reply::Reply,
+    request_origin::RequestOrigin,
     space::SpaceDemand,
-    state::stream_presence::StreamPresence,
     status::{
         EngineStatus,
         branch_list::{BranchSummary, list_branches},
         collect_status,
     },
+    trace::{finish_trace, run_traced},
     tuning::COMPACTION_THREAD_COUNT,
     xa::read_barrier::ReadBarrier,
 };
@@ -121,25 +123,26 @@ impl Engine {
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and admission. Dropping the future of an `Execute` rolls its branch back.
     pub fn handle_request(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
-        self.handle_with_presence(request, client, None)
+        self.handle_from(request, RequestOrigin { client, client_name: None, presence: None })
     }
 
-    /// [`Self::handle_request`]. `presence` is that of the request's stream, which `bind_to_stream` requires.
-    pub async fn handle_with_presence(
-        &self,
-        request: Request,
-        client: &Arc<str>,
-        presence: Option<&StreamPresence>,
-    ) -> Reply {
+    /// [`Self::handle_request`], with everything that is known of the client.
+    pub fn handle_from(&self, request: Request, origin: RequestOrigin<'_>) -> impl Future<Output = Reply> {
+        run_traced(self.run_request(request, origin))
+    }
+
+    async fn run_request(&self, request: Request, origin: RequestOrigin<'_>) -> Reply {
         let node = self.get_node();
+        let branch_id = request.get_xid().and_then(|xid| BranchId::from_request(Some(xid)).ok());
         let read_barrier = ReadBarrier::for_request(&node.log, &request);
-        let mut reply = node.dispatch_request(request, client, presence).await.unwrap_or_else(|refusal| {
+        let mut reply = node.dispatch_request(request, origin).await.unwrap_or_else(|refusal| {
             let response = Response::Error(*refusal.error);
             if refusal.reveals_state { node.reply_at_log_end(response) } else { Reply::new(response, 0) }
         });
         if let Some(read_barrier) = read_barrier {
             read_barrier.apply_to_reply(&node.log, &mut reply);
         }
+        reply.trace = finish_trace(branch_id);
         reply
     }
 
@@ -199,6 +202,12 @@ impl Engine {
             .max(checkpointer.compute_memtable_pressure(store));
         (pressure >= 1.0 && !node.space.is_full())
             || node.space.is_blocked_by_disk(checkpointer.get_write_start_time())
+    }
+
+    /// The limits that keep new work in the admission queue now, each with its description.
+    pub fn list_admission_limits(&self) -> Vec<(OverloadLimit, String)> {
+        let node = self.get_node();
+        node.admission_queue.list_limits(node.log.get_pending_bytes())
     }
 
     /// Lists up to `limit` active, in-doubt and heuristically decided branches, oldest first, each

@@ -26,11 +26,13 @@ mod recovery;
 pub mod replication;
 mod reply;
 mod request_error;
+mod request_origin;
 mod snapshots;
 mod space;
 mod state;
 mod status;
 mod store_view;
+mod trace;
 mod tuning;
 mod xa;
 
@@ -44,6 +46,7 @@ pub use recovery::{
     standby::{Promotion, Standby},
 };
 pub use reply::Reply;
+pub use request_origin::RequestOrigin;
 pub use space::{FollowerReserve, RESERVED_INODE_COUNT, SpaceDemand, use_reserve};
 pub use state::stream_presence::StreamPresence;
 pub use status::{
@@ -51,6 +54,7 @@ pub use status::{
     branch_list::{BranchSummary, LockSummary, LockTarget},
     counters::RecoveryReport,
 };
+pub use trace::{Blocker, RequestTrace, RequestWaits};
 pub use xa::{commit_hold::CommitHold, queries::check_expected_store_id};
 pub use xalog_index::TableSummary;
 pub use xalog_log::StoreId;

@@ -25,6 +25,7 @@ use crate::{
     node::Node,
     request_error::RequestError,
     state::values::{ReadFailure, get_value_length},
+    trace::{WaitKind, start_wait},
     tuning::{MAX_FAILED_READ_REPAIR_COUNT, MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
 };
 
@@ -178,6 +179,7 @@ impl Node {
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         (mut failure, mut missed_read): (ReadFailure, Option<MissedRead>),
     ) -> Result<T, RequestError> {
+        let _wait = start_wait(WaitKind::Read);
         let (mut load_count, mut permit, mut buffer_permit) = (0, None, None);
         let (mut waiter_permit, mut repair_attempts, mut loaded_ranges) = (None, Vec::new(), Vec::new());
         loop {

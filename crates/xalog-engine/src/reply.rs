@@ -3,6 +3,8 @@
 use xalog_log::SyncMode;
 use xalog_proto::Response;
 
+use crate::trace::RequestTrace;
+
 /// A response, which must not be sent before the log is durable up to `durable_at`, and
 /// `epoch_round` is confirmed.
 #[derive(Debug)]
@@ -13,10 +15,17 @@ pub struct Reply {
     pub sync_mode: SyncMode,
     /// For [`crate::Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
     pub epoch_round: u64,
+    pub trace: RequestTrace,
 }
 
 impl Reply {
     pub fn new(response: Response, durable_at: u64) -> Self {
-        Self { response, durable_at, sync_mode: SyncMode::Immediate, epoch_round: 0 }
+        Self {
+            response,
+            durable_at,
+            sync_mode: SyncMode::Immediate,
+            epoch_round: 0,
+            trace: RequestTrace::default(),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The errors that requests get.
 
-use xalog_proto::{BranchState, Error, ErrorCode};
+use xalog_proto::{BranchState, Error, ErrorCode, OverloadLimit};
 
 #[derive(Clone)]
 pub struct RequestError {
@@ -24,6 +24,12 @@ impl RequestError {
             }),
             reveals_state: !retryable && !matches!(code, InvalidArgument | StaleStore | DataCorrupted),
         }
+    }
+
+    pub fn from_limit(limit: OverloadLimit, message: String) -> Self {
+        let mut refusal = Self::new(ErrorCode::Overloaded, message);
+        refusal.error.set_limit(limit);
+        refusal
     }
 
     pub fn from_invalid_argument(message: impl Into<String>) -> Self {

@@ -33,6 +33,7 @@ mod statistics;
 mod timeline;
 mod tuning;
 mod unbound_values;
+mod wait_analysis;
 mod watermark;
 mod writer;
 
@@ -64,5 +65,6 @@ pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
 pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, Timeline, Timelines};
 pub use tuning::SPARE_SEGMENT_COUNT;
+pub use wait_analysis::CommitWait;
 pub use watermark::Watermark;
 pub use writer::compute_segment_size;

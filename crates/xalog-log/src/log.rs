@@ -33,6 +33,7 @@ use crate::{
     sending::UnsyncedBatch,
     statistics::LogStatistics,
     tuning::{INITIAL_SEGMENT_SIZE, MAX_SYNC_DELAY, PENDING_BYTES_STEP},
+    wait_analysis::DiskHistory,
     watermark::Watermark,
     writer::{self, HeadFile},
 };
@@ -111,6 +112,7 @@ pub(crate) struct Shared {
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
     pub epoch_rounds: Arc<EpochRounds>,
+    pub disk_history: CachePadded<DiskHistory>,
     /// Set by [`Log::limit_segment_size`].
     pub segment_size_limit: AtomicU64,
     /// Set by [`Log::limit_spare_segments`].
@@ -240,6 +242,7 @@ impl Log {
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),
+            disk_history: CachePadded::default(),
             segment_size_limit: AtomicU64::new(u64::MAX),
             spare_end_number: AtomicU64::new(u64::MAX),
             target_segment_size: AtomicU64::new(min_segment_size),

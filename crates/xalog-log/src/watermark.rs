@@ -1,15 +1,16 @@
 //! A sequence number that only grows, and the tasks that wait for it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     sync::atomic::{AtomicU64, Ordering},
     task::{Poll, Waker},
 };
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::error::LogError;
+use crate::{error::LogError, tuning::WAIT_HISTORY_LENGTH};
 
 #[derive(Default)]
 struct Waiters {
@@ -17,6 +18,8 @@ struct Waiters {
     wakers: BTreeMap<(u64, u64), Waker>,
     wait_count: u64,
     error: Option<LogError>,
+    /// The latest advances, oldest first: the previous sequence number, the new one, and the time.
+    advances: VecDeque<(u64, u64, Instant)>,
 }
 
 /// Removes the waker of a wait that is dropped. Its sequence number may never be reached.
@@ -51,10 +54,27 @@ impl Watermark {
 
     /// Wakes only the tasks whose sequence number is reached.
     pub fn advance_to(&self, sequence: u64) {
-        self.sequence.fetch_max(sequence, Ordering::AcqRel);
-        let ready: Vec<_> =
-            self.waiters.lock().wakers.extract_if(..=(sequence, u64::MAX), |_, _| true).collect();
+        let mut waiters = self.waiters.lock();
+        let previous_sequence = self.sequence.fetch_max(sequence, Ordering::AcqRel);
+        if previous_sequence < sequence {
+            if waiters.advances.len() == WAIT_HISTORY_LENGTH {
+                waiters.advances.pop_front();
+            }
+            waiters.advances.push_back((previous_sequence, sequence, Instant::now()));
+        }
+        let ready: Vec<_> = waiters.wakers.extract_if(..=(sequence, u64::MAX), |_, _| true).collect();
+        drop(waiters);
         ready.into_iter().for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Returns `None` unless one of the latest advances has reached `sequence`.
+    pub(crate) fn find_reach_time(&self, sequence: u64) -> Option<Instant> {
+        let advances = &self.waiters.lock().advances;
+        let index = advances.partition_point(|(_, reached_sequence, _)| *reached_sequence < sequence);
+        advances
+            .get(index)
+            .filter(|(previous_sequence, ..)| *previous_sequence < sequence)
+            .map(|(.., time)| *time)
     }
 
     /// Fails every wait for a sequence number that is not reached. The first error is kept.
@@ -73,7 +93,7 @@ impl Watermark {
                 return Poll::Ready(Ok(()));
             }
             let mut waiters = self.waiters.lock();
-            // `advance_to` stores before it locks, so this check closes the race with it.
+            // `advance_to` stores under the lock, so this check closes the race with it.
             if self.get_sequence() >= sequence {
                 return Poll::Ready(Ok(()));
             }

@@ -222,6 +222,7 @@ impl WriterState {
 
 /// Opens the segment of `batch`.
 async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<HeadFile, LogError> {
+    let _operation = shared.track_disk_operation();
     let segment = batch.start.segment;
     shared.allocator_signal.notify_one();
     while !shared.directory.get_manifest().segments.contains_key(&segment) {
@@ -272,6 +273,7 @@ async fn open_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogE
 
 /// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
 async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Result<(), LogError> {
+    let _operation = shared.track_disk_operation();
     loop {
         match head.file.allocate(length).with_path(IoAction::Allocate, &head.path) {
             Err(error) if error.is_storage_full() && !shared.is_closing() => {
@@ -327,6 +329,7 @@ fn merge_sent_batches(shared: &Shared) -> (usize, UnsyncedBatch) {
 
 /// Writes and syncs at least the first of `unsynced_batches`.
 async fn write_sent_batches(shared: &Shared, head: &mut HeadFile, is_inline: bool) -> Result<(), LogError> {
+    let _operation = shared.track_disk_operation();
     let yield_at =
         |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
     // Until the next batch is synced, only the extra writes below protect an only copy.

@@ -29,6 +29,10 @@ pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 pub const MAX_XID_PART_LENGTH: usize = 64;
 /// The call metadata that pins the store ID, as 32 hexadecimal digits.
 pub const STORE_ID_METADATA: &str = "xalog-store-id";
+/// The call metadata that names the calling process.
+pub const CLIENT_NAME_METADATA: &str = "xalog-client-name-bin";
+/// In bytes. A node truncates a longer name.
+pub const MAX_CLIENT_NAME_LENGTH: usize = 120;
 /// The trailer in which a failed call carries its [`Error`].
 pub const ERROR_TRAILER: &str = "xalog-error-bin";
 
@@ -36,6 +40,11 @@ pub const ERROR_TRAILER: &str = "xalog-error-bin";
 pub fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
     let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) else { return Vec::new() };
     [&prefix[..index], &[prefix[index] + 1]].concat()
+}
+
+/// Ranks [`ContendedKey`]s. A conflict costs its client another attempt, which counts as a wait of 1 ms.
+pub fn compute_contention_weight(wait_time_us: u64, conflict_count: u64) -> u64 {
+    wait_time_us.saturating_add(conflict_count.saturating_mul(1000))
 }
 
 impl Operation {

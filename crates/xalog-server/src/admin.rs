@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tonic::{Request, Response, Status};
 use xalog_engine::{LockTarget, StoreError};
 use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
+use xalog_replication::control::{MemberList, MemberSummary};
 
 use crate::{
     metrics::Snapshot,
@@ -63,7 +64,21 @@ fn convert_branch(branch: xalog_engine::BranchSummary) -> BranchSummary {
         write_count: branch.write_count as u64,
         waiter_count: branch.waiter_count as u64,
         awaited_key: branch.awaited_key,
+        client_name: branch.client_name.as_deref().unwrap_or_default().into(),
         locks: branch.locks.into_iter().map(convert_lock).collect(),
+    }
+}
+
+fn convert_member(member: MemberSummary) -> MemberDiagnostics {
+    let health = member.health.unwrap_or_default();
+    MemberDiagnostics {
+        state: member.phase().get_name().into(),
+        address: member.address,
+        lag_record_count: member.lag_record_count,
+        is_slow: health.is_slow,
+        sync_delay_us: health.sustained_delay.sync_us.into(),
+        network_delay_us: health.sustained_delay.network_us.into(),
+        scheduling_delay_us: health.sustained_delay.scheduling_us.into(),
     }
 }
 
@@ -74,6 +89,22 @@ impl Admin for AdminService {
             check_metadata(self.0.find_store_id().await?, call.metadata())?;
         }
         Ok(self.collect_status().await)
+    }
+
+    async fn get_diagnostics(
+        &self,
+        call: Request<GetDiagnosticsRequest>,
+    ) -> Result<Response<Diagnostics>, Status> {
+        let (node, phase) = (&self.0, self.0.get_phase());
+        check_metadata(phase.get_store_id(), call.metadata())?;
+        let MemberList { members, is_from_leader } = node.member.list_members();
+        Ok(Response::new(Diagnostics {
+            is_from_leader,
+            state: node.get_state(&phase).await.into(),
+            members: members.into_iter().map(convert_member).collect(),
+            leader_address: node.member.get_report().leader.map(|leader| leader.address).unwrap_or_default(),
+            ..node.diagnostics.create_report(phase.get_engine(), call.get_ref().key_limit as usize)
+        }))
     }
 
     async fn list_branches(

@@ -100,6 +100,8 @@ impl Service<http::Request<Body>> for AuthorizedRoutes {
             }
             if path.starts_with("/xalog.v1.ArchiveSource/") {
                 caller.log_repeated_operator_call("/xalog.v1.ArchiveSource");
+            } else if path == "/xalog.v1.Admin/GetDiagnostics" {
+                caller.log_repeated_operator_call(path);
             } else if roles == [Role::Operator] {
                 caller.log_operator_call(path);
             }

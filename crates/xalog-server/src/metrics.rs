@@ -42,6 +42,7 @@ impl Snapshot {
             following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";
             rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
+            slow_requests_total = node.diagnostics.get_slow_totals().request_count, "Requests that took --slow-request-threshold or longer";
             unsent_response_bytes = node.pools.replies.memory.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
         metrics.extend(crate::group::list_member_metrics(&node.member));

@@ -34,7 +34,9 @@ use xalog_tls::Caller;
 use crate::{
     authorization::authorize_request,
     budget::Reservation,
+    client_name::ClientIdentity,
     connection::ConnectionInfo,
+    diagnostics::DiagnosticsRecorder,
     framing::encode_stream,
     group::{HostRecorder, add_member_addresses, watch_members},
     node::{OpenEngine, ServerState},
@@ -53,7 +55,8 @@ use crate::{
 /// What the stream shares with its tasks.
 struct Session {
     engine: Arc<OpenEngine>,
-    client: Arc<str>,
+    client: ClientIdentity,
+    diagnostics: Arc<DiagnosticsRecorder>,
     caller: Arc<Caller>,
     presence: StreamPresence,
     reply_budget: Arc<ReplyBudget>,
@@ -86,7 +89,7 @@ impl Session {
             Request::GetStoreInfo(GetStoreInfoRequest { session, .. }) => session.clone(),
             _ => None,
         };
-        let reply = pin!(self.engine.handle_with_presence(request, &self.client, Some(&self.presence)));
+        let reply = pin!(self.engine.handle_from(request, self.client.to_origin(Some(&self.presence))));
         let reply = self.gate.run_request(reply).await.unwrap_or_else(refuse);
         // Only a handshake that the store accepts may fence that store's streams.
         if let (Some(session), Response::GetStoreInfo(_)) = (session, &reply.response)
@@ -120,10 +123,11 @@ pub(crate) async fn open_stream(
 ) -> axum::response::Response {
     let (parts, body) = call.into_parts();
     let connection = ConnectionInfo::from_extensions(&parts.extensions);
-    match node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await {
+    let metadata = MetadataMap::from_headers(parts.headers);
+    match node.wait_for_engine(&metadata).await {
         Ok(engine) => {
             let requests = decode_stream(body, node.request_limits.clone()).boxed();
-            let responses = MultiplexStream::new(&node, engine, connection, requests);
+            let responses = MultiplexStream::new(&node, engine, connection, &metadata, requests);
             let reply_budget = responses.session.reply_budget.clone();
             encode_stream(responses, move |batch| reply_budget.reserve_batch(batch))
         }
@@ -163,6 +167,7 @@ impl MultiplexStream {
         node: &ServerState,
         engine: Arc<OpenEngine>,
         connection: ConnectionInfo,
+        metadata: &MetadataMap,
         requests: RequestStream,
     ) -> Self {
         let presence = StreamPresence::default();
@@ -185,7 +190,8 @@ impl MultiplexStream {
             recorder: node.request_metrics.create_recorder(),
             session: Arc::new(Session {
                 engine,
-                client: connection.client,
+                client: ClientIdentity::new(connection.client, metadata),
+                diagnostics: node.diagnostics.clone(),
                 caller: connection.caller,
                 presence,
                 reply_budget: ReplyBudget::new(&node.pools.replies, connection.close_signal),
@@ -293,7 +299,10 @@ impl MultiplexStream {
                 select_all([watch_members(&self.member, create_response(reply.response.clone()))]);
         }
         add_member_addresses(&self.member, &mut reply.response);
-        self.recorder.record_response(header.call, header.arrival_time, &reply.response);
+        let (Session { engine, client, diagnostics, .. }, latency) =
+            (&*self.session, header.arrival_time.elapsed());
+        self.recorder.record_response(header.call, latency, &reply.response);
+        diagnostics.record_reply(engine, client, header.call, latency, &reply);
         Some(create_response(reply.response))
     }
 

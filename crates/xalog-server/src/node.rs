@@ -19,6 +19,7 @@ use xalog_replication::{control::MemberReport, group::GroupMember};
 use xalog_tls::TlsContext;
 
 use crate::{
+    diagnostics::DiagnosticsRecorder,
     group::{create_not_leader_error, get_follower_state},
     pools::Pools,
     request_metrics::RequestMetrics,
@@ -64,6 +65,10 @@ impl Phase {
         }
     }
 
+    pub fn get_engine(&self) -> Option<&Engine> {
+        if let Self::Serving(engine) = self { Some(engine) } else { None }
+    }
+
     pub fn into_engine(self) -> Result<Arc<OpenEngine>, Status> {
         Err(convert_to_status(match self {
             Self::Serving(engine) => return Ok(engine),
@@ -85,6 +90,7 @@ pub(crate) struct ServerState {
     pub member: Arc<GroupMember>,
     pub sessions: Arc<SessionRegistry>,
     pub request_metrics: RequestMetrics,
+    pub diagnostics: Arc<DiagnosticsRecorder>,
     pub tls: Option<TlsContext>,
 }
 
@@ -94,6 +100,7 @@ impl ServerState {
         request_limits: RequestLimits,
         member: Arc<GroupMember>,
         tls: Option<TlsContext>,
+        diagnostics: DiagnosticsRecorder,
     ) -> Self {
         Self {
             log_directory: data_directory.join(LOG_DIRECTORY_NAME),
@@ -105,6 +112,7 @@ impl ServerState {
             feed_limits: Default::default(),
             sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),
+            diagnostics: diagnostics.into(),
             tls,
         }
     }

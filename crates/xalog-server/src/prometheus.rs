@@ -20,6 +20,7 @@ use xalog_log::SYNC_LATENCY_BOUNDS_US;
 use xalog_proto::NodeState;
 
 use crate::{
+    diagnostics::{LIMITS, PHASE_NAMES, get_limit_name},
     listener::BoundedListener,
     metrics::{Metric, Snapshot},
     node::ServerState,
@@ -38,15 +39,21 @@ pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) ->
 }
 
 async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
-    let state = node.get_state(&node.get_phase()).await;
+    let phase = node.get_phase();
+    let state = node.get_state(&phase).await;
     let code = if matches!(state, NodeState::Serving | NodeState::Following) {
         StatusCode::OK
     } else {
         StatusCode::SERVICE_UNAVAILABLE
     };
-    // A slow member still serves or counts, so a supervisor must not restart it.
-    let slowness = node.member.get_report().health.describe_slowness().map(|text| text + "\n");
-    (code, format!("{state:?}\n").to_lowercase() + &slowness.unwrap_or_default())
+    // A slow or overloaded member still serves or counts, so a supervisor must not restart it.
+    let mut lines = vec![format!("{state:?}").to_lowercase()];
+    lines.extend(node.member.get_report().health.describe_slowness());
+    let limits = node.diagnostics.list_limits(phase.get_engine()).into_iter();
+    lines.extend(
+        limits.map(|(limit, description)| format!("limited by {}: {description}", get_limit_name(limit))),
+    );
+    (code, lines.join("\n") + "\n")
 }
 
 async fn check_safe_to_stop(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
@@ -100,9 +107,29 @@ fn encode_metrics(metrics: &[Metric], encoder: &mut DescriptorEncoder<'_>) -> fm
     Ok(())
 }
 
+fn encode_diagnostics(node: &ServerState, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+    let help = "Time that the slow requests have spent in each phase";
+    let mut family =
+        encoder.encode_descriptor("slow_request_phase_seconds", help, None, MetricType::Counter)?;
+    for (name, time) in PHASE_NAMES.into_iter().zip(node.diagnostics.get_slow_totals().phase_times) {
+        family
+            .encode_family(&[("phase", name)])?
+            .encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?;
+    }
+    let help = "1 while this limit delays work, and for 10 s after it has refused some";
+    let mut family = encoder.encode_descriptor("overload_limit", help, None, MetricType::Gauge)?;
+    let current_limits = node.diagnostics.list_limits(node.get_phase().get_engine());
+    for limit in LIMITS {
+        let is_in_force = current_limits.iter().any(|(current, _)| *current == limit);
+        family.encode_family(&[("limit", get_limit_name(limit))])?.encode_gauge(&i64::from(is_in_force))?;
+    }
+    Ok(())
+}
+
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         encode_metrics(&self.snapshot.metrics, &mut encoder)?;
+        encode_diagnostics(&self.node, &mut encoder)?;
         if let Some(status) = &self.snapshot.engine_status {
             let help = "Time to write and sync one batch of the log";
             let histogram =

@@ -14,7 +14,7 @@ use crate::{
     budget::{Budget, Reservation},
     connection::CloseSignal,
     eviction::{ReplyPool, SendProgress},
-    status_code::create_error,
+    status_code::{create_buffer_error, create_error},
     tuning::{
         MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE, PRESENCE_CHECK_INTERVAL,
         SEND_BATCH_SIZE,
@@ -59,7 +59,7 @@ impl ReplyBudget {
         read: Option<ReadRequest>,
         handle_request: impl Fn(Request) -> F,
     ) -> Reply {
-        let refuse = |code, message| Reply::new(Response::Error(create_error(code, message)), 0);
+        let refuse = |error| Reply::new(Response::Error(error), 0);
         loop {
             let size = reply.response.encoded_len();
             if size < MIN_RESERVED_REPLY_SIZE {
@@ -78,7 +78,7 @@ impl ReplyBudget {
                 if self.memory.exceeds_hard_limit() || (has_values && exceeds_node_memory) {
                     let message =
                         format!("a response of {size} bytes was discarded: too many responses are unread");
-                    return refuse(ErrorCode::Unavailable, message);
+                    return refuse(create_error(ErrorCode::Unavailable, message));
                 }
                 return reply;
             };
@@ -88,7 +88,7 @@ impl ReplyBudget {
             let Some(reservation) = self.wait_to_reserve(size, may_wait).await else {
                 let message =
                     format!("a response of {size} bytes does not fit: too many responses are unread");
-                return refuse(ErrorCode::Overloaded, message);
+                return refuse(create_buffer_error(message));
             };
             // The reservation can pause the stream, so it is not held while the read waits for a lock: the
             // decision that frees the lock may be the stream's next request.

@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use xalog_proto::{ErrorCode, Request, Response};
@@ -105,10 +105,10 @@ pub(crate) struct RequestRecorder(Arc<Shard>);
 
 impl RequestRecorder {
     /// `call` is `None` for a request that named no known call.
-    pub fn record_response(&self, call: Option<Call>, arrival_time: Instant, response: &Response) {
+    pub fn record_response(&self, call: Option<Call>, latency: Duration, response: &Response) {
         if let Some(call) = call {
             let histogram = &self.0.latencies[call as usize];
-            let latency_us = arrival_time.elapsed().as_micros() as u64;
+            let latency_us = latency.as_micros() as u64;
             let bucket = LATENCY_BOUNDS_US.partition_point(|&bound| bound < latency_us);
             histogram.bucket_counts[bucket].fetch_add(1, Relaxed);
             histogram.sum_us.fetch_add(latency_us, Relaxed);

@@ -24,7 +24,7 @@ use xalog_proto::{Error, ErrorCode, MultiplexRequest};
 
 use crate::{
     framing::{BodyReader, put_prefix},
-    status_code::{convert_to_status, create_error, create_stopping_error},
+    status_code::{convert_to_status, create_buffer_error, create_error, create_stopping_error},
     tuning::{MAX_INLINE_DECODE_SIZE, MIN_LARGE_REQUEST_SIZE, RECEIVE_LIMIT},
 };
 
@@ -81,7 +81,7 @@ impl RequestLimits {
             let message = format!(
                 "a request of {length} bytes would exceed the limit of {RECEIVE_LIMIT} bytes being received"
             );
-            create_error(ErrorCode::Overloaded, message)
+            create_buffer_error(message)
         })
     }
 

@@ -7,6 +7,7 @@ use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
     authorization::authorize_request,
+    client_name::ClientIdentity,
     connection::ConnectionInfo,
     group::add_member_addresses,
     node::{ServerState, check_store_id},
@@ -43,12 +44,13 @@ impl ResourceManagerService {
         }
         self.node.member.record_client_request(host);
         let engine = phase.into_engine()?;
+        let client = ClientIdentity::new(client, call.metadata());
         let mut request = call.into_inner();
         let call = Call::from(&request);
         let reservation = self.pending_budgets.assign_budget(&mut request).reserve_memory();
         let run_request = async {
             let (read, handle_request) =
-                (copy_read(&request), |request| engine.handle_request(request, &client));
+                (copy_read(&request), |request| engine.handle_from(request, client.to_origin(None)));
             reply_budget.wait_for_capacity(handle_request(request).await, read, handle_request).await
         };
         let stopping = || convert_to_status(create_stopping_error());
@@ -60,11 +62,9 @@ impl ResourceManagerService {
             extensions.insert(UnaryReservation(reply_budget, Arc::new(reservation)));
         }
         engine.wait_until_sendable(&reply).await.map_err(|_| stopping())?;
-        self.node.request_metrics.create_recorder().record_response(
-            Some(call),
-            arrival_time,
-            &reply.response,
-        );
+        let latency = arrival_time.elapsed();
+        self.node.diagnostics.record_reply(&engine, &client, Some(call), latency, &reply);
+        self.node.request_metrics.create_recorder().record_response(Some(call), latency, &reply.response);
         Ok((reply.response, extensions))
     }
 }

@@ -1,6 +1,8 @@
 //! The listeners, and the life cycle of the engine within the process.
 
-use std::{convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{
+    convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use axum::{
     extract::{Request, State},
@@ -35,6 +37,7 @@ use crate::{
     admin::AdminService,
     authorization::AuthorizationLayer,
     change_feed::ChangeFeedService,
+    diagnostics::DiagnosticsRecorder,
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
@@ -65,6 +68,8 @@ pub struct ServerOptions {
     pub expected_store_id: Option<StoreId>,
     pub peer_transport: GrpcTransport,
     pub group: GroupOptions,
+    /// A request that takes this long is logged.
+    pub slow_request_threshold: Duration,
 }
 
 #[derive(Default)]
@@ -218,6 +223,7 @@ pub async fn run_server(
         request_limits,
         member.clone(),
         options.tls.clone(),
+        DiagnosticsRecorder::new(options.slow_request_threshold),
     ));
     let router = build_router(&node);
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {

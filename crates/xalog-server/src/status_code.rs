@@ -7,6 +7,14 @@ use xalog_proto::{ERROR_TRAILER, Error, ErrorCode};
 /// Many gRPC clients reject trailers above 8 KiB. The message is in them twice, encoded.
 const MAX_MESSAGE_LENGTH: usize = 1024;
 
+/// `OVERLOADED`, for lack of memory for requests or responses.
+pub(crate) fn create_buffer_error(message: String) -> Error {
+    Error {
+        limit: xalog_proto::OverloadLimit::NetworkBuffers.into(),
+        ..create_error(ErrorCode::Overloaded, message)
+    }
+}
+
 pub(crate) fn create_error(code: ErrorCode, message: impl Into<String>) -> Error {
     Error {
         code: code.into(),

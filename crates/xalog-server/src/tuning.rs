@@ -95,3 +95,14 @@ pub const HOST_RECORD_INTERVAL: Duration = Duration::from_millis(200);
 pub const STARVATION_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A request thread may wait for a CPU this many times as long as it runs, as it does beside its own node's other threads.
 pub const TOLERATED_WAIT_FACTOR: u32 = 2;
+/// `xalog top` shows the current period and the previous one.
+pub(crate) const DIAGNOSTICS_PERIOD: Duration = Duration::from_secs(5);
+/// A limit counts as in force for this long after its latest refusal, so that a scrape finds an intermittent one.
+pub(crate) const LIMIT_REPORT_DURATION: Duration = Duration::from_secs(10);
+/// Their product is the keys that each period tracks, of up to 4 KiB each.
+pub(crate) const CONTENTION_SHARD_COUNT: usize = 16;
+pub(crate) const KEYS_PER_CONTENTION_SHARD: usize = 32;
+/// The slow-request log writes at most [`MAX_SLOW_LINE_COUNT`] lines in this time.
+pub(crate) const SLOW_LOG_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const MAX_SLOW_LINE_COUNT: usize = 10;
+pub(crate) const MAX_LOGGED_KEY_LENGTH: usize = 128;

@@ -289,6 +289,9 @@ impl Model {
     fn check_reply(&mut self, call: &Call, response: &Response) -> Result<()> {
         if let Response::Error(error) = response {
             use ErrorCode::{DataCorrupted, LockConflict, Overloaded, StorageFull, Unavailable};
+            let has_holder =
+                error.holder.as_ref().is_some_and(|holder| holder.is_read != error.blocking_xid.is_some());
+            ensure!(error.code() != LockConflict || has_holder, "the conflict names no holder");
             let is_retryable = matches!(error.code(), LockConflict | Overloaded | StorageFull | Unavailable);
             ensure!(error.retryable || !is_retryable, "retryable must be set");
             if matches!(error.code(), Overloaded | StorageFull | DataCorrupted | Unavailable) {

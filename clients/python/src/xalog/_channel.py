@@ -45,6 +45,8 @@ class Channel:
         tls: TlsFiles | None,
         request_timeout: float,
         lock_timeout: float,
+        *,
+        application_name: str | None,
     ) -> None:
         self._endpoint = endpoint.strip()
         if store_id is not None and not re.fullmatch("[0-9A-Fa-f]{32}", store_id.strip()):
@@ -52,7 +54,8 @@ class Channel:
         convert_timeout("request_timeout", request_timeout)
         self.request_timeout = request_timeout
         self.lock_timeout_ms = convert_timeout("lock_timeout", lock_timeout, minimum_milliseconds=0)
-        self._connection = Connection(endpoint, ChannelFactory(tls), bytes.fromhex(store_id or ""))
+        channel_factory = ChannelFactory(tls, application_name)
+        self._connection = Connection(endpoint, channel_factory, bytes.fromhex(store_id or ""))
         # The connection's threads would otherwise outlive a client that was never closed.
         self.close = weakref.finalize(self, self._connection.close)
         # The application's own exit handlers may still use the client.

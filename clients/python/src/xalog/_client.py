@@ -63,6 +63,7 @@ class Client(Reader):
     It connects on first use. Timeouts are in seconds.
     Its own `get` and `scan` see committed data, outside any transaction. It refuses any store but store_id,
     or without that, any but the first that it reaches.
+    Operators see it as PID@HOST/application_name; the default is the program's name.
     """
 
     def __init__(
@@ -73,8 +74,11 @@ class Client(Reader):
         tls: TlsFiles | None = None,
         request_timeout: float = 10.0,
         lock_timeout: float = 1.0,
+        application_name: str | None = None,
     ) -> None:
-        self._channel = Channel(endpoint, store_id, tls, request_timeout, lock_timeout)
+        self._channel = Channel(
+            endpoint, store_id, tls, request_timeout, lock_timeout, application_name=application_name
+        )
 
     def __enter__(self) -> Client:
         return self

@@ -172,7 +172,7 @@ class _Worker:
                 timeout = PROBE_TIMEOUT
             else:
                 channel = connection.channels.open_channel(members.configured_addresses[0])
-            stream = self._stream = Stream(channel)
+            stream = self._stream = Stream(channel, connection.channels.build_metadata())
             if not self._should_continue():
                 raise ConnectError(CLOSED_ERROR)
             response = stream.run_request(handshake, timeout)

@@ -55,6 +55,8 @@ class XalogError(Exception):
     """The `time.monotonic()` at which the node advises the next attempt, if it does."""
     is_congested: bool = False
     """The node advises to run fewer transactions at once."""
+    blocking_client: str | None = None
+    """The process that holds a conflicting lock, as PID@HOST/APPLICATION."""
 
     def __post_init__(self) -> None:
         # pickle rebuilds an exception from args, as when it leaves a worker process.
@@ -65,7 +67,7 @@ class XalogError(Exception):
 
 
 class LockConflictError(XalogError):
-    """The branch `xid` holds a conflicting lock."""
+    """The branch `xid` of `blocking_client` holds a conflicting lock. If a read holds it, `xid` is None."""
 
 
 class ConditionFailedError(XalogError):
@@ -148,4 +150,7 @@ def decode_error(error: proto.Error, endpoint: str) -> XalogError:
     message = f"node {endpoint}: {error.message}"
     retry_time = time.monotonic() + error.retry_after_us / 1e6 if error.retry_after_us else None
     state = BranchState(error.state)
-    return error_class(code, message, error.retryable, state, blocking_xid, retry_time, error.is_congested)
+    blocking_client = error.holder.client_name or None
+    return error_class(
+        code, message, error.retryable, state, blocking_xid, retry_time, error.is_congested, blocking_client
+    )

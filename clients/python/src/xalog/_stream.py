@@ -27,7 +27,7 @@ class Stream:
     their instructions.
     """
 
-    def __init__(self, channel: grpc.Channel) -> None:
+    def __init__(self, channel: grpc.Channel, metadata: tuple[tuple[str, bytes]]) -> None:
         self.response_count = 0
         self.synced_position = 0
         """Covers every response that a caller has received."""
@@ -44,7 +44,7 @@ class Stream:
         open_call: grpc.StreamStreamMultiCallable[bytes, proto.MultiplexResponse] = channel.stream_stream(
             "/xalog.v1.ResourceManager/Multiplex", response_deserializer=proto.MultiplexResponse.FromString
         )
-        self._call = open_call(iter(self._send_queue.get, b""))
+        self._call = open_call(iter(self._send_queue.get, b""), metadata=metadata)
         self._reader = threading.Thread(target=self._read_responses, name="xalog-stream", daemon=True)
         self._reader.start()
 

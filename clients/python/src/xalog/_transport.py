@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import codecs
 import os
+import socket
+import sys
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -13,6 +15,7 @@ import grpc
 
 from xalog._hosts import HostCache
 
+_MAX_CLIENT_NAME_LENGTH = 120
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     # By default a new channel would share the reconnection backoff of others.
@@ -63,14 +66,28 @@ def _keep_grpc_initialized(process_id: int) -> grpc.Channel:
     return grpc.insecure_channel("dns:///localhost")
 
 
+def _get_program_name() -> str:
+    path = Path(sys.argv[0] if sys.argv else "")
+    return (path.parent.name if path.name == "__main__.py" else path.name) or "python"
+
+
 class ChannelFactory:
-    def __init__(self, tls: TlsFiles | None) -> None:
+    def __init__(self, tls: TlsFiles | None, application_name: str | None = None) -> None:
+        if not isinstance(application_name, str | None):
+            raise TypeError(f"application_name is {application_name!r}; expected a str")
+        self._application_name = application_name or _get_program_name()
         self.hosts = HostCache()
         self._credentials = _load_credentials(tls) if tls else None
         # The application may change its working directory.
         self._tls = (
             TlsFiles(*(Path(path).absolute() for path in (tls.certificate, tls.key, tls.ca))) if tls else None
         )
+
+    def build_metadata(self) -> tuple[tuple[str, bytes]]:
+        """Names this process to operators. After a fork, it has another ID."""
+        name = f"{os.getpid()}@{socket.gethostname()}/{self._application_name}"
+        truncated_name = name.encode(errors="replace")[:_MAX_CLIENT_NAME_LENGTH].decode(errors="ignore")
+        return (("xalog-client-name-bin", truncated_name.encode()),)
 
     def open_channel(self, address: str) -> grpc.Channel:
         """Raises ConnectError if the host has no IP address."""

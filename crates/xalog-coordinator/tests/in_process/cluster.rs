@@ -163,6 +163,7 @@ impl Node {
             },
             listen_address: "127.0.0.1:0".parse().unwrap(),
             metrics_address: None,
+            slow_request_threshold: Duration::MAX,
             tls: None,
             expected_store_id: None,
             group: Default::default(),

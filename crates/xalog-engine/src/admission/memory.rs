@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crossbeam_utils::CachePadded;
-use xalog_proto::ErrorCode;
+use xalog_proto::OverloadLimit;
 
 use crate::{
     format::records::PrepareRecord,
@@ -100,7 +100,7 @@ impl MemoryCharge {
         self.release_bytes(byte_count, admission);
         let message =
             format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}");
-        Err(RequestError::new(ErrorCode::Overloaded, message))
+        Err(RequestError::from_limit(OverloadLimit::BranchMemory, message))
     }
 
     fn release_bytes(&mut self, byte_count: usize, admission: &Admission) {
@@ -122,7 +122,7 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     let lock_bytes: usize =
         key_lengths.chain(range_lengths).map(|length| KEY_COPY_COUNT * length + LOCK_OVERHEAD).sum();
     BRANCH_OVERHEAD
-        + 2 * vote.coordinator_context.len()
+        + 2 * (vote.coordinator_context.len() + vote.get_client_name().len())
         + lock_bytes
         + vote.list_increments().count() * COUNTER_OVERHEAD
 }
@@ -140,7 +140,7 @@ impl Admission {
             self.usage.prepared_count.fetch_sub(1, Relaxed);
             let message =
                 format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
-            return Err(RequestError::new(ErrorCode::Overloaded, message));
+            return Err(RequestError::from_limit(OverloadLimit::PreparedBranches, message));
         }
         self.usage.memory_bytes.fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Relaxed);
         self.usage.prepared_bytes.fetch_add(estimate_vote_bytes(vote), Relaxed);

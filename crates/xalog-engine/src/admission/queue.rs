@@ -18,7 +18,7 @@ use tokio::{
     sync::{Notify, Semaphore, SemaphorePermit, oneshot},
     time::{Instant, sleep, timeout},
 };
-use xalog_proto::ErrorCode;
+use xalog_proto::OverloadLimit;
 
 use super::{
     fair_queue::{EntryId, FairQueue},
@@ -26,6 +26,7 @@ use super::{
 };
 use crate::{
     request_error::RequestError,
+    trace::{WaitKind, start_wait},
     tuning::{
         DISK_READ_SLOT_COUNT, DISPATCH_INTERVAL, MAX_ADMISSION_WAIT, MAX_ADMISSION_WAITER_COUNT,
         MAX_COLD_READ_BYTES, MAX_OVERLOAD_RETRY_DELAY, MAX_PIPELINE_DELAY, MAX_STARTING_BYTES,
@@ -158,18 +159,24 @@ impl QueueState {
         }
     }
 
+    fn describe_limit(&self, resource: Resource) -> (OverloadLimit, String) {
+        match resource {
+            Resource::WriteRate => (OverloadLimit::WriteRate, self.write_rate.describe_limit()),
+            Resource::DiskRead => {
+                (OverloadLimit::DiskReads, format!("{DISK_READ_SLOT_COUNT} requests are reading the disk"))
+            }
+        }
+    }
+
     fn create_error(&mut self, resource: Resource, ticket: &AdmissionTicket, reason: &str) -> RequestError {
-        let cause = match resource {
-            Resource::WriteRate => self.write_rate.describe_limit(),
-            Resource::DiskRead => format!("{DISK_READ_SLOT_COUNT} requests are reading the disk"),
-        };
+        let (limit, cause) = self.describe_limit(resource);
         let expected_wait = self.get_list(resource).estimate_wait(ticket.client_id);
         // Clients follow the delay exactly, so requests that are refused together need different ones.
         self.retry_jitter = (self.retry_jitter + std::f64::consts::SQRT_2).fract();
         let retry_delay = expected_wait
             .clamp(MIN_OVERLOAD_RETRY_DELAY, MAX_OVERLOAD_RETRY_DELAY)
             .mul_f64(0.5 + self.retry_jitter);
-        let mut refusal = RequestError::new(ErrorCode::Overloaded, format!("{cause}; {reason}"));
+        let mut refusal = RequestError::from_limit(limit, format!("{cause}; {reason}"));
         refusal.error.retry_after_us = retry_delay.as_micros() as u32;
         refusal
     }
@@ -219,6 +226,13 @@ impl AdmissionQueue {
     pub fn get_waiter_count(&self) -> usize {
         let state = self.state.lock();
         state.write_list.waiters.get_size().entry_count + state.disk_read_list.waiters.get_size().entry_count
+    }
+
+    pub fn list_limits(&self, unsynced_bytes: u64) -> Vec<(OverloadLimit, String)> {
+        let state = self.state.lock();
+        let write_rate = self.is_limiting_writes(unsynced_bytes).then_some(Resource::WriteRate);
+        let disk_read = (!state.disk_read_list.waiters.is_empty()).then_some(Resource::DiskRead);
+        write_rate.into_iter().chain(disk_read).map(|resource| state.describe_limit(resource)).collect()
     }
 
     /// Whether a new branch needs [`Self::admit_write`].
@@ -311,6 +325,7 @@ impl AdmissionQueue {
             (entry_id, grant_receiver, arrival_time)
         };
         let permit = AdmissionPermit { queue: self, resource, request_bytes, entry_id: Some(entry_id) };
+        let _wait = start_wait(WaitKind::Queue);
         if timeout(ticket.max_wait, grant_receiver).await.is_err() {
             let reason = format!("the request was not admitted within {:.0?}", ticket.max_wait);
             return Err(self.state.lock().create_error(resource, ticket, &reason));

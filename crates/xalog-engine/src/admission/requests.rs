@@ -9,7 +9,11 @@ use xalog_proto::{ErrorCode, ExecuteRequest};
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
-    node::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
+    node::Node,
+    operations::estimate_request_memory,
+    reads::ReadPriority,
+    request_error::RequestError,
+    trace::{WaitKind, start_wait},
     tuning::COMPACTION_PRESSURE_STEP,
 };
 
@@ -44,9 +48,11 @@ impl Node {
                 .await?;
         }
         if self.space.has_outdated_follower_limit() {
+            let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.wait_for_follower_limit(remaining_time)).await;
         }
         if self.log.is_out_of_space() {
+            let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.wait_for_spare_segments_on_followers(remaining_time)).await;
         }
         Ok(ReadPriority::Unadmitted(ticket))

@@ -3,13 +3,14 @@
 use std::{cmp::Ordering, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use xalog_proto::{MAX_XID_PART_LENGTH, Xid};
+use xalog_proto::{MAX_CLIENT_NAME_LENGTH, MAX_XID_PART_LENGTH, Xid};
 
 use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
 
 /// The key space and the format ID.
 pub(crate) const PREFIX_LENGTH: usize = 5;
 pub(crate) const MAX_BRANCH_ID_LENGTH: usize = PREFIX_LENGTH + 2 * MAX_XID_PART_LENGTH + 1;
+const _: () = assert!(size_of::<u64>() + MAX_CLIENT_NAME_LENGTH <= 2 * MAX_XID_PART_LENGTH);
 
 /// An XID, held as the index key of its outcome: the key space, the format ID (big-endian), the
 /// global transaction ID, the branch qualifier, and the length of the global transaction ID.
@@ -60,7 +61,20 @@ impl BranchId {
 
     /// The lock owner of a read outside any branch. No request can name it: it is a null XID.
     pub(crate) fn from_read_number(number: u64) -> Self {
-        Self::from_parts(-1, &number.to_be_bytes(), &[])
+        Self::from_reader(number, "")
+    }
+
+    /// [`Self::from_read_number`]. No table lists reads, so the owner itself holds the name of its client.
+    pub(crate) fn from_reader(number: u64, client_name: &str) -> Self {
+        Self::from_parts(
+            -1,
+            &number.to_be_bytes(),
+            &client_name.as_bytes()[..client_name.len().min(MAX_CLIENT_NAME_LENGTH)],
+        )
+    }
+
+    pub(crate) fn get_reader_name(&self) -> Option<Arc<str>> {
+        str::from_utf8(self.get_qualifier()).ok().filter(|name| !name.is_empty()).map(Arc::from)
     }
 
     pub(crate) fn is_branch(&self) -> bool {

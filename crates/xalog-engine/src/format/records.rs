@@ -6,7 +6,7 @@
 
 use std::{num::NonZeroU32, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use xalog_index::{Entry, Key, Value};
 use xalog_log::{LargePayload, Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::BranchState;
@@ -50,9 +50,23 @@ pub struct PrepareRecord {
     pub coordinator_context: Vec<u8>,
     pub keys: Vec<LockedKey>,
     pub ranges: Vec<KeyRange>,
+    /// Follows the record's other metadata, where formats 1 to 3 have nothing or zeros.
+    #[serde(skip)]
+    pub client_name: Option<Arc<str>>,
 }
 
 impl PrepareRecord {
+    /// Empty if the client gave none.
+    pub fn get_client_name(&self) -> &str {
+        self.client_name.as_deref().unwrap_or_default()
+    }
+
+    /// For a `vote` that was just decoded.
+    pub(crate) fn set_client_name(vote: &mut Arc<Self>, name: &str) {
+        Arc::get_mut(vote).expect("the vote is not shared yet").client_name =
+            (!name.is_empty()).then(|| name.into());
+    }
+
     pub fn list_increments(&self) -> impl Iterator<Item = (&Key, &PreparedIncrement)> {
         self.keys.iter().filter_map(|LockedKey { key, access }| match access {
             Access::Increment(increment) => Some((key, &**increment)),
@@ -322,6 +336,20 @@ pub fn get_payload_location(record: &Record<'_>) -> Location {
     record.location.advance_by(record.get_payload_offset())
 }
 
+/// A record, and then the client's name if it is a prepare record that has one.
+struct Metadata<'a>(&'a LogRecord);
+
+impl Serialize for Metadata<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            LogRecord::Prepare(vote) if vote.client_name.is_some() => {
+                (self.0, vote.get_client_name()).serialize(serializer)
+            }
+            content => content.serialize(serializer),
+        }
+    }
+}
+
 /// `values` has one value for each put of `content`. The result omits them if `payload` has them.
 pub(crate) fn encode_record(
     content: &LogRecord,
@@ -336,8 +364,8 @@ pub(crate) fn encode_record(
     let get_size =
         |locked: &LockedKey| locked.key.len() + locked.access.get_value_length().unwrap_or(0) as usize + 32;
     let mut record = match payload {
-        Some(payload) => RecordBuffer::encode_for_payload(content, payload),
-        None => RecordBuffer::encode(content, keys.iter().map(get_size).sum::<usize>() + 256),
+        Some(payload) => RecordBuffer::encode_for_payload(&Metadata(content), payload),
+        None => RecordBuffer::encode(&Metadata(content), keys.iter().map(get_size).sum::<usize>() + 320),
     };
     let mut values = values.iter();
     for LockedKey { key, access } in keys {
@@ -360,7 +388,13 @@ pub(crate) fn encode_record(
 
 /// Decodes the metadata, and checks that the values that it lists fill the payload exactly.
 pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
-    let content: LogRecord = record.decode()?;
+    let convert_error = |error| record.to_error(format!("undecodable record: {error}"));
+    let (mut content, rest) = postcard::take_from_bytes(record.metadata).map_err(convert_error)?;
+    if let LogRecord::Prepare(vote) = &mut content
+        && !rest.is_empty()
+    {
+        PrepareRecord::set_client_name(vote, postcard::from_bytes(rest).map_err(convert_error)?);
+    }
     let mut has_empty_key = false;
     let mut measure = |key: &Key, length: Option<u32>| {
         has_empty_key |= key.is_empty();

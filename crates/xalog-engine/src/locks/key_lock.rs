@@ -154,9 +154,11 @@ impl KeyLock {
         true
     }
 
-    /// Returns `None` unless the key is held for writing. The grant arrives once its present holders are gone.
-    pub fn add_observer(&mut self) -> Option<Grant> {
-        let (sender, grant) = self.is_held_for_writing().then(oneshot::channel)?;
+    /// Returns `None` unless the key is held for writing. The grant arrives once its present holders are gone,
+    /// of which it also returns the oldest.
+    pub fn add_observer(&mut self) -> Option<(Grant, BranchId)> {
+        let holder = self.oldest_holder.as_ref().filter(|_| self.mode.is_write())?.owner.clone();
+        let (sender, grant) = oneshot::channel();
         let observers = &mut self.sharing.get_or_insert_default().observers;
         // Those of a stalled holder time out. This removes them in amortized constant time.
         if observers.len() == observers.capacity() {
@@ -164,7 +166,7 @@ impl KeyLock {
             observers.reserve(observers.len());
         }
         observers.push_back((self.grant_count, sender));
-        Some(grant)
+        Some((grant, holder))
     }
 
     pub fn wake_observers(&mut self, release_sequence: ReleaseSequence) {

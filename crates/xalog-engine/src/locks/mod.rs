@@ -75,10 +75,12 @@ pub type ReleaseSequence = u64;
 /// Receives the release sequence when the lock is granted, and an error when its owner's locks are released first.
 pub type Grant = oneshot::Receiver<ReleaseSequence>;
 
+/// A request that is not granted gets a holder that prevents it. That one may finish at any time, so a later search
+/// could find none.
 pub enum Acquisition {
     Granted(ReleaseSequence),
-    Queued(Grant),
-    Refused,
+    Queued(Grant, BranchId),
+    Refused(BranchId),
 }
 
 #[derive(Default)]
@@ -110,6 +112,21 @@ fn is_compatible(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId, mode: L
 /// be waiting for `owner`, so it must not queue behind them.
 fn is_holder(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId) -> bool {
     lock.has_holder(owner) || ranges.find_owner(&lock.key, |other| other == owner).is_some()
+}
+
+/// A holder of `key` other than `owner`, directly or through a range. Branches precede reads, which have no XID.
+fn find_other_holder(
+    ranges: &KeyView<'_>,
+    key: &Key,
+    lock: Option<&KeyLock>,
+    owner: &BranchId,
+) -> Option<BranchId> {
+    let find_holder = |may_be_read: bool| {
+        let is_match = |other: &BranchId| other != owner && (may_be_read || other.is_branch());
+        let holder = lock.and_then(|lock| lock.list_holders().find(|holder| is_match(holder)).cloned());
+        holder.or_else(|| ranges.find_owner(key, is_match))
+    };
+    find_holder(false).or_else(|| find_holder(true))
 }
 
 impl LockTable {
@@ -160,13 +177,17 @@ impl LockTable {
                 lock.add_holder(owner, mode, limit.retry_start_time);
                 Acquisition::Granted(self.get_release_sequence(release_sequences, mode))
             } else {
+                // The first waiter becomes a holder only some time after a range lock is released.
+                let holder = find_other_holder(ranges, key, Some(lock), owner)
+                    .or_else(|| Some(lock.waiters.front()?.owner.clone()))
+                    .expect("a request conflicts only with holders and waiters");
                 let is_upgrade = is_holder(ranges, lock, owner);
                 let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
                 let waiter = Waiter { owner: owner.clone(), mode, is_upgrade, retry_start_time, grant };
                 if !lock.waiters.try_add_waiter(waiter, limit.max_exclusive_count) {
-                    return Acquisition::Refused;
+                    return Acquisition::Refused(holder);
                 }
-                Acquisition::Queued(receiver)
+                Acquisition::Queued(receiver, holder)
             };
             if !had_writer && lock.has_writer() {
                 ranges.add_writer_key(key);
@@ -239,10 +260,10 @@ impl LockTable {
     pub fn observe_writers(&self, key: &Key) -> Acquisition {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
-        let grant = locks.find_lock(hash, key).and_then(KeyLock::add_observer);
-        grant.map_or(
+        let observer = locks.find_lock(hash, key).and_then(KeyLock::add_observer);
+        observer.map_or(
             Acquisition::Granted(release_sequences.get_release_sequence(LockMode::Shared)),
-            Acquisition::Queued,
+            |(grant, holder)| Acquisition::Queued(grant, holder),
         )
     }
 
@@ -345,7 +366,7 @@ impl LockTable {
         }
     }
 
-    /// Returns a branch other than `owner` whose lock on `key` blocks a request for `mode`, directly
+    /// Returns a holder other than `owner` whose lock on `key` blocks a request for `mode`, directly
     /// or through a queued writer. The one that did so may have finished since the request failed.
     pub fn find_blocker(&self, key: &Key, owner: &BranchId, mode: LockMode) -> Option<BranchId> {
         let hash = KeyHash::from_key(key);
@@ -354,9 +375,7 @@ impl LockTable {
         if mode == LockMode::Shared && !lock.is_some_and(KeyLock::has_writer) {
             return None;
         }
-        let is_blocker = |other: &BranchId| other != owner && other.is_branch();
-        let holder = lock.and_then(|lock| lock.list_holders().find(|holder| is_blocker(holder)).cloned());
-        holder.or_else(|| self.ranges.visit_key(key, true, |ranges| ranges.find_owner(key, is_blocker)))
+        self.ranges.visit_key(key, true, |ranges| find_other_holder(ranges, key, lock, owner))
     }
 
     /// Returns each waiting request's key and owner, in queue order for each key.

@@ -58,7 +58,7 @@ impl Request {
             |key: &Key| held.iter().any(|lock| !lock.is_range && lock.get_range().start == *key);
         locks
             .try_acquire_range(&self.get_range(), owner, has_key_lock)
-            .map_or(Acquisition::Refused, Acquisition::Granted)
+            .map_or(Acquisition::Refused(owner.clone()), Acquisition::Granted)
     }
 
     fn release_lock(&self, locks: &LockTable, owner: &BranchId, release_sequence: ReleaseSequence) {
@@ -134,7 +134,7 @@ fn range_lock_blocks_and_then_wakes_a_writer_after_the_order_has_lapsed() {
         locks.release_key(&other_key, &writer, 0);
     }
     assert!(!locks.ranges.has_order());
-    let Acquisition::Queued(mut grant) =
+    let Acquisition::Queued(mut grant, _) =
         locks.acquire_key(&range.start, &writer, LockMode::Exclusive, WaitLimit::UNLIMITED)
     else {
         panic!("the writer does not wait")
@@ -157,8 +157,8 @@ fn concurrent_requests_exclude_each_other_and_every_waiter_is_woken() {
                 locks.ranges.split_at(&request.get_range().start);
             }
             match request.acquire_lock(&locks, &owner, &[], true) {
-                Acquisition::Refused => continue,
-                Acquisition::Queued(grant) => drop(grant.blocking_recv().unwrap()),
+                Acquisition::Refused(_) => continue,
+                Acquisition::Queued(grant, _) => drop(grant.blocking_recv().unwrap()),
                 Acquisition::Granted(_) => {}
             }
             let counts = &holder_counts[request.start.into()..request.end.into()];
@@ -187,7 +187,7 @@ fn writer_is_granted_when_the_last_of_200_000_readers_releases() {
         ));
     }
     let writer = BranchId::from_read_number(0);
-    let Acquisition::Queued(mut grant) =
+    let Acquisition::Queued(mut grant, _) =
         locks.acquire_key(&key, &writer, LockMode::Exclusive, WaitLimit::UNLIMITED)
     else {
         panic!("the writer does not wait")

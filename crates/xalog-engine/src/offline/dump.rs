@@ -41,6 +41,7 @@ pub struct DumpedRecord<'a> {
     pub outcome: Option<BranchState>,
     pub time_unix_ms: Option<i64>,
     pub coordinator_context: &'a [u8],
+    pub client_name: &'a str,
     pub heuristic_reason: Option<String>,
     /// The bounds of a release, as format ID and global transaction ID in the index's encoding.
     pub released_range: Option<(&'a [u8], &'a [u8])>,
@@ -57,6 +58,7 @@ impl<'a> DumpedRecord<'a> {
             outcome: None,
             time_unix_ms: None,
             coordinator_context: &[],
+            client_name: "",
             heuristic_reason: None,
             released_range: None,
             keys: Vec::new(),
@@ -128,6 +130,7 @@ fn describe_record<'a>(
             dumped.xid = Some(vote.id.to_xid());
             dumped.time_unix_ms = Some(vote.time_unix_ms);
             dumped.coordinator_context = &vote.coordinator_context;
+            dumped.client_name = vote.get_client_name();
             dumped.add_keys(record, &vote.keys);
             dumped.keys.extend(vote.ranges.iter().map(|range| DumpedKey {
                 action: "range",

@@ -100,19 +100,28 @@ impl OperationExecutor<'_> {
                     Err(ReserveError::Unsatisfiable) => return Err(refuse_increment(key, increment)),
                     Err(ReserveError::Undecided) => {
                         let is_unlimited = self.get_wait_limit().max_exclusive_count == usize::MAX;
-                        Some(self.may_wait().then(|| counter.subscribe_to_release(is_unlimited)).flatten())
+                        // A holder releases its reservation before its lock, so it is found while the counter is locked.
+                        let holder = self.node.locks.find_blocker(key, self.owner, LockMode::Escrow);
+                        let holder = holder.expect("another holder has a reservation");
+                        Some((
+                            self.may_wait().then(|| counter.subscribe_to_release(is_unlimited)).flatten(),
+                            holder,
+                        ))
                     }
                 }
             };
-            let Some(release) = release else {
+            let Some((release, holder)) = release else {
                 stored_value = Some(self.read_counter(key).await?);
                 continue;
             };
-            let Some(release) = release else { return Err(self.refuse_lock_conflict(key, LockMode::Escrow)) };
+            let Some(release) = release else {
+                return Err(self.refuse_lock_conflict(self.create_blocker(key, holder), LockMode::Escrow));
+            };
             self.node.counters.add_escrow_wait();
-            if self.wait_for_holders(key, release).await.is_none() {
+            let request = self.create_lock_request(key, LockMode::Escrow);
+            if let Err(blocker) = request.trace_wait(holder, self.wait_for_holders(key, release)).await {
                 drop(self.lock_workspace()?);
-                return Err(self.refuse_lock_conflict(key, LockMode::Escrow));
+                return Err(self.refuse_lock_conflict(blocker, LockMode::Escrow));
             }
         }
     }

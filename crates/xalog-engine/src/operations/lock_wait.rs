@@ -10,15 +10,16 @@ use xalog_index::Key;
 use xalog_proto::ErrorCode;
 
 use crate::{
-    format::keys::describe_key,
+    format::branch_id::BranchId,
     locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit},
     node::Node,
-    operations::{OperationExecutor, restartable_read::StalledWait},
+    operations::{OperationExecutor, blockers::LockRequest, restartable_read::StalledWait},
     request_error::RequestError,
+    trace::Blocker,
     tuning::STALLED_HOLD_TIME,
 };
 
-impl OperationExecutor<'_> {
+impl<'a> OperationExecutor<'a> {
     /// The timeout starts at the first wait, and covers all waits of the request together.
     pub fn start_lock_timeout(&mut self) -> Instant {
         *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.wait_parameters.lock_timeout)
@@ -43,11 +44,8 @@ impl OperationExecutor<'_> {
         mode: LockMode,
         acquisition: Acquisition,
     ) -> Result<(), RequestError> {
-        if self.try_wait_for_lock(key, mode, acquisition).await? {
-            Ok(())
-        } else {
-            Err(self.refuse_lock_conflict(key, mode))
-        }
+        let blocker = self.try_wait_for_lock(key, mode, acquisition).await?;
+        blocker.map_or(Ok(()), |blocker| Err(self.refuse_lock_conflict(blocker, mode)))
     }
 
     /// Waits for the writers that `acquisition` observes, and returns whether one of them remains. Unless
@@ -58,39 +56,54 @@ impl OperationExecutor<'_> {
         acquisition: Acquisition,
         is_last_committed: bool,
     ) -> Result<bool, RequestError> {
-        if self.try_wait_for_lock(key, LockMode::Shared, acquisition).await? {
+        let Some(blocker) = self.try_wait_for_lock(key, LockMode::Shared, acquisition).await? else {
             return Ok(false);
-        } else if !is_last_committed {
-            return Err(self.refuse_lock_conflict(key, LockMode::Shared));
+        };
+        if !is_last_committed {
+            return Err(self.refuse_lock_conflict(blocker, LockMode::Shared));
         }
         // Without a grant, it is unknown which decisions of earlier writers the read reveals.
         self.durable_at = self.node.log.get_end_position().sequence;
         Ok(true)
     }
 
-    /// Returns false if `acquisition` is not granted in time.
+    /// Returns the blocker if `acquisition` is not granted in time.
     pub async fn try_wait_for_lock(
         &mut self,
         key: &Key,
         mode: LockMode,
         acquisition: Acquisition,
-    ) -> Result<bool, RequestError> {
-        let release_sequence = match acquisition {
-            Acquisition::Granted(release_sequence) => Some(release_sequence),
-            Acquisition::Queued(grant) if self.may_wait() => {
-                Box::pin(self.wait_for_grant(key, mode, grant)).await
+    ) -> Result<Option<Blocker>, RequestError> {
+        let result = match acquisition {
+            Acquisition::Granted(release_sequence) => Ok(release_sequence),
+            Acquisition::Queued(grant, holder) if self.may_wait() => {
+                let request = self.create_lock_request(key, mode);
+                Box::pin(request.trace_wait(holder, self.wait_for_grant(key, mode, grant))).await
             }
-            Acquisition::Queued(_) | Acquisition::Refused => None,
-        };
-        let Some(release_sequence) = release_sequence else {
-            drop(self.lock_workspace()?);
-            if self.stalled_wait.is_some() {
-                return Err(RequestError::new(ErrorCode::LockConflict, "the read starts again"));
+            Acquisition::Queued(_, holder) | Acquisition::Refused(holder) => {
+                Err(self.create_blocker(key, holder))
             }
-            return Ok(false);
         };
-        self.durable_at = self.durable_at.max(release_sequence);
-        Ok(true)
+        match result {
+            Ok(release_sequence) => self.durable_at = self.durable_at.max(release_sequence),
+            Err(_) => drop(self.lock_workspace()?),
+        }
+        if self.stalled_wait.is_some() {
+            return Err(RequestError::new(ErrorCode::LockConflict, "the read starts again"));
+        }
+        Ok(result.err())
+    }
+
+    pub fn create_lock_request<'key>(&self, key: &'key Key, mode: LockMode) -> LockRequest<'key>
+    where
+        'a: 'key,
+    {
+        let Node { locks, state, .. } = &**self.node;
+        LockRequest { locks, branches: &state.branches, key, owner: self.owner, mode }
+    }
+
+    pub fn create_blocker(&self, key: &Key, holder: BranchId) -> Blocker {
+        Blocker::from_holder(&self.node.state.branches, key, holder)
     }
 
     async fn wait_for_grant(
@@ -174,24 +187,18 @@ impl OperationExecutor<'_> {
         None
     }
 
-    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> RequestError {
-        let node = self.node;
+    pub fn refuse_lock_conflict(&self, blocker: Blocker, mode: LockMode) -> RequestError {
+        let (node, key) = (self.node, &blocker.key.clone());
         node.counters.add_lock_conflict();
         node.contention.record_conflict();
-        let blocker = node.locks.find_blocker(key, self.owner, mode);
-        let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
         let reason =
             if self.may_wait() { "its queue is full or the wait was too long, although " } else { "" };
-        let message = format!(
-            "key {} is locked by {holder}; {reason}lock_timeout_ms is {}",
-            describe_key(key),
-            self.wait_parameters.lock_timeout.as_millis()
-        );
+        let detail =
+            format!("; {reason}lock_timeout_ms is {}", self.wait_parameters.lock_timeout.as_millis());
         let hold_age = node.locks.get_oldest_hold(key).map(|hold| hold.grant_time.elapsed());
         let delay =
             node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age.unwrap_or_default());
-        let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
-        refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
+        let mut refusal = blocker.into_refusal("is locked by", &detail);
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
         let is_between_writers = mode.is_write() && node.locks.is_held_for_writing(key);
         refusal.error.is_congested = node.contention.record_refusal(key, is_between_writers, hold_age);

@@ -1,5 +1,6 @@
 //! Runs the operations of one request under strict two-phase locking.
 
+mod blockers;
 mod increment;
 mod lock_wait;
 mod pending_operations;

@@ -4,7 +4,7 @@ use xalog_index::Key;
 
 use crate::{
     format::keys::{KeyRange, to_user_key},
-    locks::{Acquisition, LockMode},
+    locks::LockMode,
     operations::OperationExecutor,
     request_error::RequestError,
 };
@@ -111,7 +111,6 @@ impl OperationExecutor<'_> {
                         workspace.ranges.push(range);
                         return Ok(());
                     }
-                    Err(key) if !self.may_wait() => (key, Acquisition::Refused),
                     Err(key) => {
                         let acquisition =
                             locks.acquire_key(&key, self.owner, LockMode::Shared, self.get_wait_limit());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use xalog_index::{Entry, Index, Key};
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{ErrorCode, KeyValue, OperationResult};
@@ -27,6 +27,7 @@ use crate::{
         rows::{Blocker, Observations, Row, Snapshot},
     },
     state::values::{ReadFailure, ValueReader, get_value_length, parse_counter},
+    trace::{WaitKind, record_lock_wait, start_wait},
     tuning::{MAX_PAGE_ROW_COUNT, MAX_SNAPSHOT_PAGE_BYTES},
 };
 
@@ -197,10 +198,13 @@ impl OperationExecutor<'_> {
     }
 
     async fn wait_for_blocker(&mut self, blocker: Blocker) -> Result<(), RequestError> {
-        if let Some(decision) = blocker.decision.as_ref().filter(|_| self.may_wait())
-            && timeout_at(self.start_lock_timeout(), decision.wait()).await.is_ok()
-        {
-            return Ok(());
+        if let Some(decision) = blocker.decision.as_ref().filter(|_| self.may_wait()) {
+            let (_wait, start_time) = (start_wait(WaitKind::Lock), Instant::now());
+            let result = timeout_at(self.start_lock_timeout(), decision.wait()).await;
+            record_lock_wait(blocker.holder.clone(), start_time.elapsed());
+            if result.is_ok() {
+                return Ok(());
+            }
         }
         self.node.counters.add_lock_conflict();
         Err(blocker.into_refusal())

@@ -4,17 +4,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use smallvec::SmallVec;
 use xalog_index::{Entry, Key, Value};
-use xalog_proto::ErrorCode;
 
 use crate::{
     format::{
-        branch_id::BranchId,
-        keys::{KeyRange, describe_key},
+        keys::KeyRange,
         records::{Reservation, list_writes},
     },
     request_error::RequestError,
     snapshots::{cut::Cut, evidence::Visibility},
     state::branches::DecisionSignal,
+    trace,
 };
 
 enum Change {
@@ -47,8 +46,7 @@ pub struct Row {
 
 /// A branch that keeps a key from being read.
 pub struct Blocker {
-    key: Key,
-    id: BranchId,
+    pub holder: trace::Blocker,
     /// `None` if the evidence may be lost.
     pub decision: Option<DecisionSignal>,
 }
@@ -59,11 +57,7 @@ impl Blocker {
             Some(_) => "is in doubt",
             None => "may have lost the evidence of its decision; decide it, and create a new snapshot",
         };
-        let message =
-            format!("key {} is written by branch {}, which {reason}", describe_key(&self.key), self.id);
-        let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
-        refusal.error.blocking_xid = Some(self.id.to_xid());
-        refusal
+        self.holder.into_refusal("is written by", &format!(", which {reason}"))
     }
 }
 
@@ -107,7 +101,8 @@ impl Snapshot {
         let branch = &self.cut.branches[branch_index];
         let decision =
             (self.visibilities[branch_index] != Visibility::Refused).then(|| branch.decision.clone());
-        Blocker { key: key.clone(), id: branch.vote.id.clone(), decision }
+        let (id, client_name) = (branch.vote.id.clone(), branch.vote.client_name.clone());
+        Blocker { holder: trace::Blocker { key: key.clone(), id, client_name }, decision }
     }
 
     /// `entry` is that of `key` in the cut's index.

@@ -39,6 +39,7 @@ use crate::{
 pub struct ActiveBranch {
     pub id: BranchId,
     pub client: Arc<str>,
+    pub client_name: Option<Arc<str>>,
     pub start_time: Instant,
     pub deadline: Instant,
     /// Of the stream to which the branch is bound.
@@ -238,6 +239,13 @@ pub struct BranchShard {
 }
 
 impl BranchShard {
+    pub fn find_client_name(&self, id: &BranchId) -> Option<Arc<str>> {
+        match self.prepared.get(id) {
+            Some(prepared) => prepared.vote.client_name.clone(),
+            None => self.active.get(id)?.client_name.clone(),
+        }
+    }
+
     /// Returns `None` for an XID that is not held in memory.
     pub fn find_branch(&self, id: &BranchId) -> Option<BranchLookup> {
         if let Some(prepared) = self.prepared.get(id) {

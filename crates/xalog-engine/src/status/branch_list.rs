@@ -44,6 +44,7 @@ pub struct BranchSummary {
     pub age: Duration,
     /// Unknown after a restart.
     pub client: Option<Arc<str>>,
+    pub client_name: Option<Arc<str>>,
     pub heuristic_reason: Option<String>,
     pub lock_count: usize,
     pub write_count: usize,
@@ -64,6 +65,7 @@ impl BranchSummary {
             state,
             age,
             client,
+            client_name: None,
             heuristic_reason: None,
             lock_count: 0,
             write_count: 0,
@@ -158,6 +160,7 @@ pub fn list_branches(
                 branch.start_time.elapsed(),
                 Some(branch.client.clone()),
             );
+            summary.client_name = branch.client_name.clone();
             let workspace = branch.workspace.lock();
             summary.awaited_key = workspace.range_wait_key.as_ref().map(|key| to_user_key(key).to_vec());
             summary.add_locks(
@@ -177,6 +180,7 @@ pub fn list_branches(
                 compute_age(scheduler, vote.time_unix_ms),
                 branch.client,
             );
+            summary.client_name = vote.client_name.clone();
             summary.add_locks(&vote.id, vote.keys.iter(), &vote.ranges, &waiters, lock_limit);
             summaries.push(summary);
         }

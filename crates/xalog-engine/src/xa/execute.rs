@@ -26,12 +26,13 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
+    request_origin::RequestOrigin,
     space::{MIN_LARGE_RECORD_SIZE, WriteKind, estimate_vote_bytes},
     state::{
         branches::{ActiveBranch, BranchLookup, BranchShard, PreparedBranch},
-        stream_presence::StreamPresence,
         workspace::Workspace,
     },
+    trace::{WaitKind, start_wait},
     tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH, MAX_UNSYNCED_BYTES, MIN_WAITING_RECORD_BYTES},
     xa::{
         rename::{VoteResult, parse_new_id},
@@ -79,6 +80,7 @@ impl Node {
     ) -> Result<Option<Box<LargePayload>>, RequestError> {
         let staged =
             self.stage_large_record(branch, token, coordinator_context.len().min(MAX_CONTEXT_LENGTH)).await?;
+        let _wait = start_wait(WaitKind::Queue);
         self.admit_large_record(branch, deadline).await?;
         Ok(staged.map(|staged| staged.payload))
     }
@@ -86,8 +88,7 @@ impl Node {
     pub async fn execute(
         self: &Arc<Self>,
         request: ExecuteRequest,
-        client: &Arc<str>,
-        presence: Option<&StreamPresence>,
+        origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let completion = Completion::try_from(request.completion).map_err(|_| {
@@ -98,12 +99,12 @@ impl Node {
             return Err(RequestError::from_invalid_argument("new_xid requires COMPLETION_PREPARE"));
         }
         let wait_parameters = WaitParameters::for_execute(&request);
-        if request.bind_to_stream && presence.is_none() {
+        if request.bind_to_stream && origin.presence.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
         self.prefetch_operations(Some(&id), &request.operations);
         let deadline = wait_parameters.get_deadline();
-        let mut read_priority = self.admit_execute(&request, client).await?;
+        let mut read_priority = self.admit_execute(&request, origin.client).await?;
         let branch = if request.branch_token.is_empty() {
             let mut admission = Ok(());
             if self.space.refuses_empty_deletes(&self.log)
@@ -116,7 +117,7 @@ impl Node {
                 if matches!(lookup, BranchLookup::Unknown) {
                     admission?;
                 }
-                self.start_branch(shard, lookup, &id, &request, client, presence)
+                self.start_branch(shard, lookup, &id, &request, origin)
             })
             .await?
         } else {
@@ -204,8 +205,7 @@ impl Node {
         lookup: BranchLookup,
         id: &BranchId,
         request: &ExecuteRequest,
-        client: &Arc<str>,
-        presence: Option<&StreamPresence>,
+        origin: RequestOrigin<'_>,
     ) -> Result<Arc<ActiveBranch>, RequestError> {
         if !matches!(lookup, BranchLookup::Unknown) {
             let mut refusal = RequestError::from_state("start", id, &lookup);
@@ -222,10 +222,11 @@ impl Node {
         let deadline = start_time + self.get_branch_timeout(request);
         let branch = Arc::new(ActiveBranch {
             id: id.clone(),
-            client: client.clone(),
+            client: origin.client.clone(),
+            client_name: origin.client_name.cloned(),
             start_time,
             deadline,
-            presence: presence.filter(|_| request.bind_to_stream).cloned(),
+            presence: origin.presence.filter(|_| request.bind_to_stream).cloned(),
             workspace: Mutex::default(),
         });
         shard.active.insert(id.clone(), branch.clone());
@@ -341,6 +342,7 @@ impl Node {
                 .list_locked_keys(locked_counters.iter().map(|counter| counter.get_committed()))
                 .collect(),
             ranges: workspace.ranges.clone(),
+            client_name: branch.client_name.clone(),
         });
         let (kind, prepared_bytes) =
             (WriteKind::from_workspace(&workspace), self.admission.get_prepared_bytes());
@@ -479,14 +481,19 @@ impl Node {
         result.map(drop)
     }
 
-    pub async fn read(self: &Arc<Self>, request: ReadRequest, client: &str) -> Result<Reply, RequestError> {
+    pub async fn read(
+        self: &Arc<Self>,
+        request: ReadRequest,
+        origin: RequestOrigin<'_>,
+    ) -> Result<Reply, RequestError> {
         let is_read = |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_)));
         if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
             return Err(RequestError::from_invalid_argument("Read accepts only Get and Scan")
                 .with_operation_index(index));
         }
         self.prefetch_operations(None, &request.operations);
-        let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
+        let client_name = origin.client_name.map_or("", |name| name);
+        let owner = BranchId::from_reader(self.read_count.fetch_add(1, Ordering::Relaxed), client_name);
         let workspace = Mutex::new(Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() });
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
         let mut executor = OperationExecutor::new(
@@ -494,7 +501,7 @@ impl Node {
             &owner,
             &workspace,
             WaitParameters::for_read(request.lock_timeout_ms),
-            ReadPriority::for_new_work(client),
+            ReadPriority::for_new_work(origin.client),
         );
         let results = executor.run_read_operations(request.operations).await?;
         Ok(Reply::new(Response::Read(ReadResponse { results }), executor.durable_at))

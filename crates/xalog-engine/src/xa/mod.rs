@@ -52,21 +52,22 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
+    request_origin::RequestOrigin,
     state::{
         branches::{BranchLookup, BranchShard},
         released::{Coverage, is_expired},
-        stream_presence::StreamPresence,
     },
+    trace::{WaitKind, start_wait},
 };
 
 impl Node {
     pub async fn dispatch_request(
         self: &Arc<Self>,
         request: Request,
-        client: &Arc<str>,
-        presence: Option<&StreamPresence>,
+        origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
         if self.commit_holds.may_hold_request(&request) {
+            let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.commit_holds.wait_for_release()).await;
         }
         if self.lifetime.is_stopped() {
@@ -79,10 +80,11 @@ impl Node {
                     && !self.cleaner.needs_deletes()
                     && !self.lifetime.is_stopped()
             };
+            let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.space.wait_for_spare_segment(&self.log, can_clean)).await;
         }
         match request {
-            Request::Execute(request) => self.execute(request, client, presence).await,
+            Request::Execute(request) => self.execute(request, origin).await,
             Request::Prepare(request) => self.prepare(request).await,
             Request::Commit(request) => self.commit(request).await,
             Request::Rollback(request) => {
@@ -90,7 +92,7 @@ impl Node {
                 self.roll_back(request).await
             }
             Request::Recover(request) => self.recover(request),
-            Request::Read(request) => self.read(request, client).await,
+            Request::Read(request) => self.read(request, origin).await,
             Request::ReleaseOutcomes(request) => {
                 self.release_outcomes(Box::pin(self.include_unused_gap(request)).await)
             }

@@ -107,6 +107,7 @@ impl Node {
         let renamed_branch = ActiveBranch {
             id: target.id.clone(),
             client: branch.client.clone(),
+            client_name: branch.client_name.clone(),
             presence: None,
             workspace: Mutex::new(workspace),
             ..*branch

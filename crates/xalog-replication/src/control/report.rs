@@ -52,6 +52,18 @@ pub enum MemberPhase {
     Leading = 4,
 }
 
+impl MemberPhase {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Unreachable => "unreachable",
+            Self::CatchingUp => "catching_up",
+            Self::Following => "following",
+            Self::Counting => "counting",
+            Self::Leading => "leading",
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
 pub enum VotingRole {
     Voter = 0,

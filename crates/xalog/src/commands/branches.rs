@@ -9,7 +9,7 @@ use crate::{
     output::{escape_bytes, format_duration_ms, format_state, insert_json_bytes, print_line, print_table},
 };
 
-const HEADER: [&str; 13] = [
+const HEADER: [&str; 14] = [
     "TRANSACTION",
     "ENDPOINT",
     "XID",
@@ -23,6 +23,7 @@ const HEADER: [&str; 13] = [
     "KEYS",
     "REASON",
     "NARAYANA_XID",
+    "CLIENT_NAME",
 ];
 
 /// List active and in-doubt branches, oldest first, with their locks and waiters
@@ -61,6 +62,7 @@ fn format_branch_json(branch: &BranchSummary) -> Value {
         "state": format_state(branch.state()),
         "age_ms": branch.age_ms,
         "client": Some(&branch.client).filter(|client| !client.is_empty()),
+        "client_name": Some(&branch.client_name).filter(|name| !name.is_empty()),
         "heuristic_reason": branch.heuristic_reason,
         "lock_count": branch.lock_count,
         "write_count": branch.write_count,
@@ -84,7 +86,7 @@ fn format_lock(lock: &LockSummary) -> String {
     format!("{} {target}", lock.access)
 }
 
-fn format_row(branch: &BranchSummary) -> [String; 13] {
+fn format_row(branch: &BranchSummary) -> [String; 14] {
     let mut locks: Vec<String> = branch.locks.iter().map(format_lock).collect();
     if branch.lock_count > locks.len() as u64 {
         locks.push(format!("{} more", branch.lock_count - locks.len() as u64));
@@ -104,10 +106,11 @@ fn format_row(branch: &BranchSummary) -> [String; 13] {
         locks.join(", "),
         escape_bytes(branch.heuristic_reason().as_bytes()),
         branch.xid.as_ref().and_then(narayana::format_xid).unwrap_or_default(),
+        escape_bytes(branch.client_name.as_bytes()),
     ]
 }
 
-fn convert_branch(branch: &BranchSummary) -> ListedBranch<13> {
+fn convert_branch(branch: &BranchSummary) -> ListedBranch<14> {
     ListedBranch {
         xid: branch.xid.clone().unwrap_or_default(),
         sort_key: 0i64.saturating_sub_unsigned(branch.age_ms),

@@ -90,6 +90,9 @@ fn format_json_record(record: &DumpedRecord<'_>) -> Value {
         "keys": record.keys.iter().map(format_json_key).collect::<Value>(),
     });
     object.as_object_mut().expect("it is an object").retain(|_, value| !value.is_null());
+    if !record.client_name.is_empty() {
+        object["client_name"] = record.client_name.into();
+    }
     if !record.coordinator_context.is_empty() {
         insert_json_bytes(&mut object, "coordinator_context", record.coordinator_context);
     }

@@ -88,16 +88,6 @@ pub(super) fn require_one_address<'a>(connection: &'a ConnectionArguments, flag:
     Ok(endpoint)
 }
 
-fn format_phase(phase: MemberPhase) -> &'static str {
-    match phase {
-        MemberPhase::Unreachable => "unreachable",
-        MemberPhase::CatchingUp => "catching_up",
-        MemberPhase::Following => "following",
-        MemberPhase::Counting => "counting",
-        MemberPhase::Leading => "leading",
-    }
-}
-
 pub(super) fn find_leader(list: &MemberList) -> Option<&str> {
     list.members.iter().find(|member| member.phase() == MemberPhase::Leading).map(|member| &*member.address)
 }
@@ -146,7 +136,7 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
     let (source_address, MemberList { members, is_from_leader }) = list_members(&connection).await?;
     let (mut rows, mut notes) = (Vec::new(), Vec::new());
     for member in members {
-        let (role, state) = (format!("{:?}", member.role()).to_lowercase(), format_phase(member.phase()));
+        let (role, state) = (format!("{:?}", member.role()).to_lowercase(), member.phase().get_name());
         let step_down =
             member.last_step_down.map(|step_down| (get_epoch_counter(step_down.epoch), step_down.reason));
         let (address, lag_record_count, error) = (member.address, member.lag_record_count, member.last_error);

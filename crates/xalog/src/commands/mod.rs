@@ -23,6 +23,7 @@ mod rows;
 mod salvage;
 mod serve;
 mod status;
+mod top;
 mod transaction;
 mod transfer;
 mod verify;
@@ -41,6 +42,7 @@ pub enum Command {
     Scan(rows::ScanArguments),
     Changes(changes::Arguments),
     Branches(branches::Arguments),
+    Top(top::Arguments),
     Recover(recover::Arguments),
     Transaction(transaction::Arguments),
     /// Commit a branch that is in doubt, as a heuristic decision
@@ -90,6 +92,7 @@ impl Command {
             Self::Serve(arguments) => serve::run(arguments),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Branches(arguments) => block_on(branches::run(arguments)),
+            Self::Top(arguments) => block_on(top::run(arguments)),
             Self::Checkpoint(arguments) => block_on(maintenance::run_checkpoint(arguments)),
             Self::Clean(arguments) => block_on(maintenance::run_clean(arguments)),
             Self::Get(arguments) => block_on(rows::run_get(arguments)),

@@ -91,6 +91,9 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_SYNC_INTERVAL", value_name = "DURATION", default_value = "0ms")]
     #[arg(value_parser = parse_sync_interval)]
     sync_interval: Duration,
+    /// Log requests that take this long, with the time of each phase; at most two lines a second on average
+    #[arg(long, env = "XALOG_SLOW_REQUEST_THRESHOLD", value_name = "DURATION", default_value = "100ms", value_parser = parse_duration)]
+    slow_request_threshold: Duration,
     #[command(flatten)]
     file_system: FileSystemArguments,
     #[command(flatten)]
@@ -177,6 +180,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         engine,
         listen_address,
         metrics_address,
+        slow_request_threshold: arguments.slow_request_threshold,
         tls: tls.clone(),
         expected_store_id: arguments.store_id.map(StoreId),
         group: build_group_options(arguments)

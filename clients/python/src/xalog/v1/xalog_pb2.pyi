@@ -52,6 +52,17 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_SNAPSHOT_EXPIRED: _ClassVar[ErrorCode]
     ERROR_CODE_HISTORY_EXPIRED: _ClassVar[ErrorCode]
     ERROR_CODE_HISTORY_DIVERGED: _ClassVar[ErrorCode]
+
+class OverloadLimit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    OVERLOAD_LIMIT_UNSPECIFIED: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_WRITE_RATE: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_DISK_READS: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_BRANCH_MEMORY: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_PREPARED_BRANCHES: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_NETWORK_BUFFERS: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_CLIENT_CONCURRENCY: _ClassVar[OverloadLimit]
+    OVERLOAD_LIMIT_STORAGE: _ClassVar[OverloadLimit]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
@@ -86,6 +97,14 @@ ERROR_CODE_CLOCK_MISMATCH: ErrorCode
 ERROR_CODE_SNAPSHOT_EXPIRED: ErrorCode
 ERROR_CODE_HISTORY_EXPIRED: ErrorCode
 ERROR_CODE_HISTORY_DIVERGED: ErrorCode
+OVERLOAD_LIMIT_UNSPECIFIED: OverloadLimit
+OVERLOAD_LIMIT_WRITE_RATE: OverloadLimit
+OVERLOAD_LIMIT_DISK_READS: OverloadLimit
+OVERLOAD_LIMIT_BRANCH_MEMORY: OverloadLimit
+OVERLOAD_LIMIT_PREPARED_BRANCHES: OverloadLimit
+OVERLOAD_LIMIT_NETWORK_BUFFERS: OverloadLimit
+OVERLOAD_LIMIT_CLIENT_CONCURRENCY: OverloadLimit
+OVERLOAD_LIMIT_STORAGE: OverloadLimit
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
@@ -527,8 +546,16 @@ class ReleaseSnapshotResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class LockHolder(_message.Message):
+    __slots__ = ("client_name", "is_read")
+    CLIENT_NAME_FIELD_NUMBER: _ClassVar[int]
+    IS_READ_FIELD_NUMBER: _ClassVar[int]
+    client_name: str
+    is_read: bool
+    def __init__(self, client_name: _Optional[str] = ..., is_read: _Optional[bool] = ...) -> None: ...
+
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -543,6 +570,8 @@ class Error(_message.Message):
     HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     IS_LOSS_ACCEPTED_FIELD_NUMBER: _ClassVar[int]
     IS_CONGESTED_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -557,7 +586,9 @@ class Error(_message.Message):
     has_unproven_rollback: bool
     is_loss_accepted: bool
     is_congested: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ...) -> None: ...
+    holder: LockHolder
+    limit: OverloadLimit
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot")

@@ -1,6 +1,7 @@
 //! The engine's tests, in one binary that links once and runs them concurrently.
 //! A test that changes the process's limits or allocator needs its own binary in the parent directory.
 
+mod blockers;
 mod checkpoint_copy;
 mod checkpoint_interval;
 mod cold_cleaning;

@@ -4,6 +4,7 @@ mod cleaning;
 mod corruption;
 mod damaged_member;
 mod decisions;
+mod diagnostics;
 mod fixture;
 mod follower_volume;
 mod full_volume;

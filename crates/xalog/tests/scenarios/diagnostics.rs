@@ -2,7 +2,7 @@
 
 use std::{fs, process, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rustix::{
     fs::{Advice, fadvise},
     process::{Pid, Signal, kill_process},
@@ -114,11 +114,19 @@ async fn a_slow_disk_is_logged_as_sync_and_its_backlog_as_queue_and_in_health() 
     drop(tracer);
 
     let tracer = Tracer::attach(&node, "fdatasync", "delay_enter=600s").await;
-    let puts = (0..40).map(|index| put(format!("large{index}"), vec![1; MIB]));
-    let large = client.execute(create_execute("large", puts.collect(), Completion::Commit));
-    let is_limited =
-        async || get_http(&node.process, "/health").contains("\nlimited by write_rate: the log has ");
-    wait_until("health names the limit", is_limited).await;
+    let (mut writes, start_count) = (Vec::new(), node.get_metric("committed_branches_total").await);
+    // Each write is in the log before the next is sent, so none waits in the queue.
+    while !get_http(&node.process, "/health").contains("\nlimited by write_rate: the log has ") {
+        let name = format!("large{}", writes.len());
+        writes.push(client.execute(create_execute(
+            &name,
+            vec![put(&*name, vec![1; MIB / 2])],
+            Completion::Commit,
+        )));
+        let is_logged =
+            async || node.get_metric("committed_branches_total").await == start_count + writes.len();
+        wait_until("the write is in the log", is_logged).await;
+    }
     assert!(get_http(&node.process, "/metrics").contains("\nxalog_overload_limit{limit=\"write_rate\"} 1"));
     let request = ExecuteRequest {
         remaining_time_ms: Some(400),
@@ -137,7 +145,7 @@ async fn a_slow_disk_is_logged_as_sync_and_its_backlog_as_queue_and_in_health() 
     .await;
     assert_eq!(event["error"], "OVERLOADED");
     drop(tracer);
-    large.await.unwrap();
+    try_join_all(writes).await.unwrap();
 }
 
 #[tokio::test]

@@ -73,7 +73,7 @@ Every search is exhaustive, and found no violation. (5,3) is five voters with a 
 | (5,3) (4,3) (3,3) (5,3) | 5 | 2; 0 | 1 | | 12,416,155 |
 | (5,3), one replaced | 6 | 2; 0 | 1 | | 2,694,413 |
 
-`check` takes six CPU-minutes in four processes, and `check large` 24 minutes in one. `check` also refutes 39 mutations, each within bounds in which the protocol passes. Except for `SINGLE_VOTE`, two leaders of one counter do not count as a refutation, because real epochs have a random half.
+`check` takes six CPU-minutes in four processes, and `check large` 24 minutes in one. `check` also refutes 38 mutations, each within bounds in which the protocol passes. Except for `SINGLE_VOTE`, two leaders of one counter do not count as a refutation, because real epochs have a random half.
 
 ### What it omits
 

@@ -30,7 +30,7 @@ There is one control message. At every tick, and at once after a change, each me
 
 1. `MEMBERSHIP_GOSSIP`. A member that does not lead stores any later membership that it sees, from any sender, if that lists its ID or the sender is in its own membership. It also promises that version's epoch, unless it has promised a higher counter. This is the leader's fence, and tells a removed member of its removal. A version of another epoch needs a higher counter than the stored version's.
 2. `SOLE_VOTER_FENCE`. It refuses a membership with a sole voter while its own (new) voter set has several, unless that membership shows that several voters became one, by rule 13 or 19, after its own version.
-3. It accepts batches and files of its promised epoch only. A leader sends them only to a process that has shown a version of its epoch.
+3. It accepts batches and files of its promised epoch only. A leader sends them only to a process that has shown a version of its epoch, and counts a stream only after that process has answered on it.
 
 ### Elections
 
@@ -52,7 +52,7 @@ There is one control message. At every tick, and at once after a change, each me
 13. `RETAINED_LOG`. The leader reads its sent tip once the joint rule governs acknowledgements. The change ends when admitted write quorums of both sides show the joint version and that tip. The leader counts by its synced tip.
 14. **Demotion.** A voter that has been silent for 3 s, or at whose address another directory answers, leaves the voter set if every answering voter finds it silent too. w stays the majority of the intended voters, so a pair is never reduced.
 15. **Promotion.** A demoted directory is a voter again as soon as it has stored the current version, admitted or not. A new ID is listed as a learner, at an address whose previous ID is in no voter set, and is promoted once it is admitted. A replacement swaps both in one joint change.
-16. A leader lists only a directory that has no membership, or one with an ID in common with its own. An accepted loss gives a directory a new ID and no other members, so epochs of different timelines are never compared. A directory on another timeline is not listed either, because batches do not carry timelines.
+16. A leader lists only a directory that has no membership, or one with an ID in common with its own. An accepted loss gives a directory a new ID and no other members, so epochs of different timelines are never compared. A directory on another timeline is not listed either, because batches do not carry timelines. Nor is one that advertises another member's address, because [its name is outdated](bugs/outdated-name-reaches-other-member.md).
 
 ### One voter
 

@@ -52,6 +52,10 @@ Every search is exhaustive, and found no violation. (5,3) is five voters with a 
 | **`check large`** | | | | | |
 | (3,2) (2,2) | 3 | 3; 1 | 1 | A forced removal | 2,501,567 |
 | (2,2) (3,2) (2,2) | 3 | 3; 1 | 1 | A forced removal | 16,281,416 |
+| (2,2), one replaced | 3 | 3; 1 | 1 | A forced removal, restarts | 19,353,193 |
+| (2,2) (1,1) | 3 | 3; 1 | Any | A forced removal | 73,418 |
+| (5,3) (3,3) | 5 | 2; 1 | 0 | A forced removal | 528,440 |
+| (3,3) (5,3) | 5 | 2; 1 | 0 | A forced removal | 745,775 |
 | (3,2) | 3 | 4; 1 | Any | | 1,950,689 |
 | (5,3) | 5 | 3; 1 | Any | | 7,323,032 |
 | (3,2) (2,2) (3,2) | 3 | 3; 1 | Any | | 16,620,167 |

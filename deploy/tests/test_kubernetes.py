@@ -4,7 +4,6 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-import pytest
 import xalog
 from conftest import read_manifest, wait_until
 
@@ -83,7 +82,6 @@ def test_rolling_update_with_new_addresses_fails_no_write(group):
         check_branch(client, xid)
 
 
-@pytest.mark.xfail(strict=True, reason="a member keeps its connection to the wrong directory")
 def test_pods_that_restart_on_each_others_addresses_keep_their_data(group):
     group.start_pods()
     with group.create_client() as client:

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES};
 
 use crate::{
-    error::{Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{Call, CallSender, Link, Reply, Request, Response},
 };
 
@@ -84,9 +84,21 @@ pub struct AppendStream {
 }
 
 impl AppendStream {
-    /// `tip` is the peer's.
-    pub async fn open(link: &Link, tip: LogTip, segment_size: u64, rounds: Arc<EpochRounds>) -> Result<Self> {
-        let (send_call, replies) = link.peer.clone().open_stream().await?;
+    /// `tip` is that of the process with `process_id`.
+    pub async fn open(
+        link: &Link,
+        process_id: u64,
+        tip: LogTip,
+        segment_size: u64,
+        rounds: Arc<EpochRounds>,
+    ) -> Result<Self> {
+        let (send_call, mut replies) = link.peer.clone().open_stream().await?;
+        // `APPEND_ADMISSION` and `READ_ADMISSION`: the stream has its own name lookup, so it may reach another member.
+        send_call(Call { epoch: link.epoch, request: Request::GetStatus, data: Bytes::new() });
+        let reply = replies.next().await.transpose()?;
+        if !matches!(reply, Some((Response::Status(status), _)) if status.process_id == process_id) {
+            return Err(ReplicationError::HandshakeNeeded);
+        }
         let sender = AppendSender {
             epoch: link.epoch,
             send_call,

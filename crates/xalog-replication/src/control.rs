@@ -426,6 +426,7 @@ impl Machine {
             confirmed_record: None,
             stored: self.stored.clone(),
             process_id: self.config.process_id,
+            own_address: self.config.own_address.clone(),
             serial_number: self.serial_number,
             role: self.get_role().into(),
             is_admitted: self.is_admitted,
@@ -449,6 +450,12 @@ impl Machine {
             max_format: self.config.max_format,
             active_format: self.log.active_format,
         }
+    }
+
+    /// Whether the directory that answers at `address` is not the listed one, so that the name may be outdated.
+    pub fn has_unexpected_directory(&self, address: &str) -> bool {
+        let listed_id = self.stored.membership.find_by_address(address).map(|member| member.id);
+        self.peers.find_responsive_at(address).is_some_and(|peer| Some(peer.stored.id) != listed_id)
     }
 
     pub fn get_serial_number(&self) -> u64 {

@@ -25,7 +25,7 @@ pub enum ReplicationError {
     #[error("{message}; free space on that volume, or enlarge it")]
     DiscardNeeded { message: String, token: u64 },
     /// A transport has reconnected to a process that has not shown its copy to the sender.
-    #[error("it has restarted since the last handshake")]
+    #[error("it has restarted since the last handshake, or its name resolves to another member")]
     HandshakeNeeded,
     /// An error of this process. It reaches another as `Refused`.
     #[error(transparent)]

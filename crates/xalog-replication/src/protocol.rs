@@ -272,6 +272,12 @@ impl Link {
         expect_response!(self.send(Request::GetStatus, Bytes::new()), Response::Status(status) => status)
     }
 
+    /// Fails if another process answers. The next call that succeeds has used the same connection.
+    pub(crate) async fn fetch_status_of(&self, process_id: u64) -> Result<ReplicaStatus> {
+        let status = self.fetch_status().await?;
+        if status.process_id == process_id { Ok(status) } else { Err(ReplicationError::HandshakeNeeded) }
+    }
+
     pub async fn run_command(&self, request: ControlRequest) -> Result<MemberList> {
         let reply = self.send(Request::Control(request), Bytes::new());
         expect_response!(reply, Response::Control(ControlResponse::Members(list)) => list)

@@ -202,20 +202,32 @@ impl LeaderReplicator {
         first_error.filter(|_| batch_count == 0).map_or(Ok(batch_count), Err)
     }
 
+    /// Each attempt resolves `address` again, which may lead to another member.
+    async fn read_batch(&self, address: &str, location: Location) -> Result<Bytes> {
+        let link = self.connect(address)?;
+        let process_id = self.state.lock().followers.get(address).and_then(|follower| follower.process_id);
+        if let Some(process_id) = process_id {
+            link.fetch_status_of(process_id).await?;
+        }
+        link.call(Request::ReadBatch { location }).await
+    }
+
     /// Returns the reply and whether the follower is matched, or `None` if it is silent without a session. During a
     /// session a failed call is no reply.
     async fn fetch_batch(&self, address: &str, location: Location) -> Option<(Result<Bytes>, bool)> {
-        let (link, own_address) = (self.connect(address).ok()?, address.to_owned());
+        let own_address = address.to_owned();
         // Only a follower that this leader has matched has the same head segments.
         let is_unmatched = move |state: &ReplicatorState| {
             state.followers.get(&own_address).is_none_or(|follower| follower.confirmed_tip.is_none())
         };
         let request_batch = async {
             loop {
-                match link.call(Request::ReadBatch { location }).await {
-                    Err(ReplicationError::Unreachable(_) | ReplicationError::Superseded(_)) => {
-                        sleep(SESSION_RETRY_DELAY).await
-                    }
+                match self.read_batch(address, location).await {
+                    Err(
+                        ReplicationError::Unreachable(_)
+                        | ReplicationError::Superseded(_)
+                        | ReplicationError::HandshakeNeeded,
+                    ) => sleep(SESSION_RETRY_DELAY).await,
                     result => return result,
                 }
             }
@@ -226,7 +238,7 @@ impl LeaderReplicator {
             reply = request_batch => return Some((reply, true)),
         }
         // Matching the follower may need the damaged batch.
-        let reply = timeout(HEARTBEAT_TIMEOUT, link.call(Request::ReadBatch { location })).await;
+        let reply = timeout(HEARTBEAT_TIMEOUT, self.read_batch(address, location)).await;
         Some((reply.ok()?, false))
     }
 

@@ -99,14 +99,8 @@ impl Session<'_> {
         self.wait_until(move |follower| follower.confirmed_tip >= Some(tip)).await;
     }
 
-    /// Fails unless `link` leads to the process whose admission the plan knows.
-    async fn fetch_status(&self, link: &Link) -> Result<ReplicaStatus> {
-        let status = link.fetch_status().await?;
-        if status.process_id == self.process_id { Ok(status) } else { Err(ReplicationError::HandshakeNeeded) }
-    }
-
     async fn run_handshake(&self, link: &Link) -> Result<ReplicaStatus> {
-        let status = self.fetch_status(link).await?;
+        let status = link.fetch_status_of(self.process_id).await?;
         // Only a memory snapshot takes the log of a process back.
         if status.reached_tip < self.inspect(|follower| follower.highest_tip) {
             link.run_command(ControlRequest::ReportLostRecords(())).await?;
@@ -229,11 +223,8 @@ impl Session<'_> {
     /// Receives the confirmations, and sends the batches that the writer could not send itself.
     async fn stream_batches(&self, link: &Link, tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
         let (replicator, log) = (self.replicator, self.replicator.engine.get_log());
-        let mut stream =
-            AppendStream::open(link, tip, log.get_target_segment_size(), log.get_epoch_rounds().clone())
-                .await?;
-        // `APPEND_ADMISSION` and `READ_ADMISSION`: the process answers before and after, so the stream leads to it.
-        self.fetch_status(link).await?;
+        let (segment_size, rounds) = (log.get_target_segment_size(), log.get_epoch_rounds().clone());
+        let mut stream = AppendStream::open(link, self.process_id, tip, segment_size, rounds).await?;
         let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
         self.update(|follower| {
             (follower.sender, follower.write_timeout_count) = (Arc::downgrade(&sender), 0)

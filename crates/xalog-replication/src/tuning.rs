@@ -73,6 +73,8 @@ pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A connection that answers nothing for this long is replaced.
 pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Between the lookups of a name at which an unexpected directory answers. Each costs a TLS handshake.
+pub const RECONNECTION_INTERVAL: Duration = Duration::from_millis(500);
 pub const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// For each of the successor's session, its catch-up while the leader still serves, and its election.
 pub const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);

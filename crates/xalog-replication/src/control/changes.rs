@@ -77,7 +77,7 @@ impl Machine {
             if let Some(peer) = self.peers.find_responsive_at(&planned.members[index].address)
                 && !planned.is_voter(planned.members[index].id)
                 && !planned.contains_id(peer.stored.id)
-                && self.find_join_objection(peer).is_none()
+                && self.find_join_objection(&planned.members[index].address, peer).is_none()
             {
                 let member = &mut planned.members[index];
                 member.id = peer.stored.id;
@@ -88,8 +88,16 @@ impl Machine {
         }
     }
 
-    /// Returns why the directory of `peer`, which is not listed at its address, cannot become a member.
-    pub(super) fn find_join_objection(&self, peer: &Heartbeat) -> Option<String> {
+    /// A directory that is listed under another member's name would be unreachable once that name is up to date.
+    pub(super) fn find_name_objection(&self, address: &str, peer: &Heartbeat) -> Option<String> {
+        let member = self.stored.membership.find_by_address(&peer.own_address)?;
+        (member.address != address && !member.address.is_empty()).then(|| {
+            format!("it answers as {}, so its name is outdated or its --advertise is wrong", member.address)
+        })
+    }
+
+    /// Returns why the directory of `peer`, which is not listed at `address`, cannot become a member.
+    pub(super) fn find_join_objection(&self, address: &str, peer: &Heartbeat) -> Option<String> {
         if self.stored.membership.contains_id(peer.stored.id) {
             return Some(
                 "it has another member's directory, or a copy of it; start it on an empty one".into(),
@@ -99,7 +107,8 @@ impl Machine {
             || !self.can_be_followed_by(peer)
             || peer.tip.is_some_and(|tip| tip.epoch > self.stored.promised_epoch);
         let reason = "it leads this store, or has a later epoch than the leader; start it with --peer on an empty directory";
-        peer.find_format_objection(self.get_required_format())
+        self.find_name_objection(address, peer)
+            .or_else(|| peer.find_format_objection(self.get_required_format()))
             .or_else(|| self.find_foreign_history(peer))
             .or_else(|| is_led_by_other.then(|| reason.into()))
     }

@@ -93,7 +93,7 @@ impl Machine {
             reject!(Unavailable, "{address} has not opened its directory yet");
         }
         if listed.is_none_or(|listed| listed.id != member.id)
-            && let Some(reason) = self.find_join_objection(directory)
+            && let Some(reason) = self.find_join_objection(&address, directory)
         {
             reject!(Refused, "{address} cannot join: {reason}");
         }

@@ -108,7 +108,9 @@ impl Machine {
             ));
         };
         let is_listed = self.stored.membership.contains_id(peer.stored.id);
-        let objection = self.find_foreign_history(peer).filter(|_| !is_listed);
+        let objection = self
+            .find_name_objection(address, peer)
+            .or(self.find_foreign_history(peer).filter(|_| !is_listed));
         let is_later = peer.stored.membership.version > self.stored.membership.version
             || (!is_listed && peer.tip > self.log.tip);
         objection.or_else(|| {

@@ -180,6 +180,9 @@ pub struct Heartbeat {
     pub health: HealthReport,
     #[prost(message, optional, tag = 32)]
     pub last_step_down: Option<StepDownReport>,
+    /// See [`super::Config::own_address`].
+    #[prost(string, tag = 33)]
+    pub own_address: String,
 }
 
 impl Heartbeat {

@@ -202,11 +202,11 @@ impl Machine {
         let Some(peer) = peer else {
             return match self.peers.find_responsive_at(&member.address) {
                 None => Some(self.peers.describe_silence(&member.address)),
-                Some(_) if membership.is_voter(member.id) && !membership.can_spare(member.id) => Some(
+                Some(directory) if membership.is_voter(member.id) && !membership.can_spare(member.id) => self.find_name_objection(&member.address, directory).or(Some(
                     "it has a new directory, but the group needs the old one; see `xalog help remove-member`"
                         .into(),
-                ),
-                Some(directory) => self.find_join_objection(directory).filter(|_| self.is_leader()),
+                )),
+                Some(directory) => self.find_join_objection(&member.address, directory).filter(|_| self.is_leader()),
             };
         };
         let is_witness =

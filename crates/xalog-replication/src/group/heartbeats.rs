@@ -11,7 +11,7 @@ use crate::{
     control::{Event, HealthSample, Heartbeat, Machine},
     error::{Result, fail},
     protocol::{Link, Peer},
-    tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, TICK_INTERVAL},
+    tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, RECONNECTION_INTERVAL, TICK_INTERVAL},
 };
 
 pub(super) async fn exchange_heartbeats(
@@ -71,7 +71,7 @@ impl GroupMember {
 
     /// Ends once the machine sends nothing more to `address`.
     async fn run_sender(self: Arc<Self>, address: String, next_heartbeat: Watched<Option<Box<Heartbeat>>>) {
-        let peer = self.transport.connect_for_election(&address);
+        let (mut peer, mut connection_time) = (self.transport.connect_for_election(&address), Instant::now());
         while let Ok(mut heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
             heartbeat.confirmed_record = self.get_confirmed_record();
             let (serial_number, start_time) = (heartbeat.serial_number, Instant::now());
@@ -82,6 +82,11 @@ impl GroupMember {
                 reply,
                 round_trip: start_time.elapsed(),
             });
+            if connection_time.elapsed() >= RECONNECTION_INTERVAL
+                && self.machine.lock().has_unexpected_directory(&address)
+            {
+                (peer, connection_time) = (self.transport.connect_for_election(&address), Instant::now());
+            }
         }
         self.next_heartbeats.lock().remove(&address);
     }

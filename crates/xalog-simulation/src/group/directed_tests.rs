@@ -8,6 +8,7 @@ mod fixture;
 mod follower_quorums;
 mod full_volumes;
 mod old_disks;
+mod outdated_names;
 mod votes;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};

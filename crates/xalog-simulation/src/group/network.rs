@@ -71,6 +71,10 @@ pub struct NetworkState {
     pub max_delays_ms: BTreeMap<String, u64>,
     /// Applies to the calls outside a stream.
     pub is_call_lost: CallFilter,
+    /// The addresses that resolve to another one. A connection keeps its destination.
+    pub connection_routes: BTreeMap<String, String>,
+    /// The same for a stream, which has its own connection and lookup.
+    pub stream_routes: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -85,6 +89,8 @@ impl Network {
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             is_call_lost: |_, _| false,
+            connection_routes: BTreeMap::new(),
+            stream_routes: BTreeMap::new(),
         })))
     }
 
@@ -185,7 +191,8 @@ impl Peer for Connection {
     }
 
     fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
-        let Some((host, peer)) = self.network.find_listener(&self.address) else {
+        let address = self.network.0.lock().stream_routes.get(&self.address).unwrap_or(&self.address).clone();
+        let Some((host, peer)) = self.network.find_listener(&address) else {
             return stream::once(report_loss()).boxed();
         };
         let connection = self.clone();
@@ -202,7 +209,9 @@ impl Peer for Connection {
 
 impl Transport for Connection {
     fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, ReplicationError> {
-        Ok(Arc::new(Self { address: address.into(), ..self.clone() }))
+        let address =
+            self.network.0.lock().connection_routes.get(address).map_or(address, String::as_str).into();
+        Ok(Arc::new(Self { address, ..self.clone() }))
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -10,7 +10,7 @@ use super::*;
 const ROW_COUNT: usize = 20;
 
 /// Returns the path of the cleaner's last output.
-async fn clean_rows(engine: &Engine) -> std::path::PathBuf {
+pub async fn clean_rows(engine: &Engine) -> std::path::PathBuf {
     for index in 0..ROW_COUNT {
         commit_value(engine, &format!("{index}"), 7000).await;
     }

@@ -19,7 +19,7 @@ use xalog_client::ClientOptions;
 use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
-    Archive, ArchiveError, ArchiveMetrics, Base, Result, Round, StoreEntry,
+    Archive, ArchiveError, ArchiveMetrics, Base, CutStart, Result, Round, StoreEntry,
     base_job::{JobDirectory, take_base},
     store_source::StoreSource,
 };
@@ -30,6 +30,8 @@ const CONCURRENT_STORE_COUNT: usize = 32;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// The delay after a failed base doubles from one second up to this.
 const MAX_BASE_RETRY_DELAY: Duration = Duration::from_secs(600);
+/// A round whose starts and horizons took longer is incomplete, because a plan keeps the records between them in memory.
+const MAX_READ_DURATION: Duration = Duration::from_secs(5);
 const MAX_PRUNING_INTERVAL: Duration = Duration::from_secs(600);
 
 pub struct ArchiverOptions {
@@ -61,6 +63,7 @@ struct Archiver<'a> {
     base_job: Option<(usize, JoinHandle<Result<Base>>)>,
     has_checked_conditional_put: bool,
     warning_times: BTreeMap<String, Instant>,
+    round_start_time: Instant,
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -110,8 +113,8 @@ impl Archiver<'_> {
     }
 
     /// Returns the stores that have answered, by their index in `sources`.
-    async fn read_positions(&mut self) -> Result<Vec<Option<(StoreId, HistoryPosition)>>> {
-        let mut positions = Vec::<Option<(StoreId, HistoryPosition)>>::new();
+    async fn read_positions(&mut self) -> Result<Vec<Option<(StoreId, CutStart)>>> {
+        let mut positions = Vec::<Option<(StoreId, CutStart)>>::new();
         for result in join_all(self.sources.iter_mut().map(StoreSource::read_position)).await {
             let endpoint = &self.options.endpoints[positions.len()];
             let reason = match &result {
@@ -134,21 +137,28 @@ impl Archiver<'_> {
 
     /// Reads the positions, and writes the chunks up to them.
     async fn build_round(&mut self, number: u64, previous: &Round) -> Result<Round> {
-        let positions = self.read_positions().await?;
-        let unix_time_ms = get_unix_time_ms().max(previous.unix_time_ms);
+        let previous_start_time = std::mem::replace(&mut self.round_start_time, Instant::now());
+        let (starts, clock_time_ms) = (self.read_positions().await?, get_unix_time_ms());
+        let positions = if starts.contains(&None) { starts.clone() } else { self.read_positions().await? };
+        let has_horizons = !starts.contains(&None) && self.round_start_time.elapsed() <= MAX_READ_DURATION;
         let mut stores = previous.stores.clone();
         stores.retain(|store| !self.options.retired_store_ids.contains(&store.store_id));
         for store in &mut stores {
-            store.chunk_count = 0;
+            (store.chunk_count, store.start) = (0, None);
             if number != previous.number + 1 {
                 (store.chain_round_number, store.base) = (number, None);
             }
         }
-        let mut round = Round { number, id: rand::random(), unix_time_ms, stores, ..Round::default() };
+        let mut round = Round { number, id: rand::random(), stores, ..Round::default() };
+        round.set_times(
+            previous,
+            clock_time_ms,
+            (self.round_start_time - previous_start_time).as_millis() as u64,
+        );
         let (context, shared_round) = ((self.archive, self.metrics), &round);
         let copies = self.sources.iter_mut().zip(&positions).filter_map(|(source, position)| {
-            position.map(|position| async move {
-                (position.0, advance_store(context, shared_round, source, position).await)
+            position.map(|(store_id, CutStart { position, .. })| async move {
+                (store_id, advance_store(context, shared_round, source, (store_id, position)).await)
             })
         });
         let results: Vec<_> = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect().await;
@@ -171,8 +181,20 @@ impl Archiver<'_> {
         }
         let lagging_store_count = stores.len().max(positions.len()) - current_store_count;
         self.metrics.lagging_stores.set(lagging_store_count as i64);
-        (round.is_complete, round.stores) = (lagging_store_count == 0, stores.into_values().collect());
-        round.derive_points(previous);
+        for (store_id, start) in starts.into_iter().flatten() {
+            // A disk that is exchanged between the two reads may lack the start.
+            let is_before = |horizon: HistoryPosition| {
+                start.position.timeline_id == horizon.timeline_id
+                    && start.position.sequence <= horizon.sequence
+            };
+            stores
+                .entry(store_id)
+                .and_modify(|store| store.start = is_before(store.position).then_some(start));
+        }
+        round.is_complete =
+            has_horizons && lagging_store_count == 0 && stores.values().all(|store| store.start.is_some());
+        round.stores = stores.into_values().collect();
+        round.link_to_previous(previous);
         Ok(round)
     }
 
@@ -228,7 +250,7 @@ impl Archiver<'_> {
     fn start_base_job(&mut self, round: &Round) {
         let candidates = self.sources.iter().enumerate().filter_map(|(index, source)| {
             let (store, address) = (round.find_store(source.store_id?)?, source.client.get_leader_address()?);
-            let get_age = |base: Base| Duration::from_millis(round.unix_time_ms - base.unix_time_ms);
+            let get_age = |base: Base| Duration::from_millis(round.unix_time_ms.abs_diff(base.unix_time_ms));
             let attempt_time = self.base_backoffs[index].next_attempt_time;
             let is_due = attempt_time <= Instant::now()
                 && source.new_base.is_none()
@@ -270,7 +292,7 @@ async fn prune_periodically(
 ) -> Result<Infallible> {
     loop {
         let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
-        if let Err(error) = archive.prune_before(get_unix_time_ms().saturating_sub(retention_ms)).await {
+        if let Err(error) = archive.prune_objects(retention_ms).await {
             metrics.errors.inc();
             tracing::warn!(%error, "cannot prune the archive");
         }
@@ -300,6 +322,7 @@ pub async fn run_archiver(
         base_job: None,
         has_checked_conditional_put: false,
         warning_times: BTreeMap::new(),
+        round_start_time: Instant::now(),
     };
     tokio::select! {
         result = archiver.write_rounds() => result,

@@ -1,24 +1,27 @@
-//! A base is the directory of one store's backup, with each file split into parts.
+//! A base is one store's [`Snapshot`], with each of its files split into parts.
 
-use std::path::{Component, Path, PathBuf};
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    fs::{self, File},
-    io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt},
+use tokio::task::spawn_blocking;
+use xalog_engine::replication::CheckpointHeader;
+use xalog_log::{
+    HistoryPosition, IDENTITY_FILE_NAME, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file,
 };
-use xalog_log::{HistoryPosition, LogTip, StoreId};
+use xalog_platform::Environment;
+use xalog_replication::snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles};
 
 use crate::{
     Archive, ArchiveError, Result,
-    layout::{get_file_list_path, get_part_path},
+    layout::{get_part_path, get_snapshot_path},
     storage::encode_value,
 };
 
-pub(crate) const PART_SIZE: u64 = 8 << 20;
-const CONCURRENT_PART_COUNT: usize = 8;
+/// A restore reads one part for each request of its transfer.
+pub(crate) const PART_SIZE: u64 = MAX_CHUNK_SIZE as u64;
+const CONCURRENT_PART_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Base {
@@ -33,94 +36,87 @@ pub struct Base {
     pub position: HistoryPosition,
     /// Of its segments and index tables.
     pub byte_count: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct BaseFile {
-    relative_path: PathBuf,
-    length: u64,
+    /// The store's [`crate::StoreEntry::log_bytes`] in that round.
+    pub log_bytes: u64,
 }
 
 /// Returns each part's file index, and its index in that file.
-fn list_parts(files: &[BaseFile]) -> Vec<(usize, u64)> {
+fn list_parts(files: &[FileEntry]) -> Vec<(usize, u64)> {
     let part_counts = files.iter().map(|file| file.length.div_ceil(PART_SIZE)).enumerate();
     part_counts.flat_map(|(file_index, count)| (0..count).map(move |index| (file_index, index))).collect()
 }
 
-async fn list_files(root_directory: &Path) -> std::io::Result<Vec<BaseFile>> {
-    let (mut files, mut directories) = (Vec::new(), vec![PathBuf::new()]);
-    while let Some(directory) = directories.pop() {
-        let mut entries = fs::read_dir(root_directory.join(&directory)).await?;
-        while let Some(entry) = entries.next_entry().await? {
-            let (relative_path, metadata) = (directory.join(entry.file_name()), entry.metadata().await?);
-            match metadata.is_dir() {
-                true => directories.push(relative_path),
-                false => files.push(BaseFile { relative_path, length: metadata.len() }),
-            }
-        }
-    }
-    Ok(files)
-}
-
-async fn read_part(path: &Path, file_length: u64, part_index: u64) -> std::io::Result<Bytes> {
-    let (mut file, offset) = (File::open(path).await?, part_index * PART_SIZE);
-    let mut bytes = vec![0; PART_SIZE.min(file_length - offset) as usize];
-    file.seek(std::io::SeekFrom::Start(offset)).await?;
-    file.read_exact(&mut bytes).await?;
-    Ok(bytes.into())
+/// Writes the files of `snapshot` that are neither segments nor tables.
+fn write_metadata_files(files: &StoreFiles, snapshot: &Snapshot, checkpoint: &[u8]) -> Result<(), LogError> {
+    let (file_system, mut manifest) = (&*files.environment.file_system, snapshot.manifest.clone());
+    let lengths = snapshot.files.iter().filter_map(|file| Some((file.get_segment()?, file.length as u32)));
+    manifest.segments = lengths.collect();
+    let identity = metadata_file::encode(manifest.get_active_format(), &snapshot.identity);
+    metadata_file::replace(file_system, &files.log_directory.join(IDENTITY_FILE_NAME), &identity)?;
+    metadata_file::replace(
+        file_system,
+        &files.log_directory.join(MANIFEST_FILE_NAME),
+        &manifest.encode_file(),
+    )?;
+    metadata_file::replace(file_system, &files.get_checkpoint_path(), checkpoint)
 }
 
 impl Archive {
-    pub async fn upload_base(&self, base: &Base, backup_directory: &Path) -> Result<()> {
-        let files = &list_files(backup_directory).await.map_err(ArchiveError::for_file(backup_directory))?;
-        let uploads = stream::iter(list_parts(files)).map(|(file_index, part_index)| async move {
-            let path = backup_directory.join(&files[file_index].relative_path);
-            let bytes = read_part(&path, files[file_index].length, part_index).await;
-            let bytes = bytes.map_err(ArchiveError::for_file(&path))?;
-            self.write_object(&get_part_path(base, file_index, part_index), bytes).await
+    pub async fn upload_base(&self, base: &Base, snapshot: &Snapshot, backup_directory: &Path) -> Result<()> {
+        let files = &StoreFiles::new(&Environment::from_os(), backup_directory);
+        let uploads = stream::iter(list_parts(&snapshot.files)).map(|(file_index, part_index)| async move {
+            let (file, offset) = (&snapshot.files[file_index], part_index * PART_SIZE);
+            let (path, mut bytes) =
+                (files.get_path(&file.name)?, vec![0; PART_SIZE.min(file.length - offset) as usize]);
+            let read_part = move || {
+                let result = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
+                result.map(|()| bytes).map_err(ArchiveError::for_file(&path))
+            };
+            let bytes = spawn_blocking(read_part).await.expect("the job is not cancelled")?;
+            self.write_object(&get_part_path(base, file_index, part_index), bytes.into()).await
         });
         uploads.buffer_unordered(CONCURRENT_PART_COUNT).try_collect::<()>().await?;
-        self.write_object(&get_file_list_path(base), encode_value(files)).await
+        self.write_object(&get_snapshot_path(base), encode_value(snapshot)).await
     }
 
-    /// Returns the files, and all their parts in order.
-    pub(crate) async fn open_base(
-        &self,
-        base: Base,
-    ) -> Result<(Vec<BaseFile>, impl Stream<Item = Result<Bytes>>)> {
-        let list_path = get_file_list_path(&base);
-        let files: Vec<BaseFile> = self.read_value(&list_path).await?;
-        let mut components = files.iter().flat_map(|file| file.relative_path.components());
-        if !components.all(|component| matches!(component, Component::Normal(_))) {
-            return Err(ArchiveError::from_damage(&list_path, "names a file outside the backup directory"));
+    pub(crate) async fn read_snapshot(&self, base: Base) -> Result<Snapshot> {
+        self.read_value(&get_snapshot_path(&base)).await
+    }
+
+    pub(crate) async fn read_part(&self, base: Base, file_index: usize, part_index: u64) -> Result<Bytes> {
+        self.read_object(&get_part_path(&base, file_index, part_index)).await
+    }
+
+    pub(crate) fn stream_parts(&self, base: Base, snapshot: &Snapshot) -> impl Stream<Item = Result<Bytes>> {
+        let reads = stream::iter(list_parts(&snapshot.files));
+        reads
+            .map(move |(file_index, part_index)| self.read_part(base, file_index, part_index))
+            .buffered(CONCURRENT_PART_COUNT)
+    }
+
+    /// Fills the empty `directory` with what a restart reads of `base`, which shows its branches and outcomes: the index,
+    /// and the log after its checkpoint.
+    pub(crate) async fn download_index(&self, base: Base, directory: &Path) -> Result<()> {
+        let (snapshot, files) =
+            (self.read_snapshot(base).await?, StoreFiles::new(&Environment::from_os(), directory));
+        for path in [&files.log_directory, &files.index_directory] {
+            std::fs::create_dir(path).map_err(ArchiveError::for_file(path))?;
         }
-        let reads = stream::iter(list_parts(&files)).map(move |(file_index, part_index)| async move {
-            self.read_object(&get_part_path(&base, file_index, part_index)).await
+        let checkpoint = snapshot.checkpoint.clone().unwrap_or_default();
+        let header: CheckpointHeader = metadata_file::decode(&checkpoint, &files.get_checkpoint_path())?;
+        write_metadata_files(&files, &snapshot, &checkpoint)?;
+        let mut parts = list_parts(&snapshot.files);
+        parts.retain(|(file_index, _)| {
+            let segment = snapshot.files[*file_index].get_segment();
+            segment.is_none_or(|segment| segment.is_head() && segment >= header.position.batch.segment)
         });
-        Ok((files, reads.buffered(CONCURRENT_PART_COUNT)))
-    }
-
-    /// Makes `backup_directory` what `xalog backup` would have, and reports the length of each part. Overwrites
-    /// the files of an interrupted call. Syncs nothing.
-    pub async fn download_base(
-        &self,
-        base: Base,
-        backup_directory: &Path,
-        mut report_progress: impl FnMut(u64),
-    ) -> Result<()> {
-        let (files, mut parts) = self.open_base(base).await?;
-        for BaseFile { relative_path, length } in files {
-            let path = backup_directory.join(relative_path);
-            let to_error = ArchiveError::for_file(&path);
-            fs::create_dir_all(path.parent().unwrap_or(backup_directory)).await.map_err(to_error)?;
-            let mut file = File::create(&path).await.map_err(to_error)?;
-            let mut file_parts = parts.by_ref().take(length.div_ceil(PART_SIZE) as usize);
-            while let Some(bytes) = file_parts.try_next().await? {
-                file.write_all(&bytes).await.map_err(to_error)?;
-                report_progress(bytes.len() as u64);
-            }
-            file.flush().await.map_err(to_error)?;
-        }
-        Ok(())
+        let downloads = stream::iter(parts).map(async |(file_index, part_index)| {
+            let path = files.get_path(&snapshot.files[file_index].name)?;
+            let bytes = self.read_part(base, file_index, part_index).await?;
+            let file = File::options().create(true).truncate(false).write(true).open(&path);
+            file.and_then(|file| file.write_all_at(&bytes, part_index * PART_SIZE))
+                .map_err(ArchiveError::for_file(&path))
+        });
+        downloads.buffer_unordered(CONCURRENT_PART_COUNT).try_collect().await
     }
 }

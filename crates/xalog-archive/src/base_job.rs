@@ -23,6 +23,10 @@ pub(crate) struct JobDirectory {
 }
 
 impl JobDirectory {
+    pub fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
     /// First removes the directories of archivers that have stopped during a job.
     pub fn create(staging_directory: &Path) -> Result<Self> {
         let create_directory = || -> io::Result<Self> {
@@ -55,7 +59,7 @@ pub(crate) async fn take_base(
     round: &Round,
 ) -> Result<Base> {
     let job_directory = JobDirectory::create(&options.staging_directory)?;
-    let backup_directory = job_directory.directory.path().join("backup");
+    let backup_directory = job_directory.get_path().join("backup");
     let (environment, transport) = (Environment::from_os(), GrpcTransport(options.client_options.clone()));
     let mut backup =
         StoreBackup::new(&environment, &transport, address, transport.0.request_timeout, &backup_directory)?;
@@ -64,9 +68,12 @@ pub(crate) async fn take_base(
         if summary.store_id != store_id {
             return Err(ArchiveError::Store(format!("{address} serves store {} now", summary.store_id)));
         }
-        backup.copy_snapshot(&TransferProgress::default()).await?;
+        // A plan may need its outcomes.
+        if !backup.copy_snapshot(&TransferProgress::default()).await?.summary.has_checkpoint {
+            return Err(ArchiveError::Store(format!("the index of {address} is damaged or being rebuilt")));
+        }
         let snapshot = backup.get_snapshot().expect("the snapshot is open");
-        Ok(Base {
+        let base = Base {
             store_id,
             round_number: round.number,
             id: round.id,
@@ -74,10 +81,12 @@ pub(crate) async fn take_base(
             tip: snapshot.tip,
             position: snapshot.manifest.get_history_position(snapshot.tip.sequence),
             byte_count: summary.total_bytes,
-        })
+            log_bytes: round.find_store(store_id).map_or(0, |store| store.log_bytes),
+        };
+        Ok((base, snapshot.clone()))
     };
     let result = copy_store.await;
     backup.close().await;
-    let base = result?;
-    archive.upload_base(&base, &backup_directory).await.map(|()| base)
+    let (base, snapshot) = result?;
+    archive.upload_base(&base, &snapshot, &backup_directory).await.map(|()| base)
 }

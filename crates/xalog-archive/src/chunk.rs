@@ -1,6 +1,8 @@
 //! A chunk is consecutive batches of one store, markers included: the first one's location, then the batches without
 //! their padding.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -23,7 +25,7 @@ pub struct Chunk {
     bytes: Vec<u8>,
     /// Each batch's offset in `bytes`, and the tip after it.
     batches: Vec<(usize, LogTip)>,
-    path: Path,
+    pub(crate) path: Path,
 }
 
 impl Chunk {
@@ -72,17 +74,18 @@ async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
 
 impl Archive {
     /// Writes the chunk that follows `store.chunk_count` others in `round`, and starts at `store.next_batch`.
+    /// Returns its length with the padding.
     pub async fn write_chunk(
         &self,
         round: &Round,
         store: &StoreEntry,
         unpadded_batches: &[u8],
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let path = get_chunk_path(round, store, store.chunk_count);
         let body = Bytes::from([&encode_value(&store.next_batch), unpadded_batches].concat());
         // Otherwise damage in transit would get a valid checksum, and be found only once the history has expired.
-        decode_chunk(path.clone(), store.salt, body.clone()).await?;
-        self.write_object(&path, body).await
+        let length = decode_chunk(path.clone(), store.salt, body.clone()).await?.bytes.len();
+        self.write_object(&path, body).await.map(|()| length as u64)
     }
 
     pub(crate) async fn read_chunk(&self, path: Path, salt: u64) -> Result<Chunk> {
@@ -90,30 +93,24 @@ impl Archive {
         decode_chunk(path, salt, body).await
     }
 
-    /// Yields exactly the batches after `base.tip`, up to the store's position in round `last_round_number`. A gap
-    /// is an error, after which the caller must stop. A chunk may be empty.
-    pub fn stream_chunks(
+    /// Yields the result of `read_chunk` for each chunk that the store of `base` has in the rounds of `numbers`, which
+    /// follow that base. A gap is an error, after which the caller must stop.
+    pub(crate) fn map_chunks<T, F: Future<Output = Result<T>>>(
         &self,
         base: Base,
-        last_round_number: u64,
-    ) -> impl Stream<Item = Result<Chunk>> + Send {
+        numbers: RangeInclusive<u64>,
+        read_chunk: impl Fn(&Round, &StoreEntry, u32) -> F,
+    ) -> impl Stream<Item = Result<T>> {
         let list_reads = move |round: Result<Round>| {
             let round = round?;
             let store = round.find_store(base.store_id);
-            let Some(store) = store.filter(|store| store.chain_round_number <= base.round_number).cloned()
-            else {
+            let Some(store) = store.filter(|store| store.chain_round_number <= base.round_number) else {
                 let reason = format!("follows a gap in the log of store {}", base.store_id);
                 return Err(ArchiveError::from_damage(&get_round_path(round.number), reason));
             };
-            let indexes = stream::iter(0..store.chunk_count);
-            Ok(indexes
-                .map(move |index| Ok(self.read_chunk(get_chunk_path(&round, &store, index), store.salt))))
+            let reads = (0..store.chunk_count).map(|index| Ok(read_chunk(&round, store, index)));
+            Ok(stream::iter(Vec::from_iter(reads)))
         };
-        let reads =
-            self.stream_rounds(base.round_number + 1..=last_round_number).map(list_reads).try_flatten();
-        let mut tip = base.tip;
-        reads.try_buffered(CONCURRENT_CHUNK_READ_COUNT).map(move |chunk: Result<Chunk>| {
-            chunk.and_then(|mut chunk| chunk.continue_from(&mut tip).map(|()| chunk))
-        })
+        self.stream_rounds(numbers).map(list_reads).try_flatten().try_buffered(CONCURRENT_CHUNK_READ_COUNT)
     }
 }

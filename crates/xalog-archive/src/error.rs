@@ -45,6 +45,12 @@ impl From<object_store::Error> for ArchiveError {
     }
 }
 
+impl From<xalog_log::LogError> for ArchiveError {
+    fn from(error: xalog_log::LogError) -> Self {
+        Self::Backup(error.into())
+    }
+}
+
 /// Separates damage, which is permanent, from errors that say nothing about the object.
 pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<Result<T>> {
     match result {

@@ -4,7 +4,7 @@
 //! rounds/GROUP/ROUND.round
 //! first-round/ROUND.marker                                      the highest one: earlier rounds are pruned
 //! stores/STORE_ID/TIMELINE/chunks/GROUP/ROUND-ID-INDEX.chunk
-//! stores/STORE_ID/TIMELINE/bases/ROUND-ID/files.list
+//! stores/STORE_ID/TIMELINE/bases/ROUND-ID/base.snapshot
 //! stores/STORE_ID/TIMELINE/bases/ROUND-ID/FILE_INDEX-INDEX.part
 //! ```
 //!
@@ -48,8 +48,8 @@ fn get_base_path(base: &Base, name: &str) -> Path {
     format!("{prefix}/bases/{:012}-{:016x}/{name}", base.round_number, base.id).into()
 }
 
-pub fn get_file_list_path(base: &Base) -> Path {
-    get_base_path(base, "files.list")
+pub fn get_snapshot_path(base: &Base) -> Path {
+    get_base_path(base, "base.snapshot")
 }
 
 pub fn get_part_path(base: &Base, file_index: usize, part_index: u64) -> Path {

@@ -1,16 +1,18 @@
 //! A fleet's continuous archive: base backups, chunks of confirmed batches, and the rounds that list them.
 //!
-//! A restore calls [`Archive::find_restore_point`], reads that point's start round, and for each of its stores calls
-//! [`Archive::download_base`] and [`Archive::stream_chunks`].
+//! A restore calls [`Archive::find_restore_point`] and [`Archive::plan_restore`] once, and then
+//! [`xalog_backup::restore_cut`] with an [`ArchivedStore`] for each store.
 
+mod archived_store;
 mod archiver;
 mod base;
 mod base_job;
 mod chunk;
 mod error;
-mod extraction;
 mod layout;
 mod metrics;
+mod planner;
+mod point_search;
 mod pruning;
 mod round;
 mod storage;
@@ -19,11 +21,14 @@ mod store_source;
 mod tests;
 mod verification;
 
+pub use archived_store::ArchivedStore;
 pub use archiver::{ArchiverOptions, run_archiver};
 pub use base::Base;
 pub use chunk::Chunk;
 pub use error::{ArchiveError, Result};
 pub use metrics::{ArchiveMetrics, serve_metrics};
-pub use round::{RestorePoint, Round, RoundTime, StoreEntry};
+pub use planner::{PlannedTransaction, RestorePlan};
+pub use point_search::PointSearchMiss;
+pub use round::{CutStart, MAX_POINT_DISTANCE_MS, RestorePoint, Round, RoundTime, StoreEntry};
 pub use storage::Archive;
-pub use verification::{Gap, MAX_POINT_DISTANCE_MS, VerificationReport};
+pub use verification::{Gap, VerificationReport};

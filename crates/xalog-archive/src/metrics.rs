@@ -27,7 +27,7 @@ impl ArchiveMetrics {
         let base_times = round.stores.iter().map(|store| Some(store.base?.unix_time_ms));
         self.oldest_base_time.set(convert_to_seconds(base_times.min().flatten()));
         self.restorable_time
-            .set(convert_to_seconds(round.restore_point.map(|point| point.start.unix_time_ms)));
+            .set(convert_to_seconds(round.restore_point.map(|point| point.round.unix_time_ms)));
     }
 }
 

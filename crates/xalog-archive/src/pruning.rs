@@ -2,16 +2,21 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 
 use crate::{
-    Archive, Result,
+    Archive, Result, Round,
     layout::{FIRST_ROUND_PREFIX, ROUNDS_PREFIX, STORES_PREFIX, get_first_round_path},
 };
 
 impl Archive {
-    /// Deletes what no restore to `unix_time_ms` or later needs, including the objects that no round names. The
-    /// latest restore point always stays.
-    pub async fn prune_before(&self, unix_time_ms: u64) -> Result<()> {
-        let mut first_number = *self.find_round_numbers().await?.start();
-        if let Some(point) = self.find_restore_point(unix_time_ms).await?
+    /// Deletes what no restore within the last `retention_ms` of [`Round::uptime_ms`] needs, including the objects
+    /// that no round names. The latest restore point always stays.
+    pub async fn prune_objects(&self, retention_ms: u64) -> Result<()> {
+        let numbers = self.find_round_numbers().await?;
+        let mut first_number = *numbers.start();
+        let uptime_ms =
+            self.find_last_intact_round(numbers.clone()).await?.map_or(0, |round| round.uptime_ms);
+        let has_expired = |round: &Round| round.uptime_ms.saturating_add(retention_ms) <= uptime_ms;
+        if let Some(point) =
+            self.find_last_round(numbers, has_expired).await?.and_then(|round| round.restore_point)
             && point.base_round_number > first_number
         {
             first_number = point.base_round_number;

@@ -1,4 +1,7 @@
 //! Rounds are the archive's catalog. One is written after every object that it names.
+//!
+//! A round reads every store's position twice, linearizably: all *starts*, and then all *horizons*. Its chunks end at
+//! the horizons. Whatever happened before a record within one start is therefore within the horizons.
 
 use std::ops::RangeInclusive;
 
@@ -15,20 +18,37 @@ use crate::{
 
 const CONCURRENT_ROUND_READ_COUNT: usize = 32;
 
+/// A time is restorable if a point precedes it by at most this much.
+pub const MAX_POINT_DISTANCE_MS: u64 = 15_000;
+
+/// Where a store's cut starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CutStart {
+    pub position: HistoryPosition,
+    /// No branch that is in doubt at `position` has an earlier prepare record.
+    pub oldest_vote_sequence: u64,
+}
+
 /// One store in one round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoreEntry {
     pub store_id: StoreId,
+    /// Tells an operator which store this is.
+    pub endpoint: String,
     /// See [`xalog_log::Identity::salt`].
     pub salt: u64,
     /// The round that started this *chain* of chunks, which has no gap and one timeline.
     pub chain_round_number: u64,
-    /// The last archived record, which ends a batch.
+    /// Set in a complete round.
+    pub start: Option<CutStart>,
+    /// The last archived record, which ends a batch. In a complete round, this is the horizon.
     pub position: HistoryPosition,
     /// Where the next chunk starts.
     pub next_batch: Location,
     /// This round's chunks have the batches after the previous round's position, up to `position`.
     pub chunk_count: u32,
+    /// Of the chain's batches, with their padding.
+    pub log_bytes: u64,
     /// The chain's newest base that had finished before this round began.
     pub base: Option<Base>,
 }
@@ -39,14 +59,11 @@ pub struct RoundTime {
     pub unix_time_ms: u64,
 }
 
-/// Two consecutive complete rounds with the same stores and chains. Every store of `start` has a base.
+/// A complete round in which every store has a base.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestorePoint {
-    /// A cut starts at this round's positions.
-    pub start: RoundTime,
-    /// The cut's fixed point is at or before this round's positions.
-    pub horizon_round_number: u64,
-    /// The lowest [`Base::round_number`] in `start`. The point needs nothing from earlier rounds.
+    pub round: RoundTime,
+    /// The lowest [`Base::round_number`] in `round`. The point needs nothing from earlier rounds.
     pub base_round_number: u64,
 }
 
@@ -55,16 +72,20 @@ pub struct Round {
     /// Counts from 1, without gaps.
     pub number: u64,
     pub id: u64,
-    /// On the archiver's clock, after the last position was read. It never decreases.
+    /// On the archiver's clock, between the starts and the horizons.
     pub unix_time_ms: u64,
-    /// Every store's position was read linearizably, after the previous round was written. Otherwise the round only
-    /// lists chunks.
+    /// `unix_time_ms` has not decreased since this round.
+    pub clock_round_number: u64,
+    /// The time for which archivers have written rounds. No step of a clock overstates it, so it governs pruning.
+    pub uptime_ms: u64,
+    /// Every store's start was read after the previous round was written, and its chunks reach its horizon. Otherwise
+    /// the round only lists chunks.
     pub is_complete: bool,
+    /// The last complete round before this one, or 0.
+    pub previous_complete_number: u64,
     /// Every enrolled store, by ID.
     pub stores: Vec<StoreEntry>,
-    /// What the next complete round makes restorable, except for its `horizon_round_number`.
-    pub pending_point: Option<RestorePoint>,
-    /// The newest point whose horizon is this round or an earlier one.
+    /// The newest point, which may be this round.
     pub restore_point: Option<RestorePoint>,
 }
 
@@ -73,26 +94,32 @@ impl Round {
         self.stores.iter().find(|store| store.store_id == store_id)
     }
 
-    /// Sets `pending_point` and `restore_point` from the other fields.
-    pub fn derive_points(&mut self, previous: &Self) {
-        let get_chain = |store: &StoreEntry| (store.store_id, store.chain_round_number);
-        let has_same_chains = self.stores.iter().map(get_chain).eq(previous.stores.iter().map(get_chain));
-        self.pending_point = previous.pending_point.filter(|_| has_same_chains);
-        self.restore_point = previous.restore_point;
-        if self.is_complete {
-            let horizon_round_number = self.number;
-            if let Some(point) = self.pending_point {
-                self.restore_point = Some(RestorePoint { horizon_round_number, ..point });
-            }
-            let start = RoundTime { number: self.number, unix_time_ms: self.unix_time_ms };
-            // `None`, for a store without a base, is the minimum.
-            let base_round_number = self.stores.iter().map(|store| Some(store.base?.round_number)).min();
-            self.pending_point = base_round_number.flatten().map(|base_round_number| RestorePoint {
-                start,
-                horizon_round_number,
-                base_round_number,
-            });
-        }
+    pub fn get_time(&self) -> RoundTime {
+        RoundTime { number: self.number, unix_time_ms: self.unix_time_ms }
+    }
+
+    /// `elapsed_ms` is the monotonic time since this archiver began its previous round.
+    pub(crate) fn set_times(&mut self, previous: &Self, clock_time_ms: u64, elapsed_ms: u64) {
+        // Two archivers' clocks may differ a little. After a larger step back, holding the time would hide these rounds.
+        (self.unix_time_ms, self.clock_round_number) =
+            match clock_time_ms + MAX_POINT_DISTANCE_MS < previous.unix_time_ms {
+                true => (clock_time_ms, self.number),
+                false => (clock_time_ms.max(previous.unix_time_ms), previous.clock_round_number),
+            };
+        self.uptime_ms =
+            previous.uptime_ms + self.unix_time_ms.saturating_sub(previous.unix_time_ms).min(elapsed_ms);
+    }
+
+    /// Sets `previous_complete_number` and `restore_point` from the other fields.
+    pub fn link_to_previous(&mut self, previous: &Self) {
+        self.previous_complete_number =
+            if previous.is_complete { previous.number } else { previous.previous_complete_number };
+        // `None`, for a store without a base, is the minimum.
+        let base_round_number =
+            self.stores.iter().map(|store| Some(store.base?.round_number)).min().flatten();
+        let point = base_round_number
+            .map(|base_round_number| RestorePoint { round: self.get_time(), base_round_number });
+        self.restore_point = point.filter(|_| self.is_complete).or(previous.restore_point);
     }
 }
 
@@ -136,25 +163,35 @@ impl Archive {
         Ok(None)
     }
 
-    /// Returns the newest retained point whose start round had ended by `unix_time_ms`; `u64::MAX` gives the latest.
-    /// After an outage or a gap, it may be much older than that time. Reads no base or chunk.
-    pub async fn find_restore_point(&self, unix_time_ms: u64) -> Result<Option<RestorePoint>> {
-        let (first_number, mut high_number) = self.find_round_numbers().await?.into_inner();
-        let (mut low_number, mut found_point) = (first_number, None);
+    /// Returns the last intact round of `numbers` that satisfies `predicate`, which must hold for a prefix of them.
+    pub(crate) async fn find_last_round(
+        &self,
+        numbers: RangeInclusive<u64>,
+        predicate: impl Fn(&Round) -> bool,
+    ) -> Result<Option<Round>> {
+        let ((mut low_number, mut high_number), mut found_round) = (numbers.into_inner(), None);
         while low_number <= high_number {
             let middle_number = low_number.midpoint(high_number);
             match self.find_last_intact_round(low_number..=middle_number).await? {
-                Some(Round { number, restore_point: Some(point), .. })
-                    if point.start.unix_time_ms > unix_time_ms =>
-                {
-                    high_number = number - 1
-                }
-                round => {
-                    found_point = round.and_then(|round| round.restore_point).or(found_point);
-                    low_number = middle_number + 1;
-                }
+                Some(round) if !predicate(&round) => high_number = round.number - 1,
+                round => (found_round, low_number) = (round.or(found_round), middle_number + 1),
             }
         }
-        Ok(found_point.filter(|point| point.base_round_number >= first_number))
+        Ok(found_round)
+    }
+
+    /// Returns the first round whose chunks may have record `sequence`. `None` if that may precede the chunks that follow
+    /// `base`, and so only the base is sure to have its effect.
+    pub(crate) async fn find_round_of_record(
+        &self,
+        base: Base,
+        last_round_number: u64,
+        sequence: u64,
+    ) -> Result<Option<u64>> {
+        let ends_earlier = |round: &Round| {
+            round.find_store(base.store_id).is_some_and(|store| store.position.sequence < sequence)
+        };
+        let round = self.find_last_round(base.round_number..=last_round_number, ends_earlier).await?;
+        Ok(round.map(|round| last_round_number.min(round.number + 1)))
     }
 }

@@ -7,7 +7,7 @@ use xalog_client::{ArchiveSource, ClientError, ClientOptions};
 use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
 use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse};
 
-use crate::{Archive, ArchiveError, Base, Result, Round, StoreEntry, error::catch_damage};
+use crate::{Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, error::catch_damage};
 
 /// How long a round waits for a store's position. It covers a failover.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -69,9 +69,11 @@ impl StoreSource {
     }
 
     /// Is linearizable.
-    pub async fn read_position(&mut self) -> Result<(StoreId, HistoryPosition)> {
+    pub async fn read_position(&mut self) -> Result<(StoreId, CutStart)> {
         let log_end = self.get_log_end(false).await?;
-        Ok((*self.store_id.insert(parse_store_id(&log_end)?), parse_position(&log_end.position)?))
+        let (position, oldest_vote_sequence) =
+            (parse_position(&log_end.position)?, log_end.oldest_vote_sequence);
+        Ok((*self.store_id.insert(parse_store_id(&log_end)?), CutStart { position, oldest_vote_sequence }))
     }
 
     /// A chain starts at the present, before its first base, because the history may expire while that is copied.
@@ -81,11 +83,14 @@ impl StoreSource {
         let (position, next_batch) = parse_cursor(log_end.cursor)?;
         Ok(StoreEntry {
             store_id,
+            endpoint: self.endpoint.clone(),
             salt,
             chain_round_number,
+            start: None,
             position,
             next_batch,
             chunk_count: 0,
+            log_bytes: 0,
             base: None,
         })
     }
@@ -111,6 +116,7 @@ impl StoreSource {
         target: HistoryPosition,
         count_bytes: impl Fn(u64),
     ) -> Result<()> {
+        store.endpoint.clone_from(&self.endpoint);
         let deadline = Instant::now() + COPY_TIMEOUT;
         while store.position.sequence < target.sequence {
             if Instant::now() >= deadline {
@@ -123,7 +129,7 @@ impl StoreSource {
                 continue;
             }
             let cursor = parse_cursor(response.cursor)?;
-            archive.write_chunk(round, store, &response.batches).await?;
+            store.log_bytes += archive.write_chunk(round, store, &response.batches).await?;
             count_bytes(response.batches.len() as u64);
             ((store.position, store.next_batch), store.chunk_count) = (cursor, store.chunk_count + 1);
         }
@@ -144,7 +150,7 @@ impl StoreSource {
         });
         let Some(base) = self.new_base else { return Ok(()) };
         if !archive.has_round(base.round_number, base.id).await?
-            || catch_damage(archive.open_base(base).await)?.is_err()
+            || catch_damage(archive.read_snapshot(base).await)?.is_err()
         {
             self.new_base = None;
             return Ok(());

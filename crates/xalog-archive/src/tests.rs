@@ -1,16 +1,19 @@
 use std::{fs, sync::Arc};
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
-use xalog_log::{HistoryPosition, LogPosition, LogTip, StoreId};
+use xalog_log::{HistoryPosition, Identity, LogPosition, LogTip, Manifest, StoreId};
+use xalog_replication::snapshot::{FileEntry, Snapshot};
 
 use crate::{
     base::PART_SIZE,
-    layout::{get_file_list_path, get_round_path},
+    layout::{get_round_path, get_snapshot_path},
     storage::encode_object,
     *,
 };
+
+const YEAR_MS: u64 = 365 * 86_400_000;
 
 fn create_archive() -> Archive {
     Archive { objects: Arc::new(InMemory::new()) }
@@ -26,62 +29,106 @@ fn create_base(round_number: u64) -> Base {
         tip: LogTip { incarnation: 0, last_batch: location, next_batch: location, sequence: 0 },
         position: HistoryPosition { timeline_id: 0, incarnation: 0, sequence: 0 },
         byte_count: 0,
+        log_bytes: 0,
+    }
+}
+
+fn create_snapshot(files: Vec<FileEntry>) -> Snapshot {
+    let Base { store_id, tip, .. } = create_base(0);
+    Snapshot {
+        identity: Identity { store_id, salt: 0 },
+        tip,
+        manifest: Manifest::new(store_id),
+        checkpoint: None,
+        files,
     }
 }
 
 /// Writes round N, at N seconds, for the Nth event: `.` is a complete round, `s` has a silent store, `b` a new base,
-/// and `g` a gap.
+/// and `g` a gap. `+` and `-` are complete rounds that first step the clock by a year.
 async fn write_rounds(archive: &Archive, events: &str) {
-    let (Base { store_id, position, tip, .. }, empty_directory) =
-        (create_base(0), tempfile::tempdir().unwrap());
-    let next_batch = tip.next_batch;
+    let Base { store_id, position, tip, .. } = create_base(0);
     let mut store = StoreEntry {
         store_id,
+        endpoint: String::new(),
         salt: 0,
         chain_round_number: 1,
+        start: None,
         position,
-        next_batch,
+        next_batch: tip.next_batch,
         chunk_count: 0,
+        log_bytes: 0,
         base: None,
     };
-    let mut previous = Round::default();
+    let (mut previous, mut clock_offset_ms) = (Round::default(), 0);
     for (number, event) in (1..).zip(events.chars()) {
         match event {
             'b' => {
                 let base = store.base.insert(create_base(number - 1));
-                archive.upload_base(base, empty_directory.path()).await.unwrap();
+                archive.upload_base(base, &create_snapshot(Vec::new()), "".as_ref()).await.unwrap();
             }
             'g' => (store.chain_round_number, store.base) = (number, None),
+            '+' => clock_offset_ms += YEAR_MS,
+            '-' => clock_offset_ms -= YEAR_MS,
             _ => {}
         }
-        let (is_complete, stores) = (event != 's', vec![store.clone()]);
         let mut round =
-            Round { number, unix_time_ms: number * 1000, is_complete, stores, ..Round::default() };
-        round.derive_points(&previous);
+            Round { number, is_complete: event != 's', stores: vec![store.clone()], ..Round::default() };
+        round.set_times(&previous, number * 1000 + clock_offset_ms, 1000);
+        round.link_to_previous(&previous);
         assert!(archive.create_round(&round).await.unwrap());
         assert!(!archive.create_round(&round).await.unwrap());
         previous = round;
     }
 }
 
-async fn find_start_and_horizon(archive: &Archive, unix_time_ms: u64) -> Option<(u64, u64)> {
-    let point = archive.find_restore_point(unix_time_ms).await.unwrap()?;
-    Some((point.start.number, point.horizon_round_number))
+async fn find_round_number(archive: &Archive, unix_time_ms: u64) -> Option<u64> {
+    archive.find_restore_point(unix_time_ms).await.unwrap().ok().map(|point| point.round.number)
 }
 
 #[tokio::test]
-async fn a_restore_point_has_a_base_and_a_later_complete_round_without_a_gap() {
+async fn a_restore_point_is_a_complete_round_with_a_base() {
     let archive = create_archive();
-    assert_eq!(find_start_and_horizon(&archive, u64::MAX).await, None);
+    assert_eq!(archive.find_latest_point().await.unwrap(), None);
+    assert_eq!(find_round_number(&archive, 0).await, None);
     write_rounds(&archive, ".b.ss.g.b..s").await;
-    let points = [(2, 3), (3, 6), (9, 10), (10, 11)];
     for unix_time_ms in (0..14_000).step_by(500) {
-        let expected_point = points.into_iter().rfind(|(start, _)| start * 1000 <= unix_time_ms);
-        assert_eq!(find_start_and_horizon(&archive, unix_time_ms).await, expected_point, "{unix_time_ms}");
+        let expected_number = [2, 3, 6, 9, 10, 11].into_iter().rfind(|number| number * 1000 <= unix_time_ms);
+        assert_eq!(find_round_number(&archive, unix_time_ms).await, expected_number, "{unix_time_ms}");
     }
     archive.objects.delete(&get_round_path(6)).await.unwrap();
-    assert_eq!(find_start_and_horizon(&archive, 2000).await, Some((2, 3)));
-    assert_eq!(find_start_and_horizon(&archive, u64::MAX).await, Some((10, 11)));
+    assert_eq!(find_round_number(&archive, 6000).await, Some(3));
+    assert_eq!(archive.find_latest_point().await.unwrap().unwrap().round.number, 11);
+}
+
+#[tokio::test]
+async fn a_time_without_a_point_gets_the_nearest_points_and_the_gap() {
+    let archive = create_archive();
+    write_rounds(&archive, &format!(".b.g{0}b.{1}", ".".repeat(30), "s".repeat(30))).await;
+    for (unix_time_ms, expected) in
+        [(0, (None, Some(2), 0)), (18_001, (Some(3), Some(35), 1)), (60_000, (Some(36), None, 0))]
+    {
+        let Err(miss) = archive.find_restore_point(unix_time_ms).await.unwrap() else {
+            panic!("{unix_time_ms}")
+        };
+        let get_number = |point: RestorePoint| point.round.number;
+        assert_eq!(
+            (miss.previous_point.map(get_number), miss.next_point.map(get_number), miss.gaps.len()),
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_clock_that_jumps_forward_and_back_prunes_nothing_early_and_hides_no_time() {
+    let archive = create_archive();
+    write_rounds(&archive, ".b..+.b..-.b.").await;
+    archive.prune_objects(20_000).await.unwrap();
+    for (unix_time_ms, number) in [(2000, 2), (4500, 4), (YEAR_MS + 7000, 7), (10_000, 10), (13_000, 13)] {
+        assert_eq!(find_round_number(&archive, unix_time_ms).await, Some(number));
+    }
+    let times = archive.verify_objects(|_, _| ()).await.unwrap().restorable_times;
+    assert_eq!(times, [2000..=4000, YEAR_MS + 5000..=YEAR_MS + 9000, 10_000..=13_000]);
 }
 
 #[tokio::test]
@@ -112,22 +159,21 @@ async fn a_changed_truncated_or_misplaced_object_is_damaged_and_a_later_version_
 }
 
 #[tokio::test]
-async fn a_downloaded_base_equals_the_uploaded_directory() {
-    let [source, objects, destination] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let archive = Archive::open(objects.path().to_str().unwrap()).unwrap();
-    let files = [("empty", 0), ("log/exact", PART_SIZE), ("log/longer", PART_SIZE + 3)];
-    fs::create_dir(source.path().join("log")).unwrap();
-    for (name, length) in files {
-        fs::write(source.path().join(name), Vec::from_iter((0..length).map(|index| (index % 251) as u8)))
-            .unwrap();
+async fn the_parts_of_a_base_are_its_files() {
+    let (archive, source) = (create_archive(), tempfile::tempdir().unwrap());
+    fs::create_dir(source.path().join("index")).unwrap();
+    let (mut files, mut expected_bytes) = (Vec::new(), Vec::new());
+    for (number, length) in [0, PART_SIZE, PART_SIZE + 3].into_iter().enumerate() {
+        let (name, bytes) =
+            (format!("{number}.table"), Vec::from_iter((0..length).map(|index| (index % 251) as u8)));
+        fs::write(source.path().join("index").join(&name), &bytes).unwrap();
+        files.push(FileEntry { name, length, version: (0, 0) });
+        expected_bytes.extend(bytes);
     }
-    archive.upload_base(&create_base(1), source.path()).await.unwrap();
-    archive.download_base(create_base(1), destination.path(), drop).await.unwrap();
-    for (name, _) in files {
-        assert!(
-            fs::read(source.path().join(name)).unwrap() == fs::read(destination.path().join(name)).unwrap()
-        );
-    }
+    archive.upload_base(&create_base(1), &create_snapshot(files), source.path()).await.unwrap();
+    let snapshot = archive.read_snapshot(create_base(1)).await.unwrap();
+    let parts: Vec<_> = archive.stream_parts(create_base(1), &snapshot).try_collect().await.unwrap();
+    assert!(parts.concat() == expected_bytes);
 }
 
 #[tokio::test]
@@ -136,24 +182,24 @@ async fn pruning_keeps_every_later_time_and_the_latest_point() {
     write_rounds(&archive, &format!(".b{0}b{0}b...sss", ".".repeat(1100))).await;
     // The bases are named by rounds 2, 1103 and 2204.
     for (unix_time_ms, first_number, object_count) in
-        [(1_102_000, 1, 2213), (1_103_000, 1102, 1213), (u64::MAX, 2203, 212)]
+        [(1_102_000, 1, 2213), (1_103_000, 1102, 1213), (2_210_000, 2203, 212)]
     {
-        let expected_point = find_start_and_horizon(&archive, unix_time_ms).await.unwrap();
-        archive.prune_before(unix_time_ms).await.unwrap();
-        assert_eq!(find_start_and_horizon(&archive, unix_time_ms).await, Some(expected_point));
-        assert_eq!(find_start_and_horizon(&archive, first_number * 1000).await, None);
+        let expected_number = find_round_number(&archive, unix_time_ms).await.unwrap();
+        archive.prune_objects(2_210_000 - unix_time_ms).await.unwrap();
+        assert_eq!(find_round_number(&archive, unix_time_ms).await, Some(expected_number));
+        assert_eq!(find_round_number(&archive, first_number * 1000).await, None);
         assert_eq!(archive.objects.list(None).count().await, object_count);
         let report = archive.verify_objects(|_, _| ()).await.unwrap();
         assert!(report.damage.is_empty());
-        assert_eq!(report.restorable_times, [(first_number + 1) * 1000..=2_206_000]);
+        assert_eq!(report.restorable_times, [(first_number + 1) * 1000..=2_207_000]);
     }
 }
 
 #[tokio::test]
 async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap() {
     let cases = [
-        (get_round_path(4), vec![2000..=2000, 6000..=7000, 10_000..=11_000]),
-        (get_file_list_path(&create_base(1)), vec![6000..=7000, 10_000..=11_000]),
+        (get_round_path(4), vec![2000..=3000, 6000..=8000, 10_000..=12_000]),
+        (get_snapshot_path(&create_base(1)), vec![6000..=8000, 10_000..=12_000]),
     ];
     for (path, expected_times) in cases {
         let archive = create_archive();

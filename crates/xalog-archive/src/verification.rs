@@ -9,14 +9,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xalog_log::{HistoryPosition, LogTip, StoreId};
 
 use crate::{
-    Archive, ArchiveError, Base, RestorePoint, Result, Round, RoundTime, StoreEntry,
+    Archive, ArchiveError, Base, MAX_POINT_DISTANCE_MS, Result, Round, RoundTime, StoreEntry,
     chunk::CONCURRENT_CHUNK_READ_COUNT,
     error::catch_damage,
     layout::{get_chunk_path, get_round_path},
 };
 
-/// Restore points that are further apart are reported as separate ranges.
-pub const MAX_POINT_DISTANCE_MS: u64 = 15_000;
 const WINDOW_ROUND_COUNT: u64 = 128;
 
 /// The archive lacks a store's records between two positions.
@@ -26,6 +24,20 @@ pub struct Gap {
     pub next_position: HistoryPosition,
     /// The first one after the gap.
     pub round: RoundTime,
+}
+
+impl Gap {
+    pub(crate) fn list_between(previous_round: &Round, round: &Round) -> impl Iterator<Item = Self> {
+        round.stores.iter().filter_map(|store| {
+            let previous = previous_round.find_store(store.store_id)?;
+            (previous.chain_round_number != store.chain_round_number).then_some(Self {
+                store_id: store.store_id,
+                last_position: previous.position,
+                next_position: store.position,
+                round: round.get_time(),
+            })
+        })
+    }
 }
 
 #[derive(Default)]
@@ -48,12 +60,12 @@ struct Verifier {
     checked_base_ids: BTreeSet<u64>,
     intact_base_ids: BTreeSet<u64>,
     previous_round: Round,
-    last_complete_round: Round,
-    last_horizon_round_number: u64,
+    /// No gap or unrestorable point has followed the last restorable one.
+    is_range_open: bool,
 }
 
 async fn check_base(archive: &Archive, base: Base) -> Result<()> {
-    archive.open_base(base).await?.1.map_ok(drop).try_collect().await
+    archive.stream_parts(base, &archive.read_snapshot(base).await?).map_ok(drop).try_collect().await
 }
 
 /// Checks that the store's chunks lead from its entry in `previous_round`, if that is known, to this one.
@@ -88,24 +100,23 @@ impl Verifier {
         Ok(catch_damage(result)?.map_err(|error| self.report.damage.push((round_number, error))).is_ok())
     }
 
-    fn add_point(&mut self, RestorePoint { start, horizon_round_number, .. }: RestorePoint) {
+    fn add_point(&mut self, Round { unix_time_ms, stores, .. }: &Round) {
         let is_usable = |base: Base| {
             let chunk_round_number =
                 self.damaged_chunk_round_numbers.get(&base.store_id).copied().unwrap_or(0);
             self.intact_base_ids.contains(&base.id)
                 && base.round_number >= self.last_damaged_round_number.max(chunk_round_number)
         };
-        let Round { number, stores, .. } = &self.last_complete_round;
-        if *number != start.number || !stores.iter().all(|store| store.base.is_some_and(is_usable)) {
+        let was_range_open = std::mem::take(&mut self.is_range_open);
+        if !stores.iter().all(|store| store.base.is_some_and(is_usable)) {
             return;
         }
         let adjacent_times = self.report.restorable_times.pop_if(|times| {
-            self.last_horizon_round_number == start.number
-                && start.unix_time_ms <= times.end() + MAX_POINT_DISTANCE_MS
+            was_range_open && (*times.end()..=times.end() + MAX_POINT_DISTANCE_MS).contains(unix_time_ms)
         });
-        let first_time = adjacent_times.map_or(start.unix_time_ms, |times| *times.start());
-        self.report.restorable_times.push(first_time..=start.unix_time_ms);
-        self.last_horizon_round_number = horizon_round_number;
+        let first_time = adjacent_times.map_or(*unix_time_ms, |times| *times.start());
+        self.report.restorable_times.push(first_time..=*unix_time_ms);
+        self.is_range_open = true;
     }
 
     async fn add_round(
@@ -124,22 +135,13 @@ impl Verifier {
             {
                 self.intact_base_ids.insert(base.id);
             }
-            if let Some(previous) = self.previous_round.find_store(store.store_id)
-                && previous.chain_round_number != store.chain_round_number
-            {
-                self.report.gaps.push(Gap {
-                    store_id: store.store_id,
-                    last_position: previous.position,
-                    next_position: store.position,
-                    round: RoundTime { number: round.number, unix_time_ms: round.unix_time_ms },
-                });
-            }
         }
-        if let Some(point) = round.restore_point.filter(|point| point.horizon_round_number == round.number) {
-            self.add_point(point);
+        for gap in Gap::list_between(&self.previous_round, &round) {
+            self.report.gaps.push(gap);
+            self.is_range_open = false;
         }
-        if round.is_complete {
-            self.last_complete_round.clone_from(&round);
+        if round.restore_point.is_some_and(|point| point.round.number == round.number) {
+            self.add_point(&round);
         }
         self.previous_round = round;
         Ok(())

@@ -273,7 +273,8 @@ pub async fn restore_store(
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
     let (source, snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
-    let report = restore_snapshot(environment, (source, snapshot), data_directory, progress).await?;
+    let report =
+        restore_snapshot(environment, (source.connect(), snapshot), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
 }
 
@@ -286,7 +287,8 @@ pub async fn restore_rehearsal_store(
 ) -> Result<CopyReport> {
     let (source, mut snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
     crate::rehearsal::convert_to_rehearsal(&mut snapshot);
-    let report = restore_snapshot(environment, (source, snapshot), data_directory, progress).await?;
+    let report =
+        restore_snapshot(environment, (source.connect(), snapshot), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
 }
 
@@ -364,17 +366,17 @@ pub fn check_replica(overlay: &Environment, directory: &Path) -> Result<()> {
     Ok(state.map(drop)?)
 }
 
-/// [`restore_store`], from the result of [`open_backup`].
+/// [`restore_store`], from a peer that has the files of `snapshot`.
 pub(crate) async fn restore_snapshot(
     environment: &Environment,
-    (source, mut snapshot): (Arc<Replica>, Snapshot),
+    (source, mut snapshot): (Link, Snapshot),
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
     let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &snapshot)?;
     mark_damaged_files(&replica, &snapshot).await?;
-    let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.connect(), replica.connect())))?;
+    let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;
     let damaged_files = stage_files(&replica, &transfer, &snapshot, progress).await?;
     let damaged_files = restage_damaged_files(&replica, &transfer, &snapshot, damaged_files).await?;
     // There is no other source, and a node serves the intact rows of a damaged segment.

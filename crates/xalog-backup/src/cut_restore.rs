@@ -1,8 +1,15 @@
-//! Restores one store of a fleet backup: copies it, decides its branches in doubt, and starts a timeline.
+//! Restores one store of a fleet's cut: copies it, decides its branches in doubt, and starts a timeline.
 //!
 //! The store cannot serve before the last step, so no transaction manager can presume an abort first.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -13,8 +20,9 @@ use xalog_proto::{RecoverRequest, Request, Response};
 use xalog_replication::{
     error::{ReplicationError, Result},
     fail,
-    protocol::run_blocking,
+    protocol::{Link, run_blocking},
     replica::Replica,
+    snapshot::Snapshot,
     start_timeline,
     state::{ReplicaState, Role},
     transfer::TransferProgress,
@@ -30,7 +38,7 @@ const CONCURRENT_DECISION_COUNT: usize = 1024;
 /// A fleet restore fails once its log has lacked space for this long without a sync. The cleaner may free some meanwhile.
 const RESTORE_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// One store's part of a fleet backup.
+/// One store's part of a fleet's cut.
 pub struct StoreCut {
     /// See [`Cut::id`].
     pub cut_id: String,
@@ -42,6 +50,58 @@ pub struct StoreCut {
     pub decisions: Vec<Request>,
     /// The result has other store IDs than these, which are the backup's.
     pub is_rehearsal: bool,
+}
+
+/// Bytes of each step of [`restore_cut`].
+#[derive(Default)]
+pub struct RestoreProgress {
+    pub transfer: TransferProgress,
+    /// Of [`CutSource::extend_log`].
+    pub appended_bytes: AtomicU64,
+    pub rebuild: Arc<RecoveryProgress>,
+}
+
+impl RestoreProgress {
+    pub fn get_completed_bytes(&self) -> u64 {
+        self.transfer.get_completed_bytes()
+            + self.appended_bytes.load(Ordering::Relaxed)
+            + self.rebuild.get_completed_bytes()
+    }
+}
+
+/// Has a store's records up to its cut.
+#[expect(async_fn_in_trait, reason = "no caller spawns the futures")]
+pub trait CutSource {
+    type Error: From<ReplicationError>;
+
+    /// Returns a copy that ends at or before the cut, and the peer that has its files.
+    async fn open_snapshot(
+        &self,
+        environment: &Environment,
+        cut: &StoreCut,
+    ) -> Result<(Link, Snapshot), Self::Error>;
+
+    /// Appends the records up to the cut that `replica` lacks.
+    async fn extend_log(
+        &self,
+        _replica: &Arc<Replica>,
+        _: &StoreCut,
+        _: &RestoreProgress,
+    ) -> Result<(), Self::Error> {
+        Ok(())
+    }
+}
+
+/// The directory of one store's backup.
+impl CutSource for Path {
+    type Error = ReplicationError;
+
+    async fn open_snapshot(&self, environment: &Environment, cut: &StoreCut) -> Result<(Link, Snapshot)> {
+        let overlay = OfflineStore::create_salvage_overlay(environment);
+        let (source, snapshot) =
+            open_backup(&overlay, self, Some((cut.store_id, cut.incarnation, cut.last_sequence)))?;
+        Ok((source.connect(), snapshot))
+    }
 }
 
 async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
@@ -69,7 +129,7 @@ async fn apply_decisions(engine: &Engine, decisions: Vec<Request>) -> Result<()>
             unreachable!("the request is Recover")
         };
         if let Some(xid) = page.branches.into_iter().find_map(|branch| branch.xid) {
-            fail!(Incomplete, "the fleet backup's manifest has no decision for branch {xid}");
+            fail!(Incomplete, "the fleet's cut has no decision for branch {xid}");
         }
         page_token = page.next_page_token;
         if page_token.is_empty() {
@@ -94,17 +154,26 @@ async fn decide_branches(
     data_directory: &Path,
     manifest: &Manifest,
     decisions: Vec<Request>,
+    progress: &Arc<RecoveryProgress>,
 ) -> Result<()> {
     let random = environment.scheduler.generate_random();
     let incarnation = Some(Incarnation::generate_id(manifest.get_incarnation_floor(), random));
     let options = EngineOptions { incarnation, trusts_rollbacks: true, ..EngineOptions::default() };
-    let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    let open_engine =
-        move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
+    let (job_environment, path, job_progress) =
+        (environment.clone(), data_directory.to_owned(), progress.clone());
+    let open_engine = move || Ok(Engine::open(job_environment, &path, options, &job_progress)?);
     let engine = run_blocking(environment, open_engine).await?;
+    let finish_store = async {
+        apply_decisions(&engine, decisions).await?;
+        // Otherwise the first start would rebuild the index again.
+        if progress.is_rebuilding() {
+            engine.write_checkpoint().await?;
+        }
+        Ok(())
+    };
     let result = tokio::select! {
         biased;
-        result = apply_decisions(&engine, decisions) => result,
+        result = finish_store => result,
         () = wait_until_blocked_by_space(engine.get_log()) => Err(ReplicationError::Refused(format!(
             "the volume of {data_directory:?} has no space for the log's next segment; free some space, and run \
              `xalog restore` again"
@@ -114,9 +183,21 @@ async fn decide_branches(
     result
 }
 
+/// Returns the manifest. An interrupted restore from an archive may have left a copy that ends before `last_sequence`.
+fn close_complete_copy(replica: &Replica, last_sequence: u64) -> Result<Arc<Manifest>> {
+    let (directory, tip) = replica.require_log()?;
+    if tip.sequence < last_sequence {
+        let path = &replica.files.data_directory;
+        fail!(Incomplete, "{path:?} ends at record {}, but the cut is at {last_sequence}", tip.sequence);
+    }
+    let manifest = directory.get_manifest();
+    replica.close();
+    Ok(manifest)
+}
+
 /// How far an earlier call of [`restore_cut`] has come.
 enum EarlierRestore {
-    Copied(Arc<Manifest>),
+    Copied,
     /// The timeline has started, but the directory lacks the role in which it may serve.
     Decided,
     Finished,
@@ -139,7 +220,7 @@ fn find_earlier_restore(
     };
     let Some(manifest) = manifest.filter(|manifest| manifest.store_id == store_id) else { return Ok(None) };
     if let Some(copied_tip) = manifest.timelines.unfinished_cut {
-        return Ok((copied_tip == tip).then_some(EarlierRestore::Copied(manifest)));
+        return Ok((copied_tip == tip).then_some(EarlierRestore::Copied));
     }
     let has_served = manifest.get_accepted_loss_bound() < manifest.get_incarnation_floor();
     match manifest.timelines.get_current_cut().filter(|_| !has_served) {
@@ -155,49 +236,46 @@ fn find_earlier_restore(
 
 /// Makes `data_directory` a store that may serve. Resumes an interrupted call, and does nothing after a complete one.
 /// Returns the damaged segments that the result has.
-pub async fn restore_cut(
+pub async fn restore_cut<S: CutSource + ?Sized>(
     environment: &Environment,
-    backup_directory: &Path,
+    source: &S,
     data_directory: &Path,
     store_cut: StoreCut,
-    progress: &TransferProgress,
-) -> Result<Vec<String>> {
-    let StoreCut { cut_id, fleet_store_ids, store_id, incarnation, last_sequence, decisions, is_rehearsal } =
-        store_cut;
-    let convert_id = |store_id| if is_rehearsal { derive_rehearsal_id(store_id) } else { store_id };
+    progress: &RestoreProgress,
+) -> Result<Vec<String>, S::Error> {
+    let convert_id = |store_id| if store_cut.is_rehearsal { derive_rehearsal_id(store_id) } else { store_id };
     let cut = Cut {
-        id: cut_id,
-        store_ids: fleet_store_ids.into_iter().map(convert_id).collect(),
+        id: store_cut.cut_id.clone(),
+        store_ids: store_cut.fleet_store_ids.iter().copied().map(convert_id).collect(),
         ..Cut::default()
     };
-    let tip = (incarnation, last_sequence);
-    let (step, damage) =
-        match find_earlier_restore(environment, data_directory, convert_id(store_id), tip, &cut)? {
-            Some(step) => (step, list_damaged_segments(environment, data_directory).await?),
-            None => {
-                let overlay = OfflineStore::create_salvage_overlay(environment);
-                let (source, mut snapshot) =
-                    open_backup(&overlay, backup_directory, Some((store_id, incarnation, last_sequence)))?;
-                // Installed together with the copy, which is thus never taken for the backup of a single store.
-                snapshot.manifest.timelines.unfinished_cut = Some(tip);
-                if is_rehearsal {
-                    convert_to_rehearsal(&mut snapshot);
-                }
-                let step = EarlierRestore::Copied(Arc::new(snapshot.manifest.clone()));
-                (
-                    step,
-                    restore_snapshot(environment, (source, snapshot), data_directory, progress).await?.damage,
-                )
+    let (store_id, tip) = (convert_id(store_cut.store_id), (store_cut.incarnation, store_cut.last_sequence));
+    let (step, damage) = match find_earlier_restore(environment, data_directory, store_id, tip, &cut)? {
+        Some(step) => (step, list_damaged_segments(environment, data_directory).await?),
+        None => {
+            let (link, mut snapshot) = source.open_snapshot(environment, &store_cut).await?;
+            // Installed together with the copy, which is thus never taken for the backup of a single store.
+            snapshot.manifest.timelines.unfinished_cut = Some(tip);
+            if store_cut.is_rehearsal {
+                convert_to_rehearsal(&mut snapshot);
             }
-        };
+            let report =
+                restore_snapshot(environment, (link, snapshot), data_directory, &progress.transfer).await?;
+            (EarlierRestore::Copied, report.damage)
+        }
+    };
     match step {
-        EarlierRestore::Copied(manifest) => {
-            decide_branches(environment, data_directory, &manifest, decisions).await?
+        EarlierRestore::Copied => {
+            let replica = Replica::open(environment, data_directory)?;
+            source.extend_log(&replica, &store_cut, progress).await?;
+            let manifest = close_complete_copy(&replica, store_cut.last_sequence)?;
+            decide_branches(environment, data_directory, &manifest, store_cut.decisions, &progress.rebuild)
+                .await?
         }
         EarlierRestore::Decided => {}
         EarlierRestore::Finished => return Ok(damage),
     }
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    run_blocking(environment, move || start_timeline(&job_environment, &path, Some(cut)).map(|_| damage))
-        .await
+    run_blocking(environment, move || start_timeline(&job_environment, &path, Some(cut))).await?;
+    Ok(damage)
 }

@@ -10,7 +10,7 @@ pub use backup::{
     BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_rehearsal_store,
     restore_store,
 };
-pub use cut_restore::{StoreCut, restore_cut};
+pub use cut_restore::{CutSource, RestoreProgress, StoreCut, restore_cut};
 pub use fleet_check::{CheckedStore, FleetCheckPlan, PlannedRecord, build_confirmation, plan_fleet_check};
 pub use indexed_snapshot::open_indexed_snapshot;
 pub use rehearsal::derive_rehearsal_id;

@@ -217,6 +217,16 @@ impl Engine {
         list_branches(&node.state.branches, &node.locks, &*node.environment.scheduler, limit, lock_limit)
     }
 
+    /// Every prepare record with a lower sequence number has an appended decision.
+    pub fn find_oldest_vote_sequence(&self) -> u64 {
+        let node = self.get_node();
+        let next_sequence = node.log.get_end_position().sequence + 1;
+        let shards = node.state.branches.lock_each_shard();
+        let sequences =
+            shards.filter_map(|shard| shard.prepared.values().map(|branch| branch.sequence).min());
+        sequences.fold(next_sequence, u64::min)
+    }
+
     async fn run_until_stopped(
         &self,
         work: impl Future<Output = Result<(), StoreError>>,

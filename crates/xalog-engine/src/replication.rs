@@ -23,7 +23,7 @@ use crate::{
     xa::commit_hold::CommitHold,
 };
 pub use crate::{
-    checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
+    checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, remove_checkpoint},
     recovery::ownership::REPLICA_FILE_NAME,
     space::ReserveTarget,
 };

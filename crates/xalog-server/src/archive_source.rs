@@ -55,6 +55,8 @@ impl ArchiveSource for ArchiveSourceService {
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         // Unlike `GetStoreInfo`, this passes the read barrier.
         let barrier = Request::Recover(RecoverRequest { page_size: 1, ..RecoverRequest::default() });
+        // Before the barrier, which makes the decisions that it has seen durable.
+        let oldest_vote_sequence = engine.find_oldest_vote_sequence();
         let end_sequence = engine.get_log().get_end_position().sequence;
         let result = match engine.handle_durably(barrier, &Arc::default()).await {
             Ok(Response::Error(error)) => return Err(convert_to_status(error)),
@@ -80,6 +82,7 @@ impl ArchiveSource for ArchiveSourceService {
             position: manifest.get_history_position(sequence).to_string(),
             cursor,
             member_addresses: self.node.member.list_voter_addresses(),
+            oldest_vote_sequence,
         }))
     }
 

@@ -69,6 +69,7 @@ impl From<&ArchiveError> for ExitStatus {
             ArchiveError::InvalidArgument(_) => Self::InvalidArgument,
             ArchiveError::Damaged { .. } => Self::DamagedStore,
             ArchiveError::UnsupportedVersion { .. } => Self::Refused,
+            ArchiveError::Backup(error) => error.into(),
             _ => Self::Failure,
         }
     }

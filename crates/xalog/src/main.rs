@@ -12,6 +12,7 @@ mod narayana;
 mod output;
 mod path_arguments;
 mod removed_arguments;
+mod restore_time;
 mod transaction_xid;
 
 use std::process::ExitCode;

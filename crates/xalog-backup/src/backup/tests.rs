@@ -252,7 +252,7 @@ async fn create_fleet_backup() -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -
             decisions: vec![xalog_proto::Request::Commit(commit)],
             is_rehearsal: false,
         };
-        let (environment, progress) = (create_environment(disk), TransferProgress::default());
+        let (environment, progress) = (create_environment(disk), crate::RestoreProgress::default());
         crate::restore_cut(&environment, Path::new(BACKUP_DIRECTORY), path, cut, &progress).await
     };
     (initial_disk, restore_to_disk)

@@ -157,7 +157,9 @@ impl TransactionDescription {
             (Answer { evidence, is_listed: branch.in_doubt.is_some(), may_have_lost_records }, predicate)
         };
         let mut answers: Vec<_> = list_started_branches(response).map(convert_branch).collect();
-        if answers.is_empty() {
+        let voter_count =
+            self.voters.iter().filter(|voter| Some(voter.store) == get_store_key(response)).count();
+        if answers.len() < voter_count.max(1) {
             let are_participants_known = !self.participants.is_empty();
             answers.push(if response.is_released {
                 // xalog's coordinator releases a commit only after every acknowledgement. Others may not wait.

@@ -9,7 +9,7 @@ use std::{num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize, Serializer};
 use xalog_index::{Entry, Key, Value};
 use xalog_log::{LargePayload, Location, LogError, Record, RecordBuffer, SegmentId};
-use xalog_proto::BranchState;
+use xalog_proto::{BranchState, TransactionBranch};
 
 use crate::{format::branch_id::BranchId, locks::escrow::COUNTER_LENGTH};
 pub use crate::{
@@ -208,6 +208,16 @@ impl Outcome {
             Self::RolledBack | Self::RolledBackUnknown | Self::HeuristicRollback => BranchState::RolledBack,
             Self::ReadOnly => BranchState::ReadOnly,
             Self::Renamed => BranchState::Renamed,
+        }
+    }
+
+    /// The result has no XID.
+    pub fn to_branch(self) -> TransactionBranch {
+        TransactionBranch {
+            state: self.to_state().into(),
+            is_heuristic: self.is_heuristic(),
+            was_unknown: self == Self::RolledBackUnknown,
+            ..Default::default()
         }
     }
 

@@ -52,11 +52,7 @@ pub(crate) fn collect_outcomes(
                 && let Value::Outcome { kind, .. } = entry.value
                 && let Some(outcome) = Outcome::from_kind(kind)
             {
-                let branch = TransactionBranch {
-                    is_heuristic: outcome.is_heuristic(),
-                    was_unknown: outcome == Outcome::RolledBackUnknown,
-                    ..create_branch(&id, outcome.to_state())
-                };
+                let branch = TransactionBranch { xid: Some(id.to_xid()), ..outcome.to_branch() };
                 branches.insert(id, branch);
             }
         }

@@ -123,20 +123,30 @@ pub fn format_unix_time(unix_time_ms: u64) -> String {
     humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_time_ms)).to_string()
 }
 
-pub async fn verify_archive(url: &str, is_json: bool) -> Result<()> {
+pub fn describe_gap(Gap { store_id, last_position, next_position, round }: &Gap) -> String {
+    let time = format_unix_time(round.unix_time_ms);
+    format!(
+        "store {store_id} has a gap from position {last_position} to {next_position}, which ends at {time}"
+    )
+}
+
+/// Reads every object, with a progress bar.
+pub async fn verify_objects(archive: &Archive) -> Result<VerificationReport> {
     let bar = ProgressBar::no_length();
     let report_progress = |checked_count, total_count| {
         bar.set_length(total_count);
         bar.set_position(checked_count);
     };
-    let VerificationReport { round_count, damage, gaps, restorable_times } =
-        Archive::open(url)?.verify_objects(report_progress).await?;
+    let result = archive.verify_objects(report_progress).await;
     bar.finish_and_clear();
+    Ok(result?)
+}
+
+pub async fn verify_archive(url: &str, is_json: bool) -> Result<()> {
+    let VerificationReport { round_count, damage, gaps, restorable_times } =
+        verify_objects(&Archive::open(url)?).await?;
     let damage = Vec::from_iter(damage.iter().map(|(_, error)| error.to_string()));
-    let gaps = Vec::from_iter(gaps.iter().map(|Gap { store_id, last_position, next_position, round }| {
-        let time = format_unix_time(round.unix_time_ms);
-        format!("store {store_id} has a gap from position {last_position} to {next_position}, which ends at {time}")
-    }));
+    let gaps = Vec::from_iter(gaps.iter().map(describe_gap));
     let times = restorable_times.iter().map(|times| [*times.start(), *times.end()].map(format_unix_time));
     if is_json {
         let times = Vec::from_iter(times.map(|[from, until]| json!({ "from": from, "until": until })));

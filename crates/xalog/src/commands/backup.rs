@@ -20,7 +20,9 @@ use xalog_replication::{
 
 use super::{
     daemon::raise_open_file_limit,
-    fleet_backup::{FleetDirectory, FleetRestoreArguments, back_up_fleet, restore_fleet},
+    fleet_backup::{
+        FleetDirectory, FleetRestoreArguments, RestoreOptions, back_up_fleet, restore_fleet, restore_plan,
+    },
     members::check_store_id,
     verify::check_restored_store,
 };
@@ -34,16 +36,28 @@ use crate::{
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Draws the sum of `transfers` while `future` runs.
-pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: impl Future<Output = T>) -> T {
+/// Draws a bar while `future` runs. `measure_progress` returns the completed and the total bytes.
+pub async fn run_with_progress<T>(
+    measure_progress: impl Fn() -> (u64, u64),
+    future: impl Future<Output = T>,
+) -> T {
     let (bar, mut future) = (create_byte_progress_bar(0), pin!(future));
     loop {
         if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut future).await {
             return result;
         }
-        bar.set_length(transfers.iter().map(TransferProgress::get_total_bytes).sum());
-        bar.set_position(transfers.iter().map(TransferProgress::get_completed_bytes).sum());
+        let (completed_bytes, total_bytes) = measure_progress();
+        bar.set_length(total_bytes.max(completed_bytes));
+        bar.set_position(completed_bytes);
     }
+}
+
+/// Draws the sum of `transfers` while `future` runs.
+pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: impl Future<Output = T>) -> T {
+    let sum_bytes = |get_bytes: fn(&TransferProgress) -> u64| transfers.iter().map(get_bytes).sum();
+    let measure_progress =
+        || (sum_bytes(TransferProgress::get_completed_bytes), sum_bytes(TransferProgress::get_total_bytes));
+    run_with_progress(measure_progress, future).await
 }
 
 /// Says what a backup into `directory` has repaired, and what it lacks.
@@ -140,14 +154,20 @@ pub async fn run_backup(
     Ok(print_line(description)?)
 }
 
-/// Copy a backup into a new data directory
+/// Copy a backup, or a time in an archive, into a new data directory
 ///
-/// The result lacks every later commit. It serves once their loss is accepted. From a fleet backup,
-/// this also decides every branch that is in doubt.
+/// The result lacks every later commit. It serves once their loss is accepted. From a fleet backup or
+/// a plan, this also decides every branch that is in doubt. If it is interrupted, repeat it.
 #[derive(Args)]
 pub struct RestoreArguments {
-    #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY")]
-    backup_directory: PathBuf,
+    #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY", required_unless_present = "plan")]
+    backup_directory: Option<PathBuf>,
+    /// The result of `xalog plan-restore`, instead of --backup-directory
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
+    /// With --plan: this machine's URL of the archive [default: the plan's]
+    #[arg(long, value_name = "URL", requires = "plan")]
+    archive: Option<String>,
     /// Missing or empty
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
@@ -167,11 +187,16 @@ pub struct RestoreArguments {
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments { backup_directory, data_directory, rehearsal, json, fleet, .. } = &arguments;
     let accepts_data_loss = arguments.accept_data_loss || *rehearsal;
+    let options =
+        RestoreOptions { fleet, data_directory, accepts_data_loss, is_rehearsal: *rehearsal, is_json: *json };
+    raise_open_file_limit();
+    if let Some(plan_path) = &arguments.plan {
+        return restore_plan(plan_path, arguments.archive.as_deref(), options).await;
+    }
+    let backup_directory = backup_directory.as_ref().expect("clap requires it without --plan");
     let fleet_directory = FleetDirectory(backup_directory);
     if fleet_directory.is_fleet_backup() || fleet.has_flags() {
-        raise_open_file_limit();
-        return restore_fleet(fleet, fleet_directory, data_directory, accepts_data_loss, *rehearsal, *json)
-            .await;
+        return restore_fleet(fleet_directory, options).await;
     }
     claim_linked_directories(data_directory)?;
     let environment = Environment::from_os();

@@ -9,7 +9,6 @@ mod completions;
 mod daemon;
 mod decisions;
 mod dump;
-mod extract_backup;
 mod fleet_backup;
 mod group;
 #[cfg(feature = "harness")]
@@ -70,7 +69,7 @@ pub enum Command {
     AdmitMember(group::AdmitArguments),
     FinalizeUpgrade(group::FinalizeArguments),
     Archive(archive::Arguments),
-    ExtractBackup(extract_backup::Arguments),
+    PlanRestore(fleet_backup::PlanArguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     AcceptDataLoss(backup::AcceptArguments),
@@ -115,7 +114,7 @@ impl Command {
             Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),
             Self::FinalizeUpgrade(arguments) => block_on(group::run_finalize(arguments)),
             Self::Archive(arguments) => archive::run(arguments),
-            Self::ExtractBackup(arguments) => block_on(extract_backup::run(arguments)),
+            Self::PlanRestore(arguments) => block_on(fleet_backup::run_plan(arguments)),
             Self::Backup(arguments) => block_on(backup::run_backup(arguments)),
             Self::Restore(arguments) => block_on(backup::run_restore(arguments)),
             Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),

@@ -1,24 +1,13 @@
 //! Host names whose lookups take longer than every connection timeout.
 
-use std::{
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::process::Command;
 
 use crate::support::{group::TestGroup, *};
-
-fn build_slow_lookup_library(directory: &Path) -> PathBuf {
-    let library_path = directory.join("slow_lookup.so");
-    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/slow_lookup.c");
-    let status = Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path).status();
-    assert!(status.unwrap().success());
-    library_path
-}
 
 #[tokio::test]
 async fn a_command_waits_for_slow_lookups_and_names_an_unknown_host() {
     let group = TestGroup::start().await;
-    let library_path = build_slow_lookup_library(group.directory.path());
+    let library_path = build_preload_library("slow_lookup", group.directory.path());
     let run_put = |endpoint: &str| {
         let mut command = Command::new(EXECUTABLE);
         command.args(["put", "key", "value", "--endpoint", &endpoint.replace("127.0.0.1", "member_1.test")]);
@@ -32,7 +21,7 @@ async fn a_command_waits_for_slow_lookups_and_names_an_unknown_host() {
 #[tokio::test]
 async fn members_with_slow_lookups_fail_over() {
     let mut group = TestGroup::create(3);
-    let library_path = build_slow_lookup_library(group.directory.path());
+    let library_path = build_preload_library("slow_lookup", group.directory.path());
     let script_path = group.directory.path().join("xalog");
     let script = format!("#!/bin/sh\nLD_PRELOAD={library_path:?} exec {EXECUTABLE:?} \"$@\"");
     // Another test's fork would inherit a descriptor of this process, and the script could not be executed.

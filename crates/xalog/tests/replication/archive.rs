@@ -1,6 +1,10 @@
 //! `xalog archive` and `xalog verify --archive`, on real stores.
 
 mod fixture;
+mod fleet;
+mod load;
+mod restore;
+mod runbook;
 mod s3;
 
 use std::{
@@ -38,9 +42,9 @@ async fn each_restore_point_has_the_rows_of_its_time_after_failovers_crashes_and
         group.run_command(leader, &["clean"]).assert_success();
         group.members[leader].kill().unwrap();
         archivers[step as usize % 2] = archive.start_archiver(&endpoints, &[]);
-        let mut rows =
+        let rows =
             [read_rows(&group.connect_to_leader().await).await, read_rows(&node.create_client()).await];
-        rows[0].insert("late".into(), "value".into());
+        assert_eq!(rows[0].contains_key(&b"late"[..]), step == 2);
         expectations.push((archive.wait_for_restore_point().await, rows));
         group.members[leader].start().unwrap();
         group.wait_until_redundant().await;
@@ -51,7 +55,7 @@ async fn each_restore_point_has_the_rows_of_its_time_after_failovers_crashes_and
     for (point, rows) in expectations {
         for (store_id, expected_rows) in store_ids.into_iter().zip(rows) {
             assert!(
-                archive.replay_store(point.start.unix_time_ms, store_id).await == expected_rows,
+                archive.replay_store(point.round.unix_time_ms, store_id).await == expected_rows,
                 "{point:?}"
             );
         }
@@ -91,7 +95,7 @@ async fn batches_that_have_expired_on_the_leader_come_from_a_follower() {
     let (client, leader) = (group.create_client(), &group.members[group.wait_for_leader().await]);
     expire_history(&client, leader).await;
     let _archiver = archive.start_archiver(&[group.get_endpoint()], &[]);
-    let unix_time_ms = archive.wait_for_restore_point().await.start.unix_time_ms;
+    let unix_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
     archive.run_verify().assert_success();
     assert!(
         archive.replay_store(unix_time_ms, leader.read_store_id().unwrap()).await == read_rows(&client).await
@@ -125,9 +129,9 @@ async fn an_outage_within_the_history_leaves_no_gap_and_a_longer_one_gets_a_new_
     let later_point = archive.wait_for_restore_point().await;
     archive.run_verify().assert_failure(10, &format!("store {store_id} has a gap"));
     let mut rows = read_rows(&client).await;
-    assert!(archive.replay_store(later_point.start.unix_time_ms, store_id).await == rows);
+    assert!(archive.replay_store(later_point.round.unix_time_ms, store_id).await == rows);
     rows.remove(&b"overwritten"[..]);
-    assert!(archive.replay_store(earlier_point.start.unix_time_ms, store_id).await == rows);
+    assert!(archive.replay_store(earlier_point.round.unix_time_ms, store_id).await == rows);
 }
 
 #[tokio::test]
@@ -150,7 +154,7 @@ async fn a_store_with_an_old_disk_starts_a_new_chain() {
     let point = archive.wait_for_restore_point().await;
     archive.run_verify().assert_failure(10, "has a gap");
     assert!(
-        archive.replay_store(point.start.unix_time_ms, store_id).await
+        archive.replay_store(point.round.unix_time_ms, store_id).await
             == read_rows(&node.create_client()).await
     );
 }
@@ -185,7 +189,7 @@ async fn a_silent_or_omitted_store_stops_the_restore_point_until_it_is_retired()
         .and_then(|()| socket.read_to_string(&mut metrics))
         .unwrap();
     let expected_line =
-        format!("\nxalog_archive_restorable_timestamp_seconds {}\n", point.start.unix_time_ms / 1000);
+        format!("\nxalog_archive_restorable_timestamp_seconds {}\n", point.round.unix_time_ms / 1000);
     assert!(metrics.contains(&expected_line), "{metrics}");
     drop(archiver);
 
@@ -208,13 +212,11 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
     let archiver = archive.start_archiver(&endpoints, &[]);
     archive.wait_for_restore_point().await;
     write_rows(&node.create_client(), 0..3).await;
-    let unix_time_ms = archive.wait_for_restore_point().await.start.unix_time_ms;
+    let unix_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
     drop(archiver);
-    let (store_id, backup_directory) =
-        (node.process.read_store_id().unwrap(), node.directory.path().join("backup"));
-    for other_time_ms in [unix_time_ms - 3_600_000, unix_time_ms + 3_600_000] {
-        archive.run_extraction(other_time_ms, store_id, &backup_directory).assert_failure(3, "restorable");
-    }
+    archive.run_plan(unix_time_ms - 3_600_000).assert_failure(3, "the earliest restorable time is");
+    archive.run_plan(unix_time_ms + 3_600_000).assert_failure(3, "the latest restorable time is");
+    archive.run_plan(unix_time_ms).assert_success();
     let get_last_time = |report: Value| report["restorable_times"][0]["until"].as_str().map(String::from);
     let intact_time = get_last_time(archive.run_verify().parse_json());
     let paths = compute_file_checksums(Path::new(&archive.url));
@@ -229,8 +231,10 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
         let last_time = get_last_time(serde_json::from_str(&result.stdout).unwrap());
         assert!(last_time < intact_time && last_time.is_some() == has_restorable_time, "{result:?}");
         result.assert_failure(8, "fails its checksum");
-        archive.run_extraction(unix_time_ms, store_id, &backup_directory).assert_failure(8, extension);
-        assert!(!backup_directory.exists());
+        let result = archive.run_restore(&node.directory.path().join(extension), &["--accept-data-loss"]);
+        let times = last_time.map_or("no time is restorable".into(), |time| format!("until {time}"));
+        assert!(result.stderr.contains(&times), "{result:?}");
+        result.assert_failure(8, path.file_name().unwrap().to_str().unwrap());
     }
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "1s", "--base-interval", "1s"]);
     wait_until("the damaged objects are pruned", async || archive.run_verify().exit_code == Some(0)).await;

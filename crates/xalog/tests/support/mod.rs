@@ -70,6 +70,16 @@ impl TestNode {
     }
 }
 
+/// Compiles `support/NAME.c` into `directory`, for `LD_PRELOAD`.
+pub fn build_preload_library(name: &str, directory: &Path) -> PathBuf {
+    let library_path = directory.join(format!("{name}.so"));
+    let source_path = format!("{}/tests/support/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let status =
+        Command::new("cc").args(["-shared", "-fPIC", &source_path, "-o"]).arg(&library_path).status();
+    assert!(status.unwrap().success());
+    library_path
+}
+
 pub fn create_directory() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }

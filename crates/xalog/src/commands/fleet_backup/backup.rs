@@ -187,7 +187,7 @@ pub async fn back_up_fleet(
     });
     let stores: Vec<_> = entries.collect();
     let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &ages, time_until_cut).await?;
-    let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions };
+    let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions, archive: None };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();
     print_summary(

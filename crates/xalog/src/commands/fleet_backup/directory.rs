@@ -25,13 +25,25 @@ const CUT_PREFIX: &str = "cut-";
 /// The field of `fleet.json` that covers all others. Release 0.2.0 wrote none.
 const CHECKSUM_FIELD_NAME: &str = "checksum";
 
+/// The content of `fleet.json`, or of a plan.
 #[derive(Serialize, Deserialize)]
 pub struct FleetManifest {
+    /// In a plan, the number of the round.
     pub cut_number: u64,
     /// RFC 3339.
     pub cut_time: String,
     pub stores: Vec<StoreEntry>,
     pub in_doubt_transactions: Vec<InDoubtTransaction>,
+    /// Only in a plan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ArchiveEntry {
+    pub url: String,
+    /// In hexadecimal.
+    pub round_id: String,
 }
 
 /// Independent of the order of fields and of white space.
@@ -41,13 +53,13 @@ fn compute_checksum(mut value: Value) -> String {
 }
 
 impl FleetManifest {
-    fn encode(&self) -> serde_json::Result<Vec<u8>> {
+    pub(super) fn encode(&self) -> serde_json::Result<Vec<u8>> {
         let mut value = serde_json::to_value(self)?;
         value[CHECKSUM_FIELD_NAME] = compute_checksum(value.clone()).into();
         serde_json::to_vec_pretty(&value)
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self> {
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut fields: serde_json::Map<String, Value> = serde_json::from_slice(bytes)?;
         let checksum = fields.remove(CHECKSUM_FIELD_NAME);
         let value = Value::Object(fields);

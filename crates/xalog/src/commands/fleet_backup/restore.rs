@@ -1,4 +1,4 @@
-//! `restore` from a fleet backup.
+//! `restore` from a fleet backup or a plan.
 
 use std::path::{Path, PathBuf};
 
@@ -6,16 +6,15 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use xalog_backup::{StoreCut, derive_rehearsal_id, restore_cut};
+use xalog_backup::{RestoreProgress, StoreCut, derive_rehearsal_id, restore_cut};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
 use xalog_proto::Xid;
-use xalog_replication::TransferProgress;
 
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
 use crate::{
     arguments::parse_store_id,
-    commands::{backup::run_with_progress_bar, verify::check_restored_store},
+    commands::{backup::run_with_progress, verify::check_restored_store},
     exit_status::ExitStatus,
     linked_directories::claim_linked_directories,
     output::{escape_bytes, print_line, print_table},
@@ -25,17 +24,25 @@ use crate::{
 const CONCURRENT_STORE_COUNT: usize = 8;
 
 #[derive(Args)]
-#[command(next_help_heading = "Fleet backup")]
+#[command(next_help_heading = "Fleet backup or plan")]
 pub struct FleetRestoreArguments {
     /// Restore only this store, into --data-directory itself [default: each into DIRECTORY/STORE_ID]
     #[arg(long, value_name = "HEX", value_parser = parse_store_id)]
     store_id: Option<[u8; 16]>,
-    /// Commit this transaction, which the backup does not decide. Pass the same flags for every store
+    /// Commit this transaction, which the backup or plan does not decide. Pass the same flags for every store
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
     commit: Vec<Xid>,
     /// Roll back this transaction, likewise
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
     rollback: Vec<Xid>,
+}
+
+pub struct RestoreOptions<'a> {
+    pub fleet: &'a FleetRestoreArguments,
+    pub data_directory: &'a Path,
+    pub accepts_data_loss: bool,
+    pub is_rehearsal: bool,
+    pub is_json: bool,
 }
 
 impl FleetRestoreArguments {
@@ -51,7 +58,7 @@ impl FleetRestoreArguments {
                     |cause| ExitStatus::InvalidArgument.with_message(format!("--{decision} {xid}: {cause}"));
                 let transaction = transactions.iter_mut().find(|transaction| transaction.xid == xid);
                 let transaction =
-                    transaction.ok_or_else(|| refuse("it is not in doubt in this backup".into()))?;
+                    transaction.ok_or_else(|| refuse("it is not in doubt at this cut".into()))?;
                 let assessment = &mut transaction.assessment;
                 if let Err(other) =
                     assessment.override_decision(decision, format!("the operator passed --{decision}"))
@@ -60,7 +67,7 @@ impl FleetRestoreArguments {
                 }
             }
         }
-        let title = "nothing was restored, because the backup lacks the evidence for these transactions. Look each up in \
+        let title = "nothing was restored, because the cut lacks the evidence for these transactions. Look each up in \
                      its manager's log or the application's records, and pass --commit XID or --rollback XID";
         check_transactions(
             transactions,
@@ -116,6 +123,14 @@ fn get_restored_id(store: &StoreEntry, is_rehearsal: bool) -> String {
     original_id.map_or_else(|| store.store_id.clone(), |store_id| derive_rehearsal_id(store_id).to_string())
 }
 
+pub(super) fn describe_decisions(manifest: &FleetManifest) -> String {
+    let [commit_count, rollback_count] = [Decision::Commit, Decision::Rollback].map(|decision| {
+        let transactions = manifest.in_doubt_transactions.iter();
+        transactions.filter(|transaction| transaction.assessment.decision == Some(decision)).count()
+    });
+    format!("The fleet's transactions in doubt: {commit_count} committed, {rollback_count} rolled back.")
+}
+
 fn print_summary(
     manifest: &FleetManifest,
     destinations: &[(&StoreEntry, PathBuf)],
@@ -134,14 +149,7 @@ fn print_summary(
         )?);
     }
     print_table(["ENDPOINT", "STORE_ID", "DATA_DIRECTORY"], &rows.collect::<Vec<_>>())?;
-    let commit_count = transactions
-        .iter()
-        .filter(|transaction| transaction.assessment.decision == Some(Decision::Commit))
-        .count();
-    print_line(format_args!(
-        "Restored to {cut_time}. The fleet's transactions in doubt: {commit_count} committed, {} rolled back.",
-        transactions.len() - commit_count
-    ))?;
+    print_line(format_args!("Restored to {cut_time}. {}", describe_decisions(manifest)))?;
     eprintln!(
         "note: this is cut {}; its stores refuse votes and commits until `xalog status --endpoints` has passed for all of them",
         manifest.compute_cut_name()
@@ -155,24 +163,41 @@ fn print_summary(
     Ok(())
 }
 
-pub async fn restore_fleet(
-    arguments: &FleetRestoreArguments,
-    directory: FleetDirectory<'_>,
-    data_directory: &Path,
-    accepts_data_loss: bool,
-    is_rehearsal: bool,
-    json: bool,
-) -> Result<()> {
-    let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{:?} {cause}", directory.0));
-    let (mut manifest, _lock) = directory.lock_complete_cut()?;
-    if !accepts_data_loss {
-        return Err(refuse(&format!(
-            "holds a fleet backup, whose restore discards everything after {} and needs --accept-data-loss. To restore \
+pub async fn restore_fleet(directory: FleetDirectory<'_>, options: RestoreOptions<'_>) -> Result<()> {
+    let (manifest, _lock) = directory.lock_complete_cut()?;
+    let cut_number = manifest.cut_number;
+    if !options.accepts_data_loss {
+        return Err(ExitStatus::Refused.with_message(format!(
+            "{:?} holds a fleet backup, whose restore discards everything after {} and needs --accept-data-loss. To restore \
              one store beside running ones, use {:?}",
+            directory.0,
             manifest.cut_time,
-            directory.get_store_path(manifest.cut_number, "STORE_ID")
+            directory.get_store_path(cut_number, "STORE_ID")
         )));
     }
+    let restore_store = async |path: &Path, cut: StoreCut, progress: &RestoreProgress| {
+        let source = directory.get_store_path(cut_number, &cut.store_id.to_string());
+        Ok(restore_cut(&Environment::from_os(), source.as_path(), path, cut, progress).await?)
+    };
+    restore_stores(
+        directory.0,
+        manifest,
+        options,
+        |_, progress| progress.transfer.get_total_bytes(),
+        restore_store,
+    )
+    .await
+}
+
+/// `source_path` has `manifest`. `get_total_bytes` bounds a store's progress, and `restore_store` is [`restore_cut`].
+pub(super) async fn restore_stores(
+    source_path: &Path,
+    mut manifest: FleetManifest,
+    RestoreOptions { fleet: arguments, data_directory, is_rehearsal, is_json, .. }: RestoreOptions<'_>,
+    get_total_bytes: impl Fn(&StoreEntry, &RestoreProgress) -> u64,
+    restore_store: impl AsyncFn(&Path, StoreCut, &RestoreProgress) -> Result<Vec<String>>,
+) -> Result<()> {
+    let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{source_path:?} {cause}"));
     arguments.apply_decisions(&mut manifest.in_doubt_transactions)?;
     let destinations: Vec<(&StoreEntry, PathBuf)> = match arguments.store_id.map(hex::encode) {
         None => manifest
@@ -186,22 +211,22 @@ pub async fn restore_fleet(
         }
     };
     destinations.iter().try_for_each(|(_, path)| claim_linked_directories(path))?;
-    let environment = Environment::from_os();
-    let progress: Vec<TransferProgress> = destinations.iter().map(|_| TransferProgress::default()).collect();
+    let progress: Vec<RestoreProgress> = destinations.iter().map(|_| RestoreProgress::default()).collect();
     let restores = stream::iter(destinations.iter().zip(&progress)).map(async |((store, path), progress)| {
-        let (cut, source) = (
-            build_store_cut(&manifest, store, is_rehearsal)?,
-            directory.get_store_path(manifest.cut_number, &store.store_id),
-        );
-        let result = restore_cut(&environment, &source, path, cut, progress).await;
+        let result = restore_store(path, build_store_cut(&manifest, store, is_rehearsal)?, progress).await;
         result
             .map(|damage| (path, damage))
             .with_context(|| format!("cannot restore store {}", store.store_id))
     });
+    let measure_progress = || {
+        let totals =
+            destinations.iter().zip(&progress).map(|((store, _), progress)| get_total_bytes(store, progress));
+        (progress.iter().map(RestoreProgress::get_completed_bytes).sum(), totals.sum())
+    };
     let results: Vec<_> =
-        run_with_progress_bar(&progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect())
+        run_with_progress(measure_progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect())
             .await?;
-    print_summary(&manifest, &destinations, is_rehearsal, json)?;
+    print_summary(&manifest, &destinations, is_rehearsal, is_json)?;
     let title = "the restore is complete, but an earlier decision of a branch has split these transactions";
     let atomicity = check_transactions(
         &manifest.in_doubt_transactions,

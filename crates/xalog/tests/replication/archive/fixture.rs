@@ -2,7 +2,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, UNIX_EPOCH},
 };
@@ -20,6 +20,14 @@ use xalog_proto::Scan;
 use crate::support::*;
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+pub fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+pub fn format_time(unix_time_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_time_ms)).to_string()
+}
 
 /// Is killed when dropped.
 pub struct ChildProcess(pub Child);
@@ -71,7 +79,10 @@ impl TestArchive {
 
     pub fn start_archiver(&self, endpoints: &[String], arguments: &[&str]) -> ChildProcess {
         let mut command = self.build_command("archive");
-        command.args(["--endpoints", &endpoints.join(","), "--round-interval", "50ms"]).args(arguments);
+        command
+            .args(["--endpoints", &endpoints.join(",")])
+            .env("XALOG_ROUND_INTERVAL", "50ms")
+            .args(arguments);
         command.arg("--staging-directory").arg(self.directory.path());
         ChildProcess::start(&mut command, &self.directory.path().join("archiver.log"))
     }
@@ -93,49 +104,58 @@ impl TestArchive {
         let (reader, mut point) = (self.open_reader(), None);
         let running_round_number = reader.find_round_numbers().await.unwrap().end() + 1;
         wait_until("the present is restorable", async || {
-            point = reader.find_restore_point(u64::MAX).await.unwrap();
-            point.is_some_and(|point| point.start.number > running_round_number)
+            point = reader.find_latest_point().await.unwrap();
+            point.is_some_and(|point| point.round.number > running_round_number)
         })
         .await;
         point.unwrap()
     }
 
-    pub fn run_extraction(
-        &self,
-        unix_time_ms: u64,
-        store_id: StoreId,
-        backup_directory: &Path,
-    ) -> CommandResult {
-        let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_time_ms));
-        let mut command = self.build_command("extract-backup");
-        command.args([format!("--store-id={store_id}"), format!("--until={time}")]);
-        command.arg("--backup-directory").arg(backup_directory).output().unwrap().into()
+    pub fn get_plan_path(&self) -> PathBuf {
+        self.directory.path().join("plan.json")
     }
 
-    /// Serves the store's base with the chunks up to the point's start, and commits its branches in doubt.
-    pub async fn replay_store(&self, unix_time_ms: u64, store_id: StoreId) -> Rows {
-        let mut node = TestNode::start();
-        let backup_directory = node.directory.path().join("backup");
-        self.run_extraction(unix_time_ms, store_id, &backup_directory).assert_success();
+    pub fn read_plan(&self) -> serde_json::Value {
+        serde_json::from_slice(&fs::read(self.get_plan_path()).unwrap()).unwrap()
+    }
+
+    pub fn run_plan(&self, unix_time_ms: u64) -> CommandResult {
+        let time = format_time(unix_time_ms);
+        let mut command = self.build_command("plan-restore");
+        command.arg(format!("--until={time}")).arg("--staging-directory").arg(self.directory.path());
+        command.arg(self.get_plan_path()).output().unwrap().into()
+    }
+
+    pub fn build_restore_command(&self, data_directory: &Path, arguments: &[&str]) -> Command {
+        let mut command = self.build_command("restore");
+        command
+            .arg("--plan")
+            .arg(self.get_plan_path())
+            .arg("--data-directory")
+            .arg(data_directory)
+            .args(arguments);
+        command
+    }
+
+    /// Restores the last plan.
+    pub fn run_restore(&self, data_directory: &Path, arguments: &[&str]) -> CommandResult {
+        self.build_restore_command(data_directory, arguments).output().unwrap().into()
+    }
+
+    /// Serves the store's part of the last plan.
+    pub fn start_restored_node(&self, store_id: StoreId, arguments: &[&str]) -> TestNode {
+        let (mut node, store_id) = (TestNode::start(), store_id.to_string());
         node.process.kill().unwrap();
         fs::remove_dir_all(&node.process.data_directory).unwrap();
-        let [source, destination] =
-            [&backup_directory, &node.process.data_directory].map(|path| path.to_str().unwrap());
-        run_xalog(&[
-            "restore",
-            "--backup-directory",
-            source,
-            "--data-directory",
-            destination,
-            "--accept-data-loss",
-        ])
-        .assert_success();
+        let arguments = [&["--store-id", &store_id, "--accept-data-loss"], arguments].concat();
+        self.run_restore(&node.process.data_directory, &arguments).assert_success();
         node.process.start().unwrap();
-        let client = node.create_client();
-        for name in list_in_doubt(&client).await {
-            client.commit(create_commit(&name)).await.unwrap();
-        }
-        read_rows(&client).await
+        node
+    }
+
+    pub async fn replay_store(&self, unix_time_ms: u64, store_id: StoreId) -> Rows {
+        self.run_plan(unix_time_ms).assert_success();
+        read_rows(&self.start_restored_node(store_id, &[]).create_client()).await
     }
 }
 

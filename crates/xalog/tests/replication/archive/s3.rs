@@ -1,6 +1,6 @@
 //! An archive in SeaweedFS, on loopback. Its `weed` must be on `PATH`.
 
-use std::{fs, net::TcpListener, process::Command, time::SystemTime};
+use std::{fs, net::TcpListener, process::Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -18,10 +18,6 @@ const PORT_FLAGS: [&str; 8] = [
     "filer.port",
     "filer.port.grpc",
 ];
-
-fn format_present_time() -> String {
-    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
-}
 
 /// `field` is `from` or `until`.
 async fn wait_for_restorable_time(archive: &TestArchive, field: &str, earliest_time: &str) {
@@ -76,22 +72,21 @@ async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
 
     let (client, endpoints) = (node.create_client(), [node.process.get_endpoint()]);
     let archivers = [(); 2].map(|()| archive.start_archiver(&endpoints, &[]));
-    wait_for_restorable_time(&archive, "until", &format_present_time()).await;
+    wait_for_restorable_time(&archive, "until", &format_time(get_unix_time_ms())).await;
     write_rows(&client, 0..300).await;
     kill_process(Pid::from_child(&server.0), Signal::STOP).unwrap();
     write_rows(&client, 300..700).await;
     archive.wait_for_message("cannot write a round").await;
     kill_process(Pid::from_child(&server.0), Signal::CONT).unwrap();
-    wait_for_restorable_time(&archive, "until", &format_present_time()).await;
+    wait_for_restorable_time(&archive, "until", &format_time(get_unix_time_ms())).await;
     drop(archivers);
-    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     assert!(
-        archive.replay_store(unix_time_ms, node.process.read_store_id().unwrap()).await
+        archive.replay_store(get_unix_time_ms(), node.process.read_store_id().unwrap()).await
             == read_rows(&client).await
     );
 
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "2s", "--base-interval", "2s"]);
-    wait_for_restorable_time(&archive, "from", &format_present_time()).await;
+    wait_for_restorable_time(&archive, "from", &format_time(get_unix_time_ms())).await;
     assert!(!archive.read_log().contains("cannot prune"));
     archive.variables[4].1 = "wrong-secret".into();
     archive.run_verify().assert_failure(1, "SignatureDoesNotMatch");

@@ -1,0 +1,195 @@
+//! Computes a fleet's consistent cut at one restore point, and the decisions of its branches in doubt.
+//!
+//! The cut begins at the round's starts, and advances to a fixed point: if a transaction has a commit within the cut on
+//! any store, the cut on every other store includes its vote, a read-only one too. Such a vote precedes that commit, so
+//! it is within the horizons. `journal/restore.md` has the argument, and `model.rs` checks it.
+//!
+//! Memory holds the branches in doubt, and the records between the starts and the horizons.
+
+mod events;
+mod evidence;
+#[cfg(test)]
+mod model;
+
+use std::{collections::HashMap, path::Path, pin::pin};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use xalog_coordinator::assessment::Assessment;
+use xalog_engine::records::Outcome;
+use xalog_log::{HistoryPosition, StoreId};
+use xalog_proto::{TransactionBranch, Xid};
+
+use self::events::{Action, ArchiveEvents, Event, EventSource};
+use crate::{Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, layout::get_round_path};
+
+/// Each holds a few chunks in memory.
+const CONCURRENT_STORE_COUNT: usize = 4;
+
+pub struct PlannedTransaction {
+    /// Without a branch qualifier.
+    pub xid: Xid,
+    pub assessment: Assessment,
+    /// Those that are in doubt at the cut.
+    pub branches: Vec<(StoreId, Xid)>,
+}
+
+pub struct RestorePlan {
+    /// The last record of each of the round's stores.
+    pub cuts: Vec<HistoryPosition>,
+    pub transactions: Vec<PlannedTransaction>,
+}
+
+struct Vote {
+    branch: TransactionBranch,
+    /// The manager's commits of the transaction are in this round or later ones. 0 if only the base shows the vote.
+    evidence_round_number: u64,
+}
+
+/// One store at its cut.
+struct StoreState<'a> {
+    entry: &'a StoreEntry,
+    base: Base,
+    cut: HistoryPosition,
+    /// The branches in doubt.
+    votes: HashMap<Xid, Vote>,
+    /// After the cut, up to the horizon.
+    later_events: Vec<Event>,
+}
+
+impl StoreState<'_> {
+    fn apply_event(&mut self, event: Event) {
+        match event.action {
+            _ if event.batch_end.sequence > self.cut.sequence => self.later_events.push(event),
+            Action::Prepare(_) => {
+                let vote =
+                    Vote { branch: event.to_branch(), evidence_round_number: event.previous_complete_number };
+                self.votes.insert(event.xid, vote);
+            }
+            Action::Finish(_) => _ = self.votes.remove(&event.xid),
+        }
+    }
+}
+
+struct Planner<'a, S> {
+    archive: &'a Archive,
+    source: &'a S,
+    round: &'a Round,
+}
+
+impl<'a, S: EventSource> Planner<'a, S> {
+    /// Visits the store's events from round `first_number` up to its horizon.
+    async fn scan_events(
+        &self,
+        base: Base,
+        first_number: u64,
+        mut visit_event: impl FnMut(Event),
+    ) -> Result<()> {
+        let read_events =
+            |round: &Round, store: &StoreEntry, index| self.source.read_events(round, store, index);
+        let mut chunks = pin!(self.archive.map_chunks(base, first_number..=self.round.number, read_events));
+        while let Some(events) = chunks.try_next().await? {
+            events.into_iter().for_each(&mut visit_event);
+        }
+        Ok(())
+    }
+
+    /// Returns the store at its start. Reads back only as far as its oldest branch in doubt.
+    async fn load_store(&self, entry: &'a StoreEntry) -> Result<StoreState<'a>> {
+        let Some((base, CutStart { position, oldest_vote_sequence })) = entry.base.zip(entry.start) else {
+            return Err(ArchiveError::from_damage(
+                &get_round_path(self.round.number),
+                "is not a restore point",
+            ));
+        };
+        let mut store =
+            StoreState { entry, base, cut: position, votes: HashMap::new(), later_events: Vec::new() };
+        let first_number =
+            self.archive.find_round_of_record(base, self.round.number, oldest_vote_sequence).await?;
+        if first_number.is_none() {
+            let branches =
+                self.source.query_base(base, None).await?.into_iter().flat_map(|response| response.branches);
+            for branch in branches.filter(|branch| branch.in_doubt.is_some()) {
+                store.votes.insert(
+                    branch.xid.clone().unwrap_or_default(),
+                    Vote { branch, evidence_round_number: 0 },
+                );
+            }
+        }
+        let first_number = first_number.unwrap_or(base.round_number + 1);
+        self.scan_events(base, first_number, |event| store.apply_event(event)).await?;
+        Ok(store)
+    }
+
+    /// Advances the cuts to their fixed point.
+    async fn advance_cuts(&self, stores: &mut [StoreState<'_>]) -> Result<()> {
+        let mut later_votes = HashMap::<Xid, Vec<(usize, HistoryPosition)>>::new();
+        for (store_index, store) in stores.iter().enumerate() {
+            for event in &store.later_events {
+                if matches!(event.action, Action::Prepare(_) | Action::Finish(Outcome::ReadOnly)) {
+                    later_votes
+                        .entry(event.xid.to_transaction_xid())
+                        .or_default()
+                        .push((store_index, event.batch_end));
+                }
+            }
+        }
+        // A commit follows such a vote, and thus the previous round.
+        let scans = stream::iter(stores.iter().enumerate()).map(async |(store_index, store)| {
+            let mut commits = Vec::new();
+            let add_commit = |event: Event| {
+                if matches!(event.action, Action::Finish(Outcome::Committed))
+                    && let Some(votes) = later_votes.get(&event.xid.to_transaction_xid())
+                {
+                    commits.push((store_index, event.batch_end.sequence, votes));
+                }
+            };
+            self.scan_events(store.base, self.round.number, add_commit).await.map(|()| commits)
+        });
+        let mut commits = scans.buffered(CONCURRENT_STORE_COUNT).try_concat().await?;
+        loop {
+            let is_within_cut = |(store_index, sequence, _): &mut (usize, u64, _)| {
+                *sequence <= stores[*store_index].cut.sequence
+            };
+            let included_commits = Vec::from_iter(commits.extract_if(.., is_within_cut));
+            if included_commits.is_empty() {
+                break;
+            }
+            for &(store_index, batch_end) in included_commits.into_iter().flat_map(|(.., votes)| votes) {
+                if stores[store_index].cut.sequence < batch_end.sequence {
+                    stores[store_index].cut = batch_end;
+                }
+            }
+        }
+        for store in stores {
+            std::mem::take(&mut store.later_events).into_iter().for_each(|event| store.apply_event(event));
+        }
+        Ok(())
+    }
+
+    async fn build_plan(&self) -> Result<RestorePlan> {
+        let loads = stream::iter(&self.round.stores).map(|entry| self.load_store(entry));
+        let mut stores: Vec<_> = loads.buffered(CONCURRENT_STORE_COUNT).try_collect().await?;
+        self.advance_cuts(&mut stores).await?;
+        let transactions = self.assess_transactions(&stores).await?;
+        Ok(RestorePlan { cuts: stores.iter().map(|store| store.cut).collect(), transactions })
+    }
+}
+
+impl Archive {
+    /// `round` is that of a restore point. For a branch in doubt since before a base, `staging_directory` holds the index
+    /// of one base at a time. Calls `report_progress` with the bytes of each chunk that it has read.
+    pub async fn plan_restore(
+        &self,
+        round: &Round,
+        staging_directory: &Path,
+        report_progress: &dyn Fn(u64),
+    ) -> Result<RestorePlan> {
+        let source = ArchiveEvents {
+            archive: self,
+            staging_directory,
+            report_progress,
+            base_lock: Default::default(),
+        };
+        Planner { archive: self, source: &source, round }.build_plan().await
+    }
+}

@@ -1,0 +1,234 @@
+//! `plan-restore` and `restore --plan`.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use xalog_archive::{
+    Archive, ArchiveError, ArchivedStore, PointSearchMiss, RestorePlan, RestorePoint, Round,
+};
+use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
+use xalog_engine::Environment;
+use xalog_log::metadata_file;
+use xalog_platform::file_system::OsFileSystem;
+
+use super::{
+    directory::{ArchiveEntry, BranchEntry, FleetManifest, InDoubtTransaction, StoreEntry},
+    restore::{RestoreOptions, describe_decisions, restore_stores},
+};
+use crate::{
+    commands::{
+        archive::{describe_gap, format_unix_time, verify_objects},
+        daemon::raise_open_file_limit,
+    },
+    exit_status::ExitStatus,
+    output::{escape_bytes, print_line, print_table},
+    restore_time::{RestoreTime, parse_restore_time},
+};
+
+/// Choose a consistent cut of a fleet at one time in its archive
+///
+/// It only reads the archive. Give the plan to `xalog restore --plan` on every machine.
+#[derive(Args)]
+pub struct PlanArguments {
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables
+    #[arg(long, env = "XALOG_ARCHIVE", value_name = "URL")]
+    archive: String,
+    /// Nothing later is restored: latest, 2027-01-09T17:00:00Z, "10 minutes ago", or in local time "2027-01-09 18:00"
+    /// or 18:00
+    #[arg(long, value_name = "TIME", value_parser = parse_restore_time, allow_hyphen_values = true)]
+    until: RestoreTime,
+    /// Holds one store's index, if a branch has been in doubt since before a base
+    #[arg(long, env = "XALOG_STAGING_DIRECTORY", value_name = "DIRECTORY", default_value = "/var/tmp")]
+    staging_directory: PathBuf,
+    /// The plan to write. It must not exist, or be an earlier plan
+    #[arg(value_name = "FILE")]
+    plan: PathBuf,
+}
+
+fn describe_miss(
+    unix_time_ms: u64,
+    PointSearchMiss { previous_point, next_point, gaps }: PointSearchMiss,
+) -> String {
+    let format_point = |point: RestorePoint| format_unix_time(point.round.unix_time_ms);
+    let alternatives = match (previous_point.map(format_point), next_point.map(format_point)) {
+        (Some(previous), Some(next)) => format!("the nearest restorable times are {previous} and {next}"),
+        (Some(previous), None) => format!("the latest restorable time is {previous}"),
+        (None, Some(next)) => format!("the earliest restorable time is {next}"),
+        (None, None) => "no time is restorable".into(),
+    };
+    let causes = String::from_iter(gaps.iter().map(|gap| describe_gap(gap) + "; "));
+    format!("--until {} is not restorable: {causes}{alternatives}", format_unix_time(unix_time_ms))
+}
+
+async fn find_point(archive: &Archive, until: RestoreTime) -> Result<RestorePoint> {
+    let point = match until {
+        RestoreTime::Latest => {
+            archive.find_latest_point().await?.ok_or_else(|| "no time is restorable".to_owned())
+        }
+        RestoreTime::UnixTimeMs(time_ms) => {
+            archive.find_restore_point(time_ms).await?.map_err(|miss| describe_miss(time_ms, miss))
+        }
+    };
+    point.map_err(|message| ExitStatus::NotFound.with_message(message))
+}
+
+/// If `error` is a damaged object, adds the times that remain restorable.
+async fn add_restorable_times(archive: &Archive, error: anyhow::Error) -> anyhow::Error {
+    if !error.chain().any(|cause| matches!(cause.downcast_ref(), Some(ArchiveError::Damaged { .. }))) {
+        return error;
+    }
+    eprintln!("note: {error:#}; reading the whole archive to find the times that remain restorable");
+    let Ok(report) = verify_objects(archive).await else { return error };
+    let ranges = report.restorable_times.iter().map(|times| {
+        format!("from {} until {}", format_unix_time(*times.start()), format_unix_time(*times.end()))
+    });
+    ExitStatus::DamagedStore.with_message(match Vec::from_iter(ranges).join(", ") {
+        ranges if ranges.is_empty() => format!("{error:#}; no time is restorable"),
+        ranges => format!("{error:#}; the restorable times are {ranges}"),
+    })
+}
+
+fn build_manifest(
+    url: String,
+    round: &Round,
+    RestorePlan { cuts, transactions }: RestorePlan,
+) -> FleetManifest {
+    let stores = round.stores.iter().zip(cuts).map(|(store, cut)| StoreEntry {
+        endpoint: store.endpoint.clone(),
+        store_id: store.store_id.to_string(),
+        incarnation: cut.incarnation,
+        last_record: cut.sequence,
+    });
+    let transactions = transactions.into_iter().map(|transaction| InDoubtTransaction {
+        xid: transaction.xid.to_string(),
+        assessment: transaction.assessment,
+        branches: Vec::from_iter(
+            transaction
+                .branches
+                .iter()
+                .map(|(store_id, xid)| BranchEntry { store_id: store_id.to_string(), xid: xid.to_string() }),
+        ),
+    });
+    FleetManifest {
+        cut_number: round.number,
+        cut_time: format_unix_time(round.unix_time_ms),
+        stores: stores.collect(),
+        in_doubt_transactions: transactions.collect(),
+        archive: Some(ArchiveEntry { url, round_id: format!("{:016x}", round.id) }),
+    }
+}
+
+fn read_plan(path: &Path) -> Result<(ArchiveEntry, FleetManifest)> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    let plan = FleetManifest::decode(&bytes)
+        .and_then(|mut manifest| Ok((manifest.archive.take().context("it names no archive")?, manifest)));
+    plan.map_err(|error| {
+        ExitStatus::InvalidArgument
+            .with_message(format!("{path:?} is not an intact result of `xalog plan-restore`: {error}"))
+    })
+}
+
+/// By store ID.
+fn list_sources(archive: &Archive, round: &Round) -> BTreeMap<String, ArchivedStore> {
+    let stores = round.stores.iter();
+    stores
+        .filter_map(|store| Some((store.store_id.to_string(), ArchivedStore::new(archive, round, store)?)))
+        .collect()
+}
+
+fn print_plan(manifest: &FleetManifest, sources: &BTreeMap<String, ArchivedStore>) -> Result<()> {
+    let rows = manifest.stores.iter().map(|StoreEntry { endpoint, store_id, last_record, .. }| {
+        let size = ByteSize(sources[store_id].get_total_bytes());
+        [escape_bytes(endpoint.as_bytes()), store_id.clone(), last_record.to_string(), size.to_string()]
+    });
+    print_table(["ENDPOINT", "STORE_ID", "LAST_RECORD", "SIZE"], &Vec::from_iter(rows))?;
+    print_line(format_args!("The plan restores to {}. {}", manifest.cut_time, describe_decisions(manifest)))?;
+    for InDoubtTransaction { xid, assessment, .. } in &manifest.in_doubt_transactions {
+        let warning = match assessment.decision {
+            None => format!("a restore needs --commit or --rollback for {xid}: {}", assessment.reason),
+            Some(decision) if !assessment.heuristic_decisions.is_empty() => {
+                format!(
+                    "an operator has decided a branch of {xid}, and the plan's decision for the others is {decision}"
+                )
+            }
+            Some(_) => continue,
+        };
+        eprintln!("warning: {}", escape_bytes(warning.as_bytes()));
+    }
+    Ok(())
+}
+
+pub async fn run_plan(
+    PlanArguments { archive: url, until, staging_directory, plan }: PlanArguments,
+) -> Result<()> {
+    if plan.try_exists()? {
+        read_plan(&plan).context("refusing to overwrite a file")?;
+    }
+    raise_open_file_limit();
+    let archive = Archive::open(&url)?;
+    let point = find_point(&archive, until).await?;
+    let bar = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template("{spinner} {bytes} {bytes_per_sec}")?);
+    let planning = async {
+        let round = archive.read_round(point.round.number).await?;
+        anyhow::Ok((
+            archive.plan_restore(&round, &staging_directory, &|byte_count| bar.inc(byte_count)).await?,
+            round,
+        ))
+    };
+    let result = planning.await;
+    bar.finish_and_clear();
+    let (restore_plan, round) = match result {
+        Ok(result) => result,
+        Err(error) => return Err(add_restorable_times(&archive, error).await),
+    };
+    // `restore` may run in another directory.
+    let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
+    let manifest = build_manifest(url, &round, restore_plan);
+    metadata_file::replace(&OsFileSystem, &path::absolute(plan)?, &manifest.encode()?)?;
+    print_plan(&manifest, &list_sources(&archive, &round))
+}
+
+/// `url` replaces the plan's.
+pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreOptions<'_>) -> Result<()> {
+    let (entry, manifest) = read_plan(plan_path)?;
+    if !options.accepts_data_loss {
+        return Err(ExitStatus::Refused.with_message(format!(
+            "a restore of {plan_path:?} discards everything after {}, and needs --accept-data-loss. For a copy beside the \
+             running fleet, pass --rehearsal",
+            manifest.cut_time
+        )));
+    }
+    let url = url.unwrap_or(&entry.url);
+    let archive = Archive::open(url)?;
+    let restore = async {
+        let round = archive.read_round(manifest.cut_number).await?;
+        if format!("{:016x}", round.id) != entry.round_id {
+            return Err(ExitStatus::Refused
+                .with_message(format!("{plan_path:?} is a plan of another archive than {url:?}")));
+        }
+        let sources = list_sources(&archive, &round);
+        // The rebuild of the index reads every byte again.
+        let get_total_bytes = |store: &StoreEntry, _: &RestoreProgress| {
+            sources.get(&store.store_id).map_or(0, |source| 2 * source.get_total_bytes())
+        };
+        let restore_store = async |path: &Path, cut: StoreCut, progress: &RestoreProgress| {
+            let source =
+                sources.get(&cut.store_id.to_string()).context("the plan's round has no base of it")?;
+            let result = restore_cut(&Environment::from_os(), source, path, cut, progress).await;
+            Ok(result.map_err(|error| source.find_cause(error))?)
+        };
+        restore_stores(plan_path, manifest, options, get_total_bytes, restore_store).await
+    };
+    match restore.await {
+        Err(error) => Err(add_restorable_times(&archive, error).await),
+        result => result,
+    }
+}

@@ -1,0 +1,141 @@
+//! `xalog plan-restore` and `xalog restore --plan` in particular cases.
+
+use std::{fs, process::Stdio, time::Duration};
+
+use xalog_client::operation::{increment, put};
+use xalog_proto::{CommitRequest, ReleaseOutcomesRequest};
+
+use super::fixture::*;
+use crate::support::*;
+
+#[tokio::test]
+async fn a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a_flag() {
+    let (nodes, archive) =
+        ([(); 2].map(|()| TestNode::start_with(&["--segment-size=1MiB"])), TestArchive::create());
+    let clients = nodes.each_ref().map(TestNode::create_client);
+    for name in ["before-base", "after-base", "released-before", "released-after", "heuristic", "undecided"] {
+        for client in &clients {
+            prepare_branch(client, name, vec![put(name, ""), increment("count", 1, None, None)]).await;
+        }
+    }
+    let commit_and_release = async |suffix: &str| {
+        let name = format!("released-{suffix}");
+        for name in [&name, &format!("{suffix}-base")] {
+            clients[0].commit(create_commit(name)).await.unwrap();
+        }
+        let (start_id, end_id) = (name.clone().into(), format!("{name}\0").into());
+        clients[0]
+            .release_outcomes(ReleaseOutcomesRequest { format_id: 1, start_id, end_id, ..Default::default() })
+            .await
+            .unwrap();
+    };
+    commit_and_release("before").await;
+    let heuristic_reason = Some("the manager is down".into());
+    clients[0].commit(CommitRequest { heuristic_reason, ..create_commit("heuristic") }).await.unwrap();
+    // The plan then downloads only some of each base's segments.
+    for (node, client) in nodes.iter().zip(&clients) {
+        write_rows(client, 0..100).await;
+        node.run_command(&["clean"]).assert_success();
+    }
+    let _archiver = archive.start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
+    archive.wait_for_restore_point().await;
+    commit_and_release("after").await;
+    let result = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms);
+    let warnings = Vec::from_iter(result.stderr.lines());
+    assert!(
+        matches!(warnings[..], [first, second] if first.contains("1:heuristic:") && second.contains("1:released-before:")),
+        "{result:?}"
+    );
+    result.assert_success();
+    let data_directory = archive.directory.path().join("restored");
+    archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(4, "1:released-before: (");
+    archive
+        .run_restore(&data_directory, &["--rehearsal", "--rollback=1:after-base:"])
+        .assert_failure(2, "has committed");
+    for node in &nodes {
+        let flags = ["--commit=1:released-before:", "--commit=1:heuristic:"];
+        let restored_node = archive.start_restored_node(node.process.read_store_id().unwrap(), &flags);
+        let mut rows = read_rows(&restored_node.create_client()).await;
+        assert_eq!(rows.remove(&b"count"[..]).unwrap(), 5_i64.to_be_bytes());
+        rows.retain(|_, value| value.is_empty());
+        let keys = Vec::from_iter(rows.keys().map(|key| str::from_utf8(key).unwrap()));
+        assert_eq!(keys, ["after-base", "before-base", "heuristic", "released-after", "released-before"]);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
+    let (mut node, archive) = (TestNode::start_with(&["--segment-size=1MiB"]), TestArchive::create());
+    let (client, store_id) = (node.create_client(), node.process.read_store_id().unwrap().to_string());
+    write_rows(&client, 0..100).await;
+    let archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    write_rows(&client, 100..400).await;
+    let expected_rows = read_rows(&client).await;
+    prepare_branch(&client, "undecided", vec![put("undecided", "")]).await;
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    drop((archiver, client));
+    node.process.kill().unwrap();
+    fs::remove_dir_all(&node.process.data_directory).unwrap();
+    let arguments = ["--store-id", &store_id, "--accept-data-loss"];
+    for attempt_number in 0.. {
+        let mut command = archive.build_restore_command(&node.process.data_directory, &arguments);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(5).mul_f64(1.2_f64.powi(attempt_number)));
+        child.kill().unwrap();
+        let result = CommandResult::from(child.wait_with_output().unwrap());
+        if result.exit_code.is_some() {
+            result.assert_success();
+            break;
+        }
+        // That succeeds only once the restore has made its decisions, and would start another timeline.
+        let copy = create_directory();
+        if node.process.data_directory.exists() {
+            replace_directory(&node.process.data_directory, copy.path());
+        }
+        let result = run_xalog(&["accept-data-loss", "--data-directory", copy.path().to_str().unwrap()]);
+        if result.exit_code == Some(0) {
+            let records =
+                run_xalog(&["dump", "--data-directory", copy.path().to_str().unwrap(), "--xid=1:undecided:"]);
+            assert!(records.assert_success().contains("rollback"));
+        }
+    }
+    run_xalog(&["verify", "--data-directory", node.process.data_directory.to_str().unwrap()])
+        .assert_success();
+    node.process.start().unwrap();
+    assert!(read_rows(&node.create_client()).await == expected_rows);
+    assert!(!node.process.read_log_tail().contains("was_rebuilt=true"), "{}", node.process.read_log_tail());
+}
+
+#[tokio::test]
+async fn a_wrong_plan_archive_or_directory_is_refused() {
+    let (node, archives) = (TestNode::start(), [(); 2].map(|()| TestArchive::create()));
+    let _archivers =
+        archives.each_ref().map(|archive| archive.start_archiver(&[node.process.get_endpoint()], &[]));
+    let [archive, other_archive] = &archives;
+    let point = archive.wait_for_restore_point().await;
+    let (unix_time_ms, data_directory) =
+        (point.round.unix_time_ms, archive.directory.path().join("restored"));
+    fs::write(archive.get_plan_path(), "notes").unwrap();
+    archive.run_plan(unix_time_ms).assert_failure(2, "refusing to overwrite");
+    archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(2, "not an intact result");
+    fs::remove_file(archive.get_plan_path()).unwrap();
+    archive.run_plan(unix_time_ms).assert_success();
+    archive.run_restore(&data_directory, &[]).assert_failure(4, "needs --accept-data-loss");
+    archive
+        .run_restore(&data_directory, &["--rehearsal", "--store-id", &"0".repeat(32)])
+        .assert_failure(4, "has no store");
+    let arguments = ["--accept-data-loss", "--store-id", &node.process.read_store_id().unwrap().to_string()];
+    assert_ne!(archive.run_restore(&node.process.data_directory, &arguments).exit_code, Some(0));
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+
+    while other_archive.wait_for_restore_point().await.round.number < point.round.number {}
+    let plan = fs::read_to_string(archive.get_plan_path()).unwrap();
+    fs::write(other_archive.get_plan_path(), &plan).unwrap();
+    other_archive
+        .run_restore(&data_directory, &["--rehearsal"])
+        .assert_failure(4, "a plan of another archive");
+    fs::write(archive.get_plan_path(), plan.replace("\"last_record\": ", "\"last_record\": 1")).unwrap();
+    archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(2, "not an intact result");
+    assert!(!data_directory.exists());
+}

@@ -1,0 +1,123 @@
+//! Runs the commands of the two restore procedures in `docs/runbook.md`, with this test's variables.
+
+use std::{collections::BTreeMap, path::Path, process::Command};
+
+use xalog_client::operation::put;
+use xalog_coordinator::{Branch, Coordinator};
+
+use super::fixture::*;
+use crate::support::{group::TestGroup, *};
+
+struct Procedure<'a> {
+    /// The section's blocks, after the one that sets its variables.
+    blocks: std::vec::IntoIter<&'static str>,
+    directory: &'a Path,
+    variables: BTreeMap<&'static str, String>,
+}
+
+impl<'a> Procedure<'a> {
+    fn load(title: &str, archive: &'a TestArchive) -> Self {
+        let mut sections = include_str!("../../../../../docs/runbook.md").split("\n## ");
+        let blocks = sections.find(|section| section.starts_with(title)).unwrap().split("```sh\n").skip(2);
+        let blocks = Vec::from_iter(blocks.map(|block| block.split("```").next().unwrap())).into_iter();
+        let path = format!("{}:/usr/bin:/bin", Path::new(EXECUTABLE).parent().unwrap().display());
+        let variables = [("PATH", path), ("XALOG_ARCHIVE", archive.url.clone())].into();
+        Self { blocks, directory: archive.directory.path(), variables }
+    }
+
+    fn run_block(&self, block: &str) {
+        let mut command = Command::new("timeout");
+        command
+            .args([&LONG_TIMEOUT.as_secs().to_string(), "bash", "-euc", block])
+            .current_dir(self.directory);
+        CommandResult::from(command.env_clear().envs(&self.variables).output().unwrap()).assert_success();
+    }
+
+    fn run_next_block(&mut self) {
+        let block = self.blocks.next().unwrap();
+        self.run_block(block);
+    }
+}
+
+#[tokio::test]
+async fn bad_writes_are_undone_from_a_side_copy_while_production_keeps_later_writes() {
+    let (group, archive, mut spare_node) =
+        (TestGroup::start().await, TestArchive::create(), TestNode::start());
+    spare_node.process.kill().unwrap();
+    let _archiver = archive.start_archiver(&[group.get_endpoint()], &[]);
+    let client = group.create_client();
+    try_put(&client, "customer/1", "good").await.unwrap();
+    let time = format_time(archive.wait_for_restore_point().await.round.unix_time_ms);
+    try_put(&client, "customer/1", "bad").await.unwrap();
+    try_put(&client, "booking/1", "later").await.unwrap();
+    archive.wait_for_restore_point().await;
+
+    let mut procedure = Procedure::load("Undoing bad writes", &archive);
+    procedure.variables.extend([
+        ("UNTIL", time),
+        ("PREFIX", "customer/".into()),
+        ("COPY", spare_node.process.get_endpoint()),
+        ("STORE", group.get_endpoint()),
+        ("STORE_ID", group.members[0].read_store_id().unwrap().to_string()),
+    ]);
+    (0..3).for_each(|_| procedure.run_next_block());
+    assert_eq!(procedure.blocks.next(), None);
+    let expected_rows =
+        [("booking/1", "later"), ("customer/1", "good")].map(|(key, value)| (key.into(), value.into()));
+    assert_eq!(read_rows(&client).await, expected_rows.into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_is_replaced_and_its_coordinator_and_archiver_continue() {
+    let mut groups = [TestGroup::start().await, TestGroup::start().await];
+    let (archive, endpoints) = (TestArchive::create(), groups.each_ref().map(TestGroup::get_endpoint));
+    let store_ids = groups.each_ref().map(|group| group.members[0].read_store_id().unwrap());
+    let coordinator_directory = archive.directory.path().join("coordinator");
+    let commit_booking = async |key: &str| {
+        let coordinator =
+            Coordinator::open(&coordinator_directory, &endpoints, Default::default()).await.unwrap();
+        let branches = [0, 1].map(|node_index| Branch { node_index, operations: vec![put(key, "")] });
+        let booking =
+            coordinator.run_with_retries(|transaction| transaction.execute_and_commit(branches.to_vec()));
+        booking.await.result.unwrap();
+        coordinator.close().await;
+    };
+    let _archiver = archive.start_archiver(&endpoints, &[]);
+    commit_booking("before").await;
+    let time = format_time(archive.wait_for_restore_point().await.round.unix_time_ms);
+    commit_booking("discarded").await;
+    let discarded_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
+
+    let mut procedure = Procedure::load("Restoring the fleet to a time", &archive);
+    procedure.variables.extend([
+        ("UNTIL", time),
+        ("FLEET", endpoints.join(",")),
+        ("STORE_IDS", store_ids.map(|store_id| store_id.to_string()).join(",")),
+        ("COORDINATOR_DIRECTORY", coordinator_directory.display().to_string()),
+    ]);
+    procedure.run_next_block();
+    let restore_block = procedure.blocks.next().unwrap();
+    for (group, store_id) in groups.iter_mut().zip(store_ids) {
+        (0..3).for_each(|index| group.lose_disk(index));
+        procedure.variables.insert("STORE_ID", store_id.to_string());
+        procedure
+            .variables
+            .insert("XALOG_DATA_DIRECTORY", group.members[1].data_directory.display().to_string());
+        procedure.run_block(restore_block);
+    }
+    groups.iter_mut().for_each(TestGroup::restart_members);
+    (0..2).for_each(|_| procedure.run_next_block());
+    assert_eq!(procedure.blocks.next(), None);
+    commit_booking("later").await;
+
+    let latest_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
+    let list_keys = |rows: Rows| Vec::from_iter(rows.into_keys().map(|key| String::from_utf8(key).unwrap()));
+    for (group, store_id) in groups.iter().zip(store_ids) {
+        assert_eq!(list_keys(read_rows(&group.create_client()).await), ["before", "later"]);
+        assert_eq!(list_keys(archive.replay_store(latest_time_ms, store_id).await), ["before", "later"]);
+        assert_eq!(
+            list_keys(archive.replay_store(discarded_time_ms, store_id).await),
+            ["before", "discarded"]
+        );
+    }
+}

@@ -20,6 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".xalog.v1.ExecuteRequest.new_xid")
         .boxed(".xalog.v1.PrepareRequest.new_xid")
         .boxed(".xalog.v1.Error.holder")
+        .boxed(".xalog.v1.Scan.log_order")
+        .boxed(".xalog.v1.OperationResult.log_order")
         .compile_fds(descriptors)?;
     Ok(())
 }

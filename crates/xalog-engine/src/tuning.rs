@@ -62,6 +62,8 @@ pub const MAX_SCAN_READ_COUNT: usize = 4;
 pub const MAX_SCAN_READ_BYTES: usize = 128 << 10;
 /// A connection's thread encodes and encrypts a page in one step, while its other requests wait.
 pub const MAX_SNAPSHOT_PAGE_BYTES: usize = 256 << 10;
+/// The index entries that one request of a scan in log order visits, in some tens of milliseconds.
+pub const MAX_SWEEP_STEP_ENTRY_COUNT: usize = 256 * MAX_PAGE_ROW_COUNT;
 /// Fewer adjacent values are read one by one, through the value cache.
 pub const MIN_ADJACENT_COUNT: usize = 4;
 

@@ -16,6 +16,7 @@ use crate::{
 /// Checksum (4), metadata length (4), payload length (4), sequence number (8).
 pub const RECORD_HEADER_SIZE: usize = 20;
 pub(crate) const CHECKSUM_SIZE: usize = 4;
+const TRUNCATION_REASON: &str = "record extends past the end of its batch";
 
 pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     u32::from_le_bytes(bytes[offset..offset + 4].try_into().expect("the slice has 4 bytes"))
@@ -133,16 +134,32 @@ impl<'a> Record<'a> {
         path: &'a Path,
         seed: ChecksumSeed,
     ) -> Result<Self, LogError> {
+        let record = Self::parse_metadata(bytes, location, path, seed)?;
+        let payload = bytes[record.get_payload_offset() as usize..].get(..Self::peek_lengths(bytes).1);
+        Ok(Self { payload: payload.ok_or_else(|| record.to_error(TRUNCATION_REASON))?, ..record })
+    }
+
+    /// The unverified lengths of the metadata and of the payload, from the first [`RECORD_HEADER_SIZE`] bytes.
+    pub(crate) fn peek_lengths(header: &[u8]) -> (usize, usize) {
+        (read_u32(header, 4) as usize, read_u32(header, 8) as usize)
+    }
+
+    /// [`Self::parse`] for `bytes` that may end after the metadata. The result has no payload.
+    pub(crate) fn parse_metadata(
+        bytes: &'a [u8],
+        location: Location,
+        path: &'a Path,
+        seed: ChecksumSeed,
+    ) -> Result<Self, LogError> {
         let corrupted = |reason| LogError::from_corruption(path, location.offset, reason);
-        let truncated = || corrupted("record extends past the end of its batch");
+        let truncated = || corrupted(TRUNCATION_REASON);
         let (header, rest) = bytes.split_at_checked(RECORD_HEADER_SIZE).ok_or_else(truncated)?;
-        let (metadata, rest) = rest.split_at_checked(read_u32(header, 4) as usize).ok_or_else(truncated)?;
-        let payload = rest.get(..read_u32(header, 8) as usize).ok_or_else(truncated)?;
+        let metadata = rest.get(..Self::peek_lengths(header).0).ok_or_else(truncated)?;
         let checksum = crc32c::crc32c_append(crc32c::crc32c(metadata), &header[4..]);
         if checksum ^ seed.compute_mask(location.offset) != read_u32(header, 0) {
             return Err(corrupted("record checksum mismatch"));
         }
-        Ok(Self { sequence: read_u64(header, 12), location, metadata, payload, seed, path })
+        Ok(Self { sequence: read_u64(header, 12), location, metadata, payload: &[], seed, path })
     }
 
     /// The inverse of [`RecordBuffer::encode`].

@@ -2,12 +2,12 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::sleep;
 use xalog_proto::{
-    CreateSnapshotRequest, ErrorCode, Get, Operation, ReleaseSnapshotRequest, Request, Response, Scan,
-    operation::Kind,
+    CreateSnapshotRequest, ErrorCode, Get, LogOrderRequest, Operation, OperationResult,
+    ReleaseSnapshotRequest, Request, Response, Scan, operation::Kind,
 };
 
 use crate::{World, model::Model, process::Process, requests::build_read, workload::choose_one};
@@ -55,6 +55,38 @@ fn check_refusal(process: &Process<'_>, response: Response) -> Result<()> {
     Ok(())
 }
 
+/// Follows the cursors in random order, repeats some, and returns the result of an unlimited scan in key order.
+async fn scan_in_log_order(
+    process: &Process<'_>,
+    random: &mut SmallRng,
+    scan: &Scan,
+) -> Result<Option<OperationResult>> {
+    let (mut cursors, mut result) = (vec![Vec::new()], OperationResult::default());
+    while !cursors.is_empty() {
+        let index = random.random_range(0..cursors.len());
+        let log_order = Some(Box::new(LogOrderRequest { cursor: cursors[index].clone() }));
+        let scan = Scan { limit: choose_one(random, &[0, 1, 3]), log_order, ..scan.clone() };
+        let request = build_read(vec![Operation { kind: Some(Kind::Scan(scan)) }]);
+        let page = match process.handle_request(request).await?.response {
+            Response::Read(mut response) => response.results.remove(0),
+            response => return check_refusal(process, response).map(|()| None),
+        };
+        let progress = page.log_order.context("a scan in log order has no log_order result")?;
+        if progress.requires_key_order {
+            ensure!(result.rows.is_empty(), "requires_key_order follows rows");
+            return Ok(None);
+        } else if !random.random_ratio(1, 8) {
+            cursors.splice(index..=index, progress.next_cursors);
+            result.rows.extend(page.rows);
+            result.has_undecided_write |= page.has_undecided_write;
+        }
+        sleep(Duration::from_millis(random.random_range(0..3))).await;
+    }
+    result.rows.sort_by(|left, right| left.key.cmp(&right.key));
+    process.coverage.borrow_mut().add_count("snapshot", "scan in log order", 1);
+    Ok(Some(result))
+}
+
 pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) -> Result<Infallible> {
     let random = &mut SmallRng::seed_from_u64(seed);
     loop {
@@ -72,6 +104,11 @@ pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) 
         let snapshot_id = response.snapshot_id;
         for _ in 0..random.random_range(1..30) {
             let operation = generate_read(random, keys, snapshot_id);
+            if let Some(Kind::Scan(scan @ Scan { limit: 0, reverse: false, .. })) = &operation.kind
+                && let Some(result) = scan_in_log_order(process, random, scan).await?
+            {
+                process.model.borrow_mut().check_snapshot_read(&mut snapshot, &operation, &result)?;
+            }
             match process.handle_request(build_read(vec![operation.clone()])).await?.response {
                 Response::Read(response) => {
                     process.model.borrow_mut().check_snapshot_read(

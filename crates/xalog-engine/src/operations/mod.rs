@@ -3,6 +3,7 @@
 mod blockers;
 mod increment;
 mod lock_wait;
+mod log_order_scan;
 mod pending_operations;
 mod restartable_read;
 mod scan;

@@ -14,6 +14,7 @@ use crate::{
         OperationExecutor,
         scan_plan::{ScanPlan, ScanQuery},
         scan_values::PlannedRow,
+        snapshot_read::Selection,
     },
     request_error::RequestError,
     state::values::get_value_length,
@@ -35,8 +36,10 @@ impl OperationExecutor<'_> {
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
-        if scan.snapshot_id != 0 {
-            return Box::pin(self.read_snapshot(scan.snapshot_id, query, false)).await;
+        if let Some(request) = scan.log_order {
+            return Box::pin(self.scan_in_log_order(scan.snapshot_id, query, &request.cursor)).await;
+        } else if scan.snapshot_id != 0 {
+            return Box::pin(self.read_snapshot(scan.snapshot_id, query, Selection::AllKeys)).await;
         } else if query.range.start >= query.range.end {
             return Ok(OperationResult::default());
         }
@@ -64,10 +67,10 @@ impl OperationExecutor<'_> {
             return self.subtract_response_bytes(plan.byte_count).map(|()| None);
         };
         Ok(Some(OperationResult {
-            value: None,
             rows,
             resume_key,
             has_undecided_write: plan.has_undecided_write,
+            ..OperationResult::default()
         }))
     }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use tokio::time::{Instant, timeout_at};
-use xalog_index::{Entry, Index, Key};
+use xalog_index::{Entry, Index, Key, Value};
+use xalog_log::Location;
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{ErrorCode, KeyValue, OperationResult};
 
@@ -28,7 +29,7 @@ use crate::{
     },
     state::values::{ReadFailure, ValueReader, get_value_length, parse_counter},
     trace::{WaitKind, record_lock_wait, start_wait},
-    tuning::{MAX_PAGE_ROW_COUNT, MAX_SNAPSHOT_PAGE_BYTES},
+    tuning::{MAX_PAGE_ROW_COUNT, MAX_SNAPSHOT_PAGE_BYTES, MAX_SWEEP_STEP_ENTRY_COUNT},
 };
 
 #[derive(Default)]
@@ -41,17 +42,35 @@ struct SnapshotPlan {
     blocker: Option<Blocker>,
 }
 
-struct SnapshotRead {
-    snapshot_id: u64,
-    snapshot: Arc<Snapshot>,
-    query: ScanQuery,
-    /// The range has one key.
-    is_get: bool,
+/// The keys of its range that a read returns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Selection {
+    /// The range has no other.
+    OneKey,
+    AllKeys,
+    /// Those that a branch in doubt writes.
+    ChangedKeys,
+    /// The other keys whose values are in this segment, from this offset on.
+    SegmentRemainder(Location),
+}
+
+pub struct SnapshotRead {
+    pub snapshot_id: u64,
+    pub snapshot: Arc<Snapshot>,
+    pub query: ScanQuery,
+    pub selection: Selection,
 }
 
 impl SnapshotRead {
     /// Returns whether the plan continues after `key`.
     fn add_key(&self, plan: &mut SnapshotPlan, key: Key, entry: Option<Entry>) -> bool {
+        if let Selection::SegmentRemainder(start) = self.selection {
+            let is_in_remainder = matches!(entry, Some(Entry { value: Value::Location { segment, offset, .. }, .. })
+                if segment == start.segment.0 && offset >= start.offset);
+            if !is_in_remainder || self.snapshot.is_changed(&key) {
+                return true;
+            }
+        }
         match self.snapshot.resolve_row(&key, entry, &mut plan.observations) {
             Err(blocker) => plan.blocker = Some(blocker),
             Ok(Row { entry, increments }) if !increments.is_empty() => {
@@ -69,14 +88,29 @@ impl SnapshotRead {
     fn plan_rows(&self, index: &Index, mode: ReadMode) -> Result<SnapshotPlan, ReadFailure> {
         let (ScanQuery { range, direction, row_limit, .. }, view) = (&self.query, &self.snapshot.cut.view);
         let mut plan = SnapshotPlan::default();
-        if self.is_get {
-            self.add_key(&mut plan, range.start.clone(), index.get_in_view(view, &range.start, mode)?);
+        let mut add_key = |key: &Key| {
+            index.get_in_view(view, key, mode).map(|entry| self.add_key(&mut plan, key.clone(), entry))
+        };
+        if self.selection == Selection::OneKey {
+            add_key(&range.start)?;
+            return Ok(plan);
+        } else if self.selection == Selection::ChangedKeys {
+            let mut keys = self.snapshot.list_changed_keys(range);
+            while keys.next().map(&mut add_key).transpose()? == Some(true) {}
             return Ok(plan);
         }
         let (first_bound, last_bound) = range.get_bounds(*direction);
-        let mut position = first_bound.clone();
+        let (mut position, mut entry_count) = (first_bound.clone(), 0);
         while position != *last_bound {
-            let limit = (row_limit - plan.scan.rows.len()).min(MAX_PAGE_ROW_COUNT);
+            let limit = match self.selection {
+                Selection::AllKeys => (row_limit - plan.scan.rows.len()).min(MAX_PAGE_ROW_COUNT),
+                _ if entry_count < MAX_SWEEP_STEP_ENTRY_COUNT => MAX_PAGE_ROW_COUNT,
+                _ => {
+                    plan.scan.resume_key = Some(position);
+                    break;
+                }
+            };
+            entry_count += limit;
             let KeyRange { start, end } = KeyRange::from_bounds(&position, last_bound, *direction);
             let entries = index.scan_in_view(Some(view), &start, &end, *direction, limit, mode)?.entries;
             let page_bound = match entries.get(limit - 1) {
@@ -122,7 +156,7 @@ impl OperationExecutor<'_> {
         snapshot_id: u64,
         key: Key,
     ) -> Result<OperationResult, RequestError> {
-        let mut page = self.read_snapshot(snapshot_id, ScanQuery::for_key(key), true).await?;
+        let mut page = self.read_snapshot(snapshot_id, ScanQuery::for_key(key), Selection::OneKey).await?;
         Ok(OperationResult { value: page.rows.pop().map(|row| row.value.into()), ..page })
     }
 
@@ -130,16 +164,16 @@ impl OperationExecutor<'_> {
         &mut self,
         snapshot_id: u64,
         mut query: ScanQuery,
-        is_get: bool,
+        selection: Selection,
     ) -> Result<OperationResult, RequestError> {
         let snapshot = self.node.snapshots.get_snapshot(snapshot_id)?;
         if query.range.start >= query.range.end {
             return Ok(OperationResult::default());
         }
-        if !is_get {
+        if selection != Selection::OneKey {
             query.byte_limit = query.byte_limit.min(MAX_SNAPSHOT_PAGE_BYTES);
         }
-        let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, is_get });
+        let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, selection });
         let SnapshotPlan { scan, increments, observations, .. } = loop {
             let plan_rows = |read: &SnapshotRead, node: &Node, mode| read.plan_rows(&node.state.index, mode);
             let mut plan = self.run_in_snapshot(&read, 0, plan_rows).await?;
@@ -160,28 +194,29 @@ impl OperationExecutor<'_> {
             rows[index] = Some(add_increments(&scan.rows[index].0, rows[index].take(), &reservations)?);
         }
         Ok(OperationResult {
-            value: None,
             rows: rows.into_iter().map(|row| row.expect("a snapshot's value does not move")).collect(),
             resume_key: scan.get_user_resume_key(),
             has_undecided_write: observations.has_undecided_write,
+            ..OperationResult::default()
         })
     }
 
     /// A scan always leaves the request's thread, where a page would delay other requests. The current index
     /// cannot replace a file that the snapshot has lost, so such a loss ends it.
-    async fn run_in_snapshot<T: Send + 'static>(
+    pub async fn run_in_snapshot<T: Send + 'static>(
         &mut self,
         read: &Arc<SnapshotRead>,
         byte_count: usize,
         action: impl Fn(&SnapshotRead, &Node, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
     ) -> Result<T, RequestError> {
-        let (priority, _permit) = match read.is_get {
+        let is_get = read.selection == Selection::OneKey;
+        let (priority, _permit) = match is_get {
             true => (&mut self.read_priority, None),
             false => (&mut ReadPriority::Background, Some(self.node.snapshots.admit_scan().await?)),
         };
         let (snapshot_id, read) = (read.snapshot_id, read.clone());
         let run_action = move |node: &Node, mode| {
-            if mode == ReadMode::CachedOnly && !read.is_get {
+            if mode == ReadMode::CachedOnly && !is_get {
                 return Err(ReadFailure::WouldBlock);
             }
             match (action(&read, node, mode), read.snapshot.cut.segments.check_expiry()) {

@@ -1,12 +1,13 @@
 //! Snapshots, and the leases that bound their time, memory and disk space. See `docs/reads.md`.
 //!
 //! [`creation`] has the protocol, which takes a [`cut`]. [`evidence`] chooses which of the cut's branches in doubt
-//! are shown, and [`rows`] applies their writes.
+//! are shown, and [`rows`] applies their writes. [`marks`] finds the rows for a scan in log order.
 
 mod creation;
 mod cut;
 mod evidence;
 mod hold_budget;
+pub mod marks;
 pub mod rows;
 
 use std::{
@@ -23,7 +24,7 @@ use tokio::{
 use xalog_index::Index;
 use xalog_proto::ErrorCode;
 
-use self::{creation::Stage, hold_budget::HoldBudget, rows::Snapshot};
+use self::{creation::Stage, hold_budget::HoldBudget, marks::MarkTable, rows::Snapshot};
 use crate::request_error::RequestError;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -89,6 +90,7 @@ pub struct SnapshotTable {
     leases: Mutex<Leases>,
     hold_budget: Arc<HoldBudget>,
     scan_permits: Semaphore,
+    pub marks: MarkTable,
 }
 
 impl Default for SnapshotTable {
@@ -97,6 +99,7 @@ impl Default for SnapshotTable {
             leases: Mutex::default(),
             hold_budget: Arc::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT),
+            marks: MarkTable::default(),
         }
     }
 }
@@ -146,6 +149,7 @@ impl SnapshotTable {
     pub fn release_snapshot(&self, snapshot_id: u64) {
         // Its memory is freed after the mutex.
         let _lease = self.leases.lock().by_id.remove(&snapshot_id);
+        self.marks.remove_unused(Some(snapshot_id));
     }
 
     /// Frees the expired snapshots, and charges the others for the index tables that only they keep.
@@ -159,6 +163,7 @@ impl SnapshotTable {
         expiries.truncate(MAX_SNAPSHOT_COUNT);
         let cuts: Vec<_> = by_id.values().filter_map(|lease| lease.stage.get_cut().cloned()).collect();
         drop(leases);
+        self.marks.remove_unused(None);
         for cut in cuts {
             cut.segments.set_external_bytes(index.measure_obsolete_tables(&cut.view));
         }

@@ -85,6 +85,10 @@ impl Snapshot {
         self.changes.range::<Key, _>(&range.start..&range.end).map(|(key, _)| key)
     }
 
+    pub fn is_changed(&self, key: &Key) -> bool {
+        self.changes.contains_key(key)
+    }
+
     /// Fails if a key in `range` is flagged or refused.
     pub(super) fn check_exact(&self, range: &KeyRange) -> Result<(), RequestError> {
         let is_inexact =

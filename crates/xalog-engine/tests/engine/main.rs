@@ -19,6 +19,7 @@ mod full_volume;
 mod large_branch_scans;
 mod live_bytes;
 mod lock_waits;
+mod log_order_scans;
 mod memtable_limit;
 mod misplaced_blocks;
 mod read_errors;

@@ -31,7 +31,7 @@ async fn start_snapshot(
     Ok(response)
 }
 
-async fn create_snapshot(node: &TestNode) -> u64 {
+pub async fn create_snapshot(node: &TestNode) -> u64 {
     start_snapshot(node, Default::default()).await.unwrap().snapshot_id
 }
 

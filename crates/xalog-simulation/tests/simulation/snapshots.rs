@@ -16,6 +16,7 @@ fn snapshots_show_one_instant_and_whole_transactions() {
     }
     for (category, name) in [
         ("snapshot", "read after cleaning"),
+        ("snapshot", "scan in log order"),
         ("coordination", "a snapshot flags a key"),
         ("coordination", "a snapshot refuses a key"),
         ("coordination", "a snapshot's counter is checked"),

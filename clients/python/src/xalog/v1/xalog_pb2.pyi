@@ -175,7 +175,7 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed", "snapshot_id")
+    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed", "snapshot_id", "log_order")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -183,6 +183,7 @@ class Scan(_message.Message):
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    LOG_ORDER_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
@@ -190,7 +191,22 @@ class Scan(_message.Message):
     reverse: bool
     last_committed: bool
     snapshot_id: int
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ...) -> None: ...
+    log_order: LogOrderRequest
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ..., log_order: _Optional[_Union[LogOrderRequest, _Mapping]] = ...) -> None: ...
+
+class LogOrderRequest(_message.Message):
+    __slots__ = ("cursor",)
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    def __init__(self, cursor: _Optional[bytes] = ...) -> None: ...
+
+class LogOrderResult(_message.Message):
+    __slots__ = ("next_cursors", "requires_key_order")
+    NEXT_CURSORS_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_KEY_ORDER_FIELD_NUMBER: _ClassVar[int]
+    next_cursors: _containers.RepeatedScalarFieldContainer[bytes]
+    requires_key_order: bool
+    def __init__(self, next_cursors: _Optional[_Iterable[bytes]] = ..., requires_key_order: _Optional[bool] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")
@@ -219,16 +235,18 @@ class KeyValue(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class OperationResult(_message.Message):
-    __slots__ = ("value", "rows", "resume_key", "has_undecided_write")
+    __slots__ = ("value", "rows", "resume_key", "has_undecided_write", "log_order")
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
     HAS_UNDECIDED_WRITE_FIELD_NUMBER: _ClassVar[int]
+    LOG_ORDER_FIELD_NUMBER: _ClassVar[int]
     value: bytes
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
     resume_key: bytes
     has_undecided_write: bool
-    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., has_undecided_write: _Optional[bool] = ...) -> None: ...
+    log_order: LogOrderResult
+    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., has_undecided_write: _Optional[bool] = ..., log_order: _Optional[_Union[LogOrderResult, _Mapping]] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
     __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream", "new_xid")

@@ -1,7 +1,7 @@
 //! `export`. A run resumes only in the snapshot of the previous one, and otherwise starts again.
 
 mod files;
-mod ranges;
+mod parts;
 
 use std::{
     collections::BTreeMap,
@@ -20,16 +20,13 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use xalog_client::{Client, ClientError, ClientOptions, create_snapshot_ids};
-use xalog_proto::{
-    CreateSnapshotRequest, ErrorCode, GetStoreInfoRequest, Operation, ReleaseSnapshotRequest,
-    compute_prefix_end,
-};
+use xalog_proto::{CreateSnapshotRequest, ErrorCode, GetStoreInfoRequest, Operation, ReleaseSnapshotRequest};
 
 use self::{
     files::{
         OutputFile, check_directory_unused, check_path_unused, get_store_path, publish_file, withdraw_file,
     },
-    ranges::{RangeQueue, StoreProgress},
+    parts::{Part, PartQueue, StoreProgress},
 };
 use super::{
     Retries, SAVE_INTERVAL, Totals, TransferArguments, append_suffix, print_summary,
@@ -145,7 +142,7 @@ impl Export {
             return Ok(false);
         }
         let renewals =
-            saved.stores.iter().filter(|(_, store)| !store.ranges.is_empty()).map(|(store_id, store)| {
+            saved.stores.iter().filter(|(_, store)| !store.parts.is_empty()).map(|(store_id, store)| {
                 let client = &self.clients[store_id][0];
                 retry_request(self.retry_timeout, || {
                     client.run_read(Operation::for_renewal(store.snapshot_id), None)
@@ -184,12 +181,16 @@ impl Export {
             tokio::time::sleep(CREATION_RETRY_INTERVAL).await;
         };
         for (store_id, (snapshot_id, position)) in self.clients.keys().zip(snapshot_ids) {
-            let ranges = [(progress.prefix.clone(), compute_prefix_end(&progress.prefix))].into();
+            let part = if self.clients[store_id].len() == 1 {
+                Part::from_prefix(&progress.prefix)
+            } else {
+                Part::Log { cursor: Vec::new() }
+            };
             let store = StoreProgress {
                 snapshot_id,
                 position,
                 totals: Totals::default(),
-                ranges,
+                parts: [part].into(),
                 has_undecided_write: false,
             };
             progress.stores.insert(store_id.clone(), store);
@@ -211,11 +212,12 @@ impl Export {
         self.progress_file.save(progress)
     }
 
-    async fn copy_ranges(&mut self, progress: &mut Progress) -> Result<()> {
+    async fn copy_parts(&mut self, progress: &mut Progress) -> Result<()> {
         let style = ProgressStyle::with_template("{spinner} {bytes} {bytes_per_sec}")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         let stores = self.clients.values().zip(progress.stores.values());
-        let mut queues = Vec::from_iter(stores.map(|(clients, store)| RangeQueue::new(clients, store)));
+        let mut queues =
+            Vec::from_iter(stores.map(|(clients, store)| PartQueue::new(clients, store, &progress.prefix)));
         let (mut reads, mut save_time) = (JoinSet::new(), Instant::now());
         loop {
             for (store_index, (queue, store)) in queues.iter_mut().zip(progress.stores.values()).enumerate() {
@@ -270,7 +272,7 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
     let (progress_file, saved_progress) =
         ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
     if is_fleet {
-        let is_complete = |saved: &&Progress| saved.stores.values().all(|store| store.ranges.is_empty());
+        let is_complete = |saved: &&Progress| saved.stores.values().all(|store| store.parts.is_empty());
         for (store_id, store) in saved_progress.iter().filter(is_complete).flat_map(|saved| &saved.stores) {
             withdraw_file(&get_store_path(&path, store_id), store.totals.byte_count)?;
         }
@@ -294,7 +296,7 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
     }
     let resumed = progress.sum_totals();
     export.save_progress(&progress)?;
-    let result = export.copy_ranges(&mut progress).await;
+    let result = export.copy_parts(&mut progress).await;
     if let Err(error) = result.and(export.save_progress(&progress)) {
         return Err(export.explain_failure(&progress, error).await);
     }

@@ -1,0 +1,292 @@
+//! Finds the values of a snapshot's range for a scan in log order.
+//!
+//! The log does not say which of its values are current, and a lookup for each would be a random read. So a sweep of
+//! the index *marks* the offsets in as many segments as fit in memory, and another follows when those are read. Marks
+//! are only a cache: any request can cause the sweep that it needs. See `journal/log-order-scans.md`.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xalog_index::{Direction, Index, IndexError, Key, Value};
+use xalog_log::SegmentId;
+use xalog_platform::file_system::ReadMode;
+
+use super::rows::Snapshot;
+use crate::{
+    format::{
+        keys::{KeyRange, to_successor},
+        records::VALUE_CHECKSUM_SIZE,
+    },
+    tuning::{MAX_PAGE_ROW_COUNT, MAX_SWEEP_STEP_ENTRY_COUNT},
+};
+
+/// Of the scans that have marks at one time.
+pub const MAX_MARKED_SCAN_COUNT: usize = 2;
+/// A scan that is idle for this long loses its marks.
+const SCAN_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A segment that is idle for this long no longer keeps its marks during a sweep.
+const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A random read costs about as much as reading this many bytes in sequence.
+const RANDOM_READ_BYTES: u64 = 16 << 10;
+/// A random read costs about as much as sweeping this many entries.
+const MAX_SWEEP_COUNT: u64 = 128;
+const MARK_SIZE: usize = size_of::<u32>();
+
+#[derive(Default)]
+pub struct SegmentMarks {
+    /// Ascending once the sweep has ended.
+    pub offsets: Vec<u32>,
+    /// Of the last value.
+    pub end_offset: u32,
+    /// The next one that has a value of the range.
+    pub next_segment: Option<SegmentId>,
+}
+
+impl SegmentMarks {
+    fn get_memory_bytes(&self) -> usize {
+        self.offsets.capacity() * MARK_SIZE
+    }
+}
+
+/// What the first sweep has learned about the whole range.
+#[derive(Clone, Copy)]
+pub struct RangeSummary {
+    pub first_segment: Option<SegmentId>,
+    pub is_faster_in_key_order: bool,
+}
+
+struct Sweep {
+    first_segment: SegmentId,
+    /// The lowest one whose marks did not fit.
+    end_segment: Option<SegmentId>,
+    position: Key,
+    segments: BTreeMap<SegmentId, SegmentMarks>,
+    memory_bytes: usize,
+    max_memory_bytes: usize,
+    row_count: u64,
+    /// Those with a value of the range, marked or not. Only a sweep from the start of the log lists them.
+    used_segments: Option<HashSet<SegmentId, FixedState>>,
+}
+
+impl Sweep {
+    fn add_mark(&mut self, segment: SegmentId, offset: u32, length: u32) {
+        let marks = self.segments.entry(segment).or_default();
+        if marks.offsets.len() == marks.offsets.capacity() {
+            let old_bytes = marks.get_memory_bytes();
+            marks.offsets.reserve_exact(marks.offsets.len() / 8 + 16);
+            self.memory_bytes += marks.get_memory_bytes() - old_bytes;
+        }
+        marks.offsets.push(offset);
+        marks.end_offset = marks.end_offset.max(offset + VALUE_CHECKSUM_SIZE + length);
+        while self.memory_bytes > self.max_memory_bytes && self.segments.len() > 1 {
+            let (segment, marks) = self.segments.pop_last().expect("there are several segments");
+            (self.end_segment, self.memory_bytes) =
+                (Some(segment), self.memory_bytes - marks.get_memory_bytes());
+        }
+    }
+
+    /// Returns whether the sweep is complete. After an error it can continue.
+    fn advance(&mut self, index: &Index, snapshot: &Snapshot, end: &Key) -> Result<bool, IndexError> {
+        let view = Some(&snapshot.cut.view);
+        for _ in 0..MAX_SWEEP_STEP_ENTRY_COUNT / MAX_PAGE_ROW_COUNT {
+            let (direction, mode) = (Direction::Ascending, ReadMode::Blocking);
+            let entries =
+                index.scan_in_view(view, &self.position, end, direction, MAX_PAGE_ROW_COUNT, mode)?.entries;
+            let page_end =
+                entries.get(MAX_PAGE_ROW_COUNT - 1).map_or(end.clone(), |(key, _)| to_successor(key));
+            let page_range =
+                KeyRange { start: std::mem::replace(&mut self.position, page_end.clone()), end: page_end };
+            let has_changes = snapshot.list_changed_keys(&page_range).next().is_some();
+            for (key, entry) in entries {
+                let Value::Location { segment, offset, length } = entry.value else { continue };
+                if has_changes && snapshot.is_changed(&key) {
+                    continue;
+                }
+                let segment = SegmentId(segment);
+                self.row_count += 1;
+                self.used_segments.iter_mut().for_each(|segments| _ = segments.insert(segment));
+                if segment >= self.first_segment && self.end_segment.is_none_or(|end| segment < end) {
+                    self.add_mark(segment, offset, length);
+                }
+            }
+            if self.position == *end {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn summarize_range(&self, snapshot: &Snapshot) -> Option<RangeSummary> {
+        let (segments, lengths) =
+            (self.used_segments.as_ref()?, &snapshot.cut.segments.get_manifest().segments);
+        let log_bytes: u64 =
+            segments.iter().filter_map(|segment| lengths.get(segment)).copied().map(u64::from).sum();
+        let mark_bytes = self.row_count * MARK_SIZE as u64;
+        let sweep_count = (mark_bytes / self.max_memory_bytes.max(1) as u64).min(segments.len() as u64);
+        Some(RangeSummary {
+            first_segment: self.segments.keys().next().copied(),
+            is_faster_in_key_order: self.row_count * RANDOM_READ_BYTES <= log_bytes
+                || sweep_count > MAX_SWEEP_COUNT,
+        })
+    }
+}
+
+struct MarkedSegment {
+    marks: Arc<SegmentMarks>,
+    /// `None` before its first page and after its last.
+    last_use_time: Option<Instant>,
+}
+
+#[derive(Default)]
+struct MarkedSegments {
+    by_id: BTreeMap<SegmentId, MarkedSegment>,
+    summary: Option<RangeSummary>,
+}
+
+pub enum SweepStep {
+    Advanced,
+    /// Another request is sweeping, or the segments that are being read take the memory.
+    Busy,
+    /// The range has no value in the requested segment.
+    UnusedSegment,
+}
+
+/// The marks of one range of one snapshot.
+pub struct ScanMarks {
+    snapshot_id: u64,
+    range: KeyRange,
+    max_memory_bytes: usize,
+    /// Locked before `segments`.
+    sweep: Mutex<Option<Sweep>>,
+    segments: Mutex<MarkedSegments>,
+}
+
+impl ScanMarks {
+    pub fn get_summary(&self) -> Option<RangeSummary> {
+        self.segments.lock().summary
+    }
+
+    /// The segment keeps them during sweeps until [`Self::finish_segment`].
+    pub fn get_segment_marks(&self, segment: SegmentId) -> Option<Arc<SegmentMarks>> {
+        let mut segments = self.segments.lock();
+        let marked = segments.by_id.get_mut(&segment)?;
+        marked.last_use_time = Some(Instant::now());
+        Some(marked.marks.clone())
+    }
+
+    pub fn finish_segment(&self, segment: SegmentId) {
+        self.segments.lock().by_id.entry(segment).and_modify(|marked| marked.last_use_time = None);
+    }
+
+    /// Returns `None` while the segments that are being read take half of the memory.
+    fn start_sweep(&self, segment: Option<SegmentId>, now: Instant) -> Option<Sweep> {
+        let by_id = &mut self.segments.lock().by_id;
+        let is_in_use = |marked: &MarkedSegment| {
+            marked.last_use_time.is_some_and(|time| now < time + SEGMENT_IDLE_TIMEOUT)
+        };
+        let used_bytes: usize = by_id
+            .values()
+            .filter(|marked| is_in_use(marked))
+            .map(|marked| marked.marks.get_memory_bytes())
+            .sum();
+        if used_bytes > self.max_memory_bytes / 2 {
+            return None;
+        }
+        by_id.retain(|_, marked| is_in_use(marked));
+        Some(Sweep {
+            first_segment: segment.unwrap_or(SegmentId(0)),
+            end_segment: None,
+            position: self.range.start.clone(),
+            segments: BTreeMap::new(),
+            memory_bytes: 0,
+            max_memory_bytes: self.max_memory_bytes - used_bytes,
+            row_count: 0,
+            used_segments: segment.is_none().then(HashSet::default),
+        })
+    }
+
+    /// Blocks for one step towards the marks of `segment`, or without one towards the summary.
+    pub fn advance_sweep(
+        &self,
+        index: &Index,
+        snapshot: &Snapshot,
+        segment: Option<SegmentId>,
+        now: Instant,
+    ) -> Result<SweepStep, IndexError> {
+        let Some(mut slot) = self.sweep.try_lock() else { return Ok(SweepStep::Busy) };
+        // Another request's step may have preceded this one.
+        if segment
+            .map_or(self.get_summary().is_some(), |segment| self.segments.lock().by_id.contains_key(&segment))
+        {
+            return Ok(SweepStep::Advanced);
+        }
+        *slot = slot.take().or_else(|| self.start_sweep(segment, now));
+        let Some(sweep) = &mut *slot else { return Ok(SweepStep::Busy) };
+        if !sweep.advance(index, snapshot, &self.range.end)? {
+            return Ok(SweepStep::Advanced);
+        }
+        let sweep = slot.take().expect("the sweep has just advanced");
+        let (summary, mut next_segment) = (sweep.summarize_range(snapshot), sweep.end_segment);
+        let is_unused =
+            segment == Some(sweep.first_segment) && !sweep.segments.contains_key(&sweep.first_segment);
+        for (segment, mut marks) in sweep.segments.into_iter().rev() {
+            marks.offsets.sort_unstable();
+            marks.next_segment = next_segment.replace(segment);
+            // No other sweep may discard the first segment before the request that has waited for it.
+            let last_use_time = (segment == sweep.first_segment).then_some(now);
+            self.segments
+                .lock()
+                .by_id
+                .entry(segment)
+                .or_insert(MarkedSegment { marks: Arc::new(marks), last_use_time });
+        }
+        let mut segments = self.segments.lock();
+        segments.summary = segments.summary.or(summary);
+        Ok(if is_unused { SweepStep::UnusedSegment } else { SweepStep::Advanced })
+    }
+}
+
+/// The marks of all scans, each with the time of its last request.
+#[derive(Default)]
+pub struct MarkTable(Mutex<Vec<(Arc<ScanMarks>, Instant)>>);
+
+impl MarkTable {
+    /// Returns `None` if [`MAX_MARKED_SCAN_COUNT`] other scans have marks.
+    pub fn get_or_add_scan(
+        &self,
+        snapshot_id: u64,
+        range: &KeyRange,
+        max_memory_bytes: usize,
+    ) -> Option<Arc<ScanMarks>> {
+        let mut scans = self.0.lock();
+        let is_requested = |marks: &ScanMarks| marks.snapshot_id == snapshot_id && marks.range == *range;
+        if let Some((marks, last_use_time)) = scans.iter_mut().find(|(marks, _)| is_requested(marks)) {
+            *last_use_time = Instant::now();
+            return Some(marks.clone());
+        }
+        (scans.len() < MAX_MARKED_SCAN_COUNT).then(|| {
+            let (sweep, segments) = Default::default();
+            let marks =
+                Arc::new(ScanMarks { snapshot_id, range: range.clone(), max_memory_bytes, sweep, segments });
+            scans.push((marks.clone(), Instant::now()));
+            marks
+        })
+    }
+
+    pub fn remove_scan(&self, marks: &Arc<ScanMarks>) {
+        self.0.lock().retain(|(other, _)| !Arc::ptr_eq(other, marks));
+    }
+
+    /// Removes the marks of idle scans, and of the snapshot `released_id`.
+    pub(super) fn remove_unused(&self, released_id: Option<u64>) {
+        self.0.lock().retain(|(marks, last_use_time)| {
+            Some(marks.snapshot_id) != released_id && last_use_time.elapsed() < SCAN_IDLE_TIMEOUT
+        });
+    }
+}

@@ -68,8 +68,8 @@ pub trait File: Send + Sync {
     fn drop_cache(&self) -> io::Result<()>;
     /// Hints that `length` bytes at `offset` will be read soon. Does not wait for the device.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
-    /// [`Self::prefetch_range`] for bytes that should evict nothing from the page cache. If that is full and
-    /// lacks them, returns the read that loads them instead.
+    /// [`Self::prefetch_range`] for bytes that should evict nothing from the page cache. If that lacks them, and
+    /// is full or they are many, returns the read that loads them instead.
     fn plan_direct_read(&self, offset: u64, length: usize) -> Option<DirectRead> {
         self.prefetch_range(offset, length as u64);
         None

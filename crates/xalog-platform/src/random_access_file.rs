@@ -199,8 +199,9 @@ impl File for RandomAccessFile {
         let page_count = (offset as usize % PAGE_SIZE + length).div_ceil(PAGE_SIZE) as u64;
         let direct_file = match count_pages(&self.0.buffered, offset, length) {
             Some(counts) if counts.cached == page_count => return None,
+            // A file that was never cached has no trace of an eviction, and a scan reads a long range only once.
             counts => counts
-                .filter(|counts| PAGE_ADMISSION.record_read(*counts))
+                .filter(|counts| length >= MAX_LOAD_LENGTH || PAGE_ADMISSION.record_read(*counts))
                 .and_then(|_| self.0.get_direct_file()),
         };
         if direct_file.is_none() {

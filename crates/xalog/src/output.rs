@@ -35,13 +35,14 @@ pub fn insert_json_bytes(object: &mut Value, name: &str, bytes: &[u8]) {
 /// Appends the member that [`insert_json_bytes`] would set, without its allocations.
 pub fn append_json_bytes(output: &mut Vec<u8>, name: &'static str, bytes: &[u8]) -> anyhow::Result<()> {
     if let Ok(text) = str::from_utf8(bytes) {
-        write!(output, "\"{name}\":")?;
+        ["\"", name, "\":"].iter().for_each(|part| output.extend(part.as_bytes()));
         return Ok(serde_json::to_writer(output, text)?);
     }
-    write!(output, "\"{name}_hex\":\"")?;
+    ["\"", name, "_hex\":\""].iter().for_each(|part| output.extend(part.as_bytes()));
     let digit_range = output.len()..output.len() + 2 * bytes.len();
     output.resize(digit_range.end + 1, b'"');
-    Ok(hex::encode_to_slice(bytes, &mut output[digit_range])?)
+    // With vector instructions, unlike `hex`, which took half of an export's CPU time.
+    Ok(const_hex::encode_to_slice(bytes, &mut output[digit_range])?)
 }
 
 pub fn format_state(state: BranchState) -> &'static str {

@@ -13,17 +13,13 @@ use std::{
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_index::{Direction, Index, IndexError, Key, Value};
+use xalog_index::{Index, IndexError, Key, Value};
 use xalog_log::SegmentId;
-use xalog_platform::file_system::ReadMode;
 
 use super::rows::Snapshot;
 use crate::{
-    format::{
-        keys::{KeyRange, to_successor},
-        records::VALUE_CHECKSUM_SIZE,
-    },
-    tuning::{MAX_PAGE_ROW_COUNT, MAX_SWEEP_STEP_ENTRY_COUNT},
+    format::{keys::KeyRange, records::VALUE_CHECKSUM_SIZE},
+    tuning::MAX_SWEEP_STEP_ENTRY_COUNT,
 };
 
 /// Of the scans that have marks at one time.
@@ -91,22 +87,21 @@ impl Sweep {
         }
     }
 
-    /// Returns whether the sweep is complete. After an error it can continue.
+    /// Returns whether the sweep is complete. After an error it cannot continue.
     fn advance(&mut self, index: &Index, snapshot: &Snapshot, end: &Key) -> Result<bool, IndexError> {
-        let view = Some(&snapshot.cut.view);
-        for _ in 0..MAX_SWEEP_STEP_ENTRY_COUNT / MAX_PAGE_ROW_COUNT {
-            let (direction, mode) = (Direction::Ascending, ReadMode::Blocking);
-            let entries =
-                index.scan_in_view(view, &self.position, end, direction, MAX_PAGE_ROW_COUNT, mode)?.entries;
-            let page_end =
-                entries.get(MAX_PAGE_ROW_COUNT - 1).map_or(end.clone(), |(key, _)| to_successor(key));
-            let page_range =
-                KeyRange { start: std::mem::replace(&mut self.position, page_end.clone()), end: page_end };
-            let has_changes = snapshot.list_changed_keys(&page_range).next().is_some();
-            for (key, entry) in entries {
-                let Value::Location { segment, offset, length } = entry.value else { continue };
-                if has_changes && snapshot.is_changed(&key) {
-                    continue;
+        let range = KeyRange { start: self.position.clone(), end: end.clone() };
+        let mut position = range.start.clone();
+        let mut changed_keys = snapshot.list_changed_keys(&range).peekable();
+        index.sweep_view(
+            &snapshot.cut.view,
+            &mut position,
+            end,
+            MAX_SWEEP_STEP_ENTRY_COUNT,
+            |key, entry| {
+                let Value::Location { segment, offset, length } = entry.value else { return };
+                while changed_keys.next_if(|changed_key| changed_key[..] < *key).is_some() {}
+                if changed_keys.peek().is_some_and(|changed_key| changed_key[..] == *key) {
+                    return;
                 }
                 let segment = SegmentId(segment);
                 self.row_count += 1;
@@ -114,12 +109,10 @@ impl Sweep {
                 if segment >= self.first_segment && self.end_segment.is_none_or(|end| segment < end) {
                     self.add_mark(segment, offset, length);
                 }
-            }
-            if self.position == *end {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+            },
+        )?;
+        self.position = position;
+        Ok(self.position == *end)
     }
 
     fn summarize_range(&self, snapshot: &Snapshot) -> Option<RangeSummary> {
@@ -226,12 +219,13 @@ impl ScanMarks {
         {
             return Ok(SweepStep::Advanced);
         }
-        *slot = slot.take().or_else(|| self.start_sweep(segment, now));
-        let Some(sweep) = &mut *slot else { return Ok(SweepStep::Busy) };
+        let Some(mut sweep) = slot.take().or_else(|| self.start_sweep(segment, now)) else {
+            return Ok(SweepStep::Busy);
+        };
         if !sweep.advance(index, snapshot, &self.range.end)? {
+            *slot = Some(sweep);
             return Ok(SweepStep::Advanced);
         }
-        let sweep = slot.take().expect("the sweep has just advanced");
         let (summary, mut next_segment) = (sweep.summarize_range(snapshot), sweep.end_segment);
         let is_unused =
             segment == Some(sweep.first_segment) && !sweep.segments.contains_key(&sweep.first_segment);

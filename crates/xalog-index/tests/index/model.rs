@@ -270,6 +270,16 @@ impl Simulation {
                     self.get_visible_entries(&model)
                 );
             }
+            let (mut position, end, mut entries) = (Key::default(), Key::from(END_KEY), Vec::new());
+            while position != end {
+                let add_entry = |key: &[u8], entry| entries.push((Key::from(key), entry));
+                self.index.sweep_view(&view, &mut position, &end, 1 + model.len() / 3, add_entry).unwrap();
+            }
+            assert!(entries.is_sorted_by(|left, right| left.0 < right.0));
+            assert_eq!(
+                self.get_visible_entries(&entries.into_iter().collect()),
+                self.get_visible_entries(&model)
+            );
             for key in self.model.keys() {
                 let entry = read_in_any_mode(|mode| self.index.get_in_view(&view, key, mode));
                 let is_visible = |entry: &Entry| self.is_visible(entry);

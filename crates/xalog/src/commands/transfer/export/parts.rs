@@ -80,8 +80,10 @@ fn find_midpoint(start: &[u8], end: &[u8]) -> Option<Vec<u8>> {
 
 async fn read_page(client: Client, part: Part, scan: Scan, retry_timeout: Duration) -> Result<Page> {
     let send_request = || client.run_read(Operation { kind: Some(Kind::Scan(scan.clone())) }, None);
-    let (mut result, mut lines) = (retry_request(retry_timeout, send_request).await?, Vec::new());
+    let mut result = retry_request(retry_timeout, send_request).await?;
     let rows = std::mem::take(&mut result.rows);
+    let mut lines =
+        Vec::with_capacity(rows.iter().map(|row| 2 * (row.key.len() + row.value.len()) + 32).sum());
     for row in &rows {
         lines.push(b'{');
         append_json_bytes(&mut lines, "key", &row.key)?;

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 pub use xalog_index::is_table_file_intact;
@@ -57,7 +58,14 @@ pub struct StorePin {
     /// Set while a fleet backup chooses the tip up to which it copies these files.
     pub commit_hold: Option<CommitHold>,
     /// `None` once [`Engine::enforce_table_budget`] has released them.
-    tables: Option<Arc<PublishedCheckpoint>>,
+    tables: Mutex<Option<Arc<PublishedCheckpoint>>>,
+}
+
+impl StorePin {
+    pub fn release_tables(self) -> SegmentPin {
+        self.segments.set_external_bytes(0);
+        self.segments
+    }
 }
 
 impl StoreView<'_> {
@@ -305,18 +313,32 @@ impl Engine {
             has_lost_checkpoint,
             segments,
             commit_hold: None,
-            tables: Some(published),
+            tables: Mutex::new(Some(published)),
         }))
     }
 
     /// Charges `pin` for the obsolete index tables that it keeps, and releases them once it has expired. Its holder
     /// must check the expiry after each read.
-    pub fn enforce_table_budget(&self, pin: &mut StorePin) {
-        pin.tables.take_if(|_| pin.segments.check_expiry().is_err());
-        if let Some(tables) = &pin.tables {
-            pin.segments.set_external_bytes(
-                self.get_node().state.index.measure_obsolete_pinned_tables(&tables.index_pin),
-            );
+    pub fn enforce_table_budget(&self, pin: &StorePin) {
+        let (node, mut tables) = (self.get_node(), pin.tables.lock());
+        tables.take_if(|_| pin.segments.check_expiry().is_err());
+        // The published checkpoint keeps its tables anyway.
+        if let Some(tables) =
+            tables.as_ref().filter(|tables| !Arc::ptr_eq(tables, &node.checkpointer.get_published()))
+        {
+            pin.segments
+                .set_external_bytes(node.state.index.measure_obsolete_pinned_tables(&tables.index_pin));
         }
+    }
+
+    /// Whether the published checkpoint keeps the table `file_name`.
+    pub fn has_published_table(&self, file_name: &str) -> bool {
+        self.get_node()
+            .checkpointer
+            .get_published()
+            .index_pin
+            .list_file_names()
+            .iter()
+            .any(|name| name == file_name)
     }
 }

@@ -119,14 +119,14 @@ impl Pins {
             .sum()
     }
 
+    fn measure_cost(&self, pin: &PinState) -> u64 {
+        self.sum_lengths(|segment| pin.covers_segment(segment)) + pin.external_bytes.load(Ordering::Relaxed)
+    }
+
     /// The unexpired pins that take any space, with their bytes.
     fn list_costs(&self) -> impl Iterator<Item = (&PinState, u64)> {
         let pins = self.states.iter().filter(|pin| pin.expiry.get().is_none());
-        pins.map(|pin| {
-            let segment_bytes = self.sum_lengths(|segment| pin.covers_segment(segment));
-            (&**pin, segment_bytes + pin.external_bytes.load(Ordering::Relaxed))
-        })
-        .filter(|(_, byte_count)| *byte_count > 0)
+        pins.map(|pin| (&**pin, self.measure_cost(pin))).filter(|(_, byte_count)| *byte_count > 0)
     }
 
     fn enforce_limit(&self, limit: u64) {
@@ -200,11 +200,11 @@ impl SegmentPin {
         self.state.expiry.get().map_or(Ok(()), |expiry| Err(*expiry))
     }
 
-    /// Expires the pin if the removed segments that it keeps take more than `budget_bytes`.
+    /// Expires the pin if the files that it keeps take more than `budget_bytes`.
     pub fn enforce_budget(&self, budget_bytes: u64) {
         let pins = self.directory.pins.lock();
-        let byte_count = pins.sum_lengths(|segment| self.state.keeps_segment(segment));
-        if byte_count > budget_bytes {
+        let byte_count = pins.measure_cost(&self.state);
+        if byte_count > budget_bytes && self.check_expiry().is_ok() {
             self.state.set_expiry(byte_count, ExpiryCause::Budget(budget_bytes));
             drop(pins);
             self.directory.release_files_later(Vec::new());

@@ -17,7 +17,9 @@ use crate::{
     cleaner::Cleaner,
     error::StoreError,
     store_view::StoreView,
-    tuning::{FIRST_SCRUB_DELAY, SCRUB_BYTES_PER_SECOND, SCRUB_INTERVAL, SCRUB_RETRY_DELAY},
+    tuning::{
+        FIRST_SCRUB_DELAY, MIN_SCRUB_FILE_BYTES, SCRUB_BYTES_PER_SECOND, SCRUB_INTERVAL, SCRUB_RETRY_DELAY,
+    },
 };
 
 /// Never returns. `list_files` returns the files of one pass, with their lengths.
@@ -29,7 +31,8 @@ pub async fn scrub_files<T, L: Future<Output = Vec<(T, u64)>>, C: Future>(
     loop {
         for (file, length) in list_files().await {
             check_file(file).await;
-            sleep(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND)).await;
+            sleep(Duration::from_secs_f64(length.max(MIN_SCRUB_FILE_BYTES) as f64 / SCRUB_BYTES_PER_SECOND))
+                .await;
         }
         sleep(SCRUB_INTERVAL).await;
     }

@@ -92,7 +92,7 @@ impl Session<'_> {
         if progress.omits_index {
             snapshot.remove_index();
         }
-        let files = self.limit_pin_during(&pin.segments, transfer.list_missing_files(&snapshot)).await?;
+        let files = self.limit_pin_during(&pin, transfer.list_missing_files(&snapshot)).await?;
         let segments = list_full_segments(&files, &snapshot);
         let missing_bytes = segments.iter().map(|file| file.length).sum();
         let previous_bytes = std::mem::replace(&mut progress.missing_bytes, missing_bytes);
@@ -116,10 +116,10 @@ impl Session<'_> {
             transfer.install_snapshot(snapshot.clone()).await?;
             self.renew_cleaning_budget(link, snapshot.manifest.next_sealed_number).await
         };
-        self.limit_pin_during(&pin.segments, install_snapshot).await?;
+        self.limit_pin_during(&pin, install_snapshot).await?;
         // The store must not come to depend on a new follower whose next snapshot may not fit.
         let has_caught_up = self.inspect(|follower| follower.is_counting) || self.has_cleaning_budget();
-        Ok(has_caught_up.then_some((snapshot.tip, pin.segments)))
+        Ok(has_caught_up.then(|| (snapshot.tip, pin.release_tables())))
     }
 
     /// Returns false if the store depends on the follower's copy. A follower in a catch-up confirms nothing, so two never

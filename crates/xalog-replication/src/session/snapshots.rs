@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
+use xalog_engine::replication::StorePin;
 use xalog_log::SegmentPin;
 
 use super::Session;
@@ -142,15 +143,19 @@ impl Session<'_> {
         }
     }
 
-    pub(super) async fn limit_pin_during<T>(&self, pin: &SegmentPin, step: impl Future<Output = T>) -> T {
+    pub(super) async fn limit_pin_during<T>(&self, pin: &StorePin, step: impl Future<Output = T>) -> T {
+        let enforce_budgets = || {
+            self.replicator.engine.enforce_table_budget(pin);
+            self.limit_pin(&pin.segments);
+        };
         tokio::select! {
             biased;
             result = step => result,
-            never = repeat_periodically(|| self.limit_pin(pin)) => match never {},
+            never = repeat_periodically(enforce_budgets) => match never {},
         }
     }
 
-    /// Skips each segment that the cleaner has removed, unless `pin` still keeps it. Returns whether it skipped none.
+    /// Skips each file that the store has removed, unless `pin` still keeps it. Returns whether it skipped none.
     pub(super) async fn stage_files(
         &self,
         transfer: &Transfer,
@@ -158,10 +163,13 @@ impl Session<'_> {
         pin: Option<&SegmentPin>,
         progress: &TransferProgress,
     ) -> Result<bool> {
-        let log = self.replicator.engine.get_log();
+        let (engine, log) = (&self.replicator.engine, self.replicator.engine.get_log());
         let is_retained = |file: &FileEntry| {
             pin.is_some_and(|pin| pin.check_expiry().is_ok())
-                || file.get_segment().is_none_or(|segment| log.get_manifest().segments.contains_key(&segment))
+                || match file.get_segment() {
+                    Some(segment) => log.get_manifest().segments.contains_key(&segment),
+                    None => engine.has_published_table(&file.name),
+                }
         };
         transfer.stage_files(log.get_identity().salt, files, progress, is_retained).await
     }
@@ -196,7 +204,7 @@ impl Session<'_> {
                 let files = transfer.list_missing_files(&snapshot).await?;
                 self.stage_files(transfer, files, Some(&pin.segments), &TransferProgress::default()).await
             };
-            if self.limit_pin_during(&pin.segments, stage_files).await? {
+            if self.limit_pin_during(&pin, stage_files).await? {
                 let next_sealed_number = snapshot.manifest.next_sealed_number;
                 drop(pin);
                 let _guard = self.replicator.installation_lock.read().await;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use xalog_log::PinHolder;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
 use xalog_replication::control::MemberPhase;
 use xalog_simulation::{
     DATA_DIRECTORY,
-    requests::{build_execute, build_put},
+    requests::{build_delete, build_execute, build_put},
 };
 
 use super::fixture::{CAPACITY, Setup, count_rows, start_idle_store};
@@ -147,6 +148,51 @@ fn the_pin_of_a_lagging_follower_expires_before_the_leader_throttles_writes() {
             "pins kept {max_retained_bytes} bytes"
         );
         assert_eq!(setup.get_engine().get_status().throttle_count, throttle_count);
+        setup.network.lock().file_delay = Duration::ZERO;
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+    });
+}
+
+#[test]
+fn the_pin_of_a_lagging_follower_expires_for_its_index_tables_alone_and_the_transfer_continues() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        setup.network.lock().file_delay = Duration::from_secs(2);
+        setup.network.lock().undelayed_index = Some(1);
+        let list_tables = |setup: &Setup| {
+            let paths = setup.leader_disk.list_files(DATA_DIRECTORY).into_iter();
+            Vec::from_iter(
+                paths.filter(|path| path.extension().is_some_and(|extension| extension == "table")),
+            )
+        };
+        let add_runs = async |setup: &Setup, name: &str, run_count: usize| {
+            for index in 0..run_count {
+                commit_when_admitted(setup.get_engine(), &format!("{name}-{index}"), build_put(b"key", b""))
+                    .await;
+                setup.get_engine().write_checkpoint().await.unwrap();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        add_runs(&setup, "first", 1).await;
+        sleep(Duration::from_millis(1100)).await;
+        let pinned_tables = list_tables(&setup);
+        let count_remaining =
+            |setup: &Setup| list_tables(setup).iter().filter(|path| pinned_tables.contains(path)).count();
+        add_runs(&setup, "second", 12).await;
+        sleep(Duration::from_millis(300)).await;
+        let kept_count = count_remaining(&setup);
+
+        setup.get_engine().get_log().expire_lowest_holder(PinHolder::Follower).unwrap();
+        sleep(Duration::from_millis(300)).await;
+        add_runs(&setup, "third", 1).await;
+        assert!(
+            count_remaining(&setup) < kept_count,
+            "the expired pin has released none of {kept_count} tables"
+        );
+        commit_when_admitted(setup.get_engine(), "last", build_delete(b"key")).await;
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(setup.list_followers().remove(0).last_error, None);
         setup.network.lock().file_delay = Duration::ZERO;
         setup.wait_for_follower().await;
         setup.audit_follower().await;

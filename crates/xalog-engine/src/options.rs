@@ -155,6 +155,11 @@ impl EngineOptions {
         self.cache_size / 16
     }
 
+    /// For each scan in log order. It sweeps the index once for each time that the marks of its rows fill this.
+    pub(crate) fn get_scan_mark_bytes(&self) -> usize {
+        self.cache_size / 8
+    }
+
     /// The size of the active and frozen memtables at which new branches and the cleaner stop: one that is
     /// being flushed, one that is being filled, and as much again for a slow flush.
     pub(crate) fn get_max_memtable_bytes(&self) -> usize {

@@ -219,8 +219,11 @@ impl OperationExecutor<'_> {
         if query.range.start >= query.range.end {
             return Ok(build_result(OperationResult::default(), None));
         }
-        let marks =
-            snapshots.marks.get_or_add_scan(snapshot_id, &query.range, self.node.options.get_mark_bytes());
+        let marks = snapshots.marks.get_or_add_scan(
+            snapshot_id,
+            &query.range,
+            self.node.options.get_scan_mark_bytes(),
+        );
         let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, selection: Selection::AllKeys });
         let (start, position) = match cursor {
             Cursor::Segments(segment) => (Location { segment, offset: 0 }, RecordPosition::default()),

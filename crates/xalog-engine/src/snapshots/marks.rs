@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -35,18 +35,38 @@ const MAX_SWEEP_COUNT: u64 = 128;
 const MARK_SIZE: usize = size_of::<u32>();
 
 #[derive(Default)]
+struct UnsortedMarks {
+    offsets: Vec<u32>,
+    end_offset: u32,
+}
+
 pub struct SegmentMarks {
-    /// Ascending once the sweep has ended.
-    pub offsets: Vec<u32>,
+    /// Ascending. The first page of each segment sorts them, so that several threads share that work.
+    pub offsets: LazyLock<Vec<u32>, Box<dyn FnOnce() -> Vec<u32> + Send>>,
+    memory_bytes: usize,
     /// Of the last value.
     pub end_offset: u32,
     /// The next one that has a value of the range.
     pub next_segment: Option<SegmentId>,
 }
 
-impl SegmentMarks {
+impl UnsortedMarks {
     fn get_memory_bytes(&self) -> usize {
         self.offsets.capacity() * MARK_SIZE
+    }
+
+    fn finish(self, next_segment: Option<SegmentId>) -> SegmentMarks {
+        let (memory_bytes, Self { mut offsets, end_offset }) = (self.get_memory_bytes(), self);
+        let sort_offsets = move || {
+            offsets.sort_unstable();
+            offsets
+        };
+        SegmentMarks {
+            offsets: LazyLock::new(Box::new(sort_offsets)),
+            memory_bytes,
+            end_offset,
+            next_segment,
+        }
     }
 }
 
@@ -62,7 +82,7 @@ struct Sweep {
     /// The lowest one whose marks did not fit.
     end_segment: Option<SegmentId>,
     position: Key,
-    segments: BTreeMap<SegmentId, SegmentMarks>,
+    segments: BTreeMap<SegmentId, UnsortedMarks>,
     memory_bytes: usize,
     max_memory_bytes: usize,
     row_count: u64,
@@ -183,11 +203,8 @@ impl ScanMarks {
         let is_in_use = |marked: &MarkedSegment| {
             marked.last_use_time.is_some_and(|time| now < time + SEGMENT_IDLE_TIMEOUT)
         };
-        let used_bytes: usize = by_id
-            .values()
-            .filter(|marked| is_in_use(marked))
-            .map(|marked| marked.marks.get_memory_bytes())
-            .sum();
+        let used_bytes: usize =
+            by_id.values().filter(|marked| is_in_use(marked)).map(|marked| marked.marks.memory_bytes).sum();
         if used_bytes > self.max_memory_bytes / 2 {
             return None;
         }
@@ -229,9 +246,8 @@ impl ScanMarks {
         let (summary, mut next_segment) = (sweep.summarize_range(snapshot), sweep.end_segment);
         let is_unused =
             segment == Some(sweep.first_segment) && !sweep.segments.contains_key(&sweep.first_segment);
-        for (segment, mut marks) in sweep.segments.into_iter().rev() {
-            marks.offsets.sort_unstable();
-            marks.next_segment = next_segment.replace(segment);
+        for (segment, marks) in sweep.segments.into_iter().rev() {
+            let marks = marks.finish(next_segment.replace(segment));
             // No other sweep may discard the first segment before the request that has waited for it.
             let last_use_time = (segment == sweep.first_segment).then_some(now);
             self.segments

@@ -75,6 +75,8 @@ tests:
       - {series: 'xalog_tls_certificate_expiry_timestamp_seconds{instance="expired"}', values: 60x40}
       - {series: 'xalog_tls_ca_expiry_timestamp_seconds{instance="healthy"}', values: 5300000x40}
       - {series: 'xalog_tls_ca_expiry_timestamp_seconds{instance="old-authority"}', values: 5100000x40}
+      - {series: 'xalog_access_rules_reload_failed{instance="healthy"}', values: 0x39 1}
+      - {series: 'xalog_access_rules_reload_failed{instance="invalid-files"}', values: 1x40}
       - {series: 'xalog_tls_reload_failed{instance="healthy"}', values: 0x39 1}
       - {series: 'xalog_tls_reload_failed{instance="invalid-files"}', values: 1x40}
     promql_expr_test:
@@ -111,4 +113,5 @@ tests:
           - {labels: '{alertname="XalogCertificateExpiring",instance="expired"}', value: 1}
           - {labels: '{alertname="XalogCertificateExpiringWithinADay",instance="expired"}', value: 1}
           - {labels: '{alertname="XalogCertificateAuthorityExpiring",instance="old-authority"}', value: 1}
+          - {labels: '{alertname="XalogAccessRulesReloadFailed",instance="invalid-files"}', value: 1}
           - {labels: '{alertname="XalogTlsReloadFailed",instance="invalid-files"}', value: 1}

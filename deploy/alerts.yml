@@ -171,6 +171,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} trusts an authority that expires within 60 days"
           description: Add its successor to every CA file, replace the certificates, and then remove it.
+      - alert: XalogAccessRulesReloadFailed
+        expr: xalog_access_rules_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its access rules"
+          description: It still uses the previous ones, so a revocation has no effect, and it could not restart. Its log has the line.
       - alert: XalogTlsReloadFailed
         expr: xalog_tls_reload_failed == 1
         for: 5m

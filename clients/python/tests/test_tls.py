@@ -6,10 +6,10 @@ import trustme
 import xalog
 
 
-def write_tls_files(directory, authority):
+def write_tls_files(directory, authority, **subject):
     directory.mkdir(exist_ok=True)
     files = xalog.TlsFiles(directory / "certificate.pem", directory / "key.pem", directory / "ca.pem")
-    certificate = authority.issue_cert("127.0.0.1")
+    certificate = authority.issue_cert("127.0.0.1", **subject)
     certificate.cert_chain_pems[0].write_to_path(files.certificate)
     certificate.private_key_pem.write_to_path(files.key)
     authority.cert_pem.write_to_path(files.ca)

@@ -12,8 +12,7 @@ pub use xalog_proto::{ParseIdError, StoreKey, Voter, encode_marked_context};
 pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
 /// Only under these does a context mark its transaction.
 pub const MARKED_FORMAT_IDS: [i32; 2] = [FORMAT_ID, ORDERED_FORMAT_ID];
-/// That of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
-pub(crate) const LEGACY_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
+pub(crate) const LEGACY_FORMAT_ID: i32 = xalog_proto::LEGACY_COORDINATOR_FORMAT_ID;
 /// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.
 const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
 

@@ -123,7 +123,10 @@ impl Engine {
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and admission. Dropping the future of an `Execute` rolls its branch back.
     pub fn handle_request(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
-        self.handle_from(request, RequestOrigin { client, client_name: None, presence: None })
+        self.handle_from(
+            request,
+            RequestOrigin { client, client_name: None, presence: None, permissions: None },
+        )
     }
 
     /// [`Self::handle_request`], with everything that is known of the client.

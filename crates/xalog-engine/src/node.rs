@@ -25,6 +25,7 @@ use crate::{
     xa::{
         commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
         resolver_groups::ResolverGroups, stale_mark::StaleMark, watermark::WatermarkProgress,
+        xid_claims::XidClaims,
     },
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Node {
     pub commit_holds: CommitHolds,
     pub snapshots: SnapshotTable,
     pub known_timelines: KnownTimelines,
+    pub xid_claims: XidClaims,
     pub session_epochs: SessionEpochs,
     pub warm_up: WarmUp,
     pub staging_lock: Arc<tokio::sync::Mutex<()>>,

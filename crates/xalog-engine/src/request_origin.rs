@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::state::stream_presence::StreamPresence;
+use crate::{state::stream_presence::StreamPresence, xa::authorization::CallerPermissions};
 
 #[derive(Clone, Copy)]
 pub struct RequestOrigin<'a> {
@@ -12,4 +12,5 @@ pub struct RequestOrigin<'a> {
     pub client_name: Option<&'a Arc<str>>,
     /// That of its stream, which `bind_to_stream` requires.
     pub presence: Option<&'a StreamPresence>,
+    pub permissions: CallerPermissions<'a>,
 }

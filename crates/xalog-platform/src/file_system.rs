@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt},
+        unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     },
     path::Path,
     sync::Arc,
@@ -240,8 +240,10 @@ impl FileSystem for OsFileSystem {
         if self.is_hard_linked(path) {
             fs::remove_file(path)?;
         }
-        let open_file =
-            || open_with_retries(OpenOptions::new().read(true).write(true).create(true).truncate(true), path);
+        let mut options = OpenOptions::new();
+        // Other users get no access, whatever the umask of the program that embeds a coordinator.
+        options.read(true).write(true).create(true).truncate(true).mode(0o660);
+        let open_file = || open_with_retries(&options, path);
         let file = open_file().or_else(|error| {
             // Another account's file can be replaced, but not overwritten.
             let was_removed =
@@ -304,7 +306,7 @@ impl FileSystem for OsFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o770).create(&path)?;
         // The parent is synced even if `path` exists: its creator may have crashed before the sync.
         path.ancestors().skip(1).take(missing_count.max(1)).try_for_each(|parent| self.sync_directory(parent))
     }

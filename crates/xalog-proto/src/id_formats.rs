@@ -4,6 +4,20 @@
 pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");
 /// The `format_id` of ordered IDs, which begin with their owner's start time: `xal3` in ASCII.
 pub const ORDERED_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal3");
+/// That of a coordinator of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
+pub const LEGACY_COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
+/// That of `xalog import`.
+pub const IMPORT_FORMAT_ID: i32 = i32::from_be_bytes(*b"ximp");
+
+/// How many bytes at the start of a global transaction ID name the coordinator, JVM or import that has created it.
+pub fn get_series_id_length(format_id: i32) -> Option<usize> {
+    match format_id {
+        COORDINATOR_FORMAT_ID | LEGACY_COORDINATOR_FORMAT_ID => Some(8),
+        IMPORT_FORMAT_ID => Some(16),
+        ORDERED_FORMAT_ID => Some(24),
+        _ => None,
+    }
+}
 
 /// When a node discards an outcome that is not released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

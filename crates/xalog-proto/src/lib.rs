@@ -8,7 +8,10 @@ use std::time::Duration;
 
 include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
-pub use id_formats::{COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry, decode_start_time_ms};
+pub use id_formats::{
+    COORDINATOR_FORMAT_ID, IMPORT_FORMAT_ID, LEGACY_COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry,
+    decode_start_time_ms, get_series_id_length,
+};
 pub use marked_context::{
     MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, ParseIdError, StoreKey, Voter, decode_marked_context,
     encode_marked_context, parse_id_prefix,

@@ -1,7 +1,9 @@
-//! The role that each gRPC call needs. A path that is not listed here needs the operator role.
+//! The role that each gRPC call needs, and the access rules of its caller, which the engine applies. A path that is not
+//! listed here needs the operator role.
 
 use std::{
     convert::Infallible,
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -9,11 +11,14 @@ use axum::http;
 use futures::future::{Either, Ready, ok};
 use tonic::{body::Body, service::Routes};
 use tower::{Layer, Service};
-use xalog_proto::{CommitRequest, Error, ErrorCode, ForgetRequest, Request, RollbackRequest, Xid};
+use xalog_access::{Denial, PermissionCache, Permissions, Subject};
+use xalog_proto::{CommitRequest, Error, ErrorCode, ForgetRequest, Request, Response, RollbackRequest, Xid};
 use xalog_tls::{Caller, PermissionDenied, Role};
 
 use crate::{
     connection::ConnectionInfo,
+    node::ServerState,
+    request_metrics::Call,
     status_code::{convert_to_status, create_error},
 };
 
@@ -40,8 +45,53 @@ fn convert_denial(PermissionDenied(reason): PermissionDenied) -> Error {
     create_error(ErrorCode::PermissionDenied, reason)
 }
 
+/// The caller of one call or stream.
+pub(crate) struct Authorizer {
+    caller: Arc<Caller>,
+    /// `None` without access rules, and for a role, which can copy the whole store anyway.
+    permission_cache: Option<PermissionCache>,
+}
+
+impl Authorizer {
+    pub fn new(node: &ServerState, caller: Arc<Caller>) -> Self {
+        let permission_cache = node.access_rules.as_ref().filter(|_| !caller.has_role()).map(|file| {
+            let attributes = caller.subject_attributes.iter().map(|(name, value)| (&name[..], &value[..]));
+            PermissionCache::new(file.clone(), Subject::from_attributes(attributes))
+        });
+        Self { caller, permission_cache }
+    }
+
+    fn get_permissions(&self) -> Option<Arc<Permissions>> {
+        self.permission_cache.as_ref().map(PermissionCache::get_permissions)
+    }
+
+    /// Returns the `RequestOrigin::permissions` of `request`.
+    pub fn authorize_request(&self, request: &Request) -> Result<Option<Arc<Permissions>>, Error> {
+        check_role(&self.caller, request).map(|()| self.get_permissions())
+    }
+
+    /// For the engine's response to `call`.
+    pub fn log_denial(&self, call: Call, response: &Response) {
+        if let Response::Error(error) = response
+            && error.code() == ErrorCode::PermissionDenied
+        {
+            self.caller.log_denial(&format!("{call:?}"), &error.message);
+        }
+    }
+
+    pub fn authorize_feed(&self, key_prefix: &[u8]) -> Result<(), Error> {
+        let Some(Err(Denial(reason))) =
+            self.get_permissions().map(|permissions| permissions.check_prefix(key_prefix))
+        else {
+            return Ok(());
+        };
+        self.caller.log_denial("Subscribe", &reason);
+        Err(create_error(ErrorCode::PermissionDenied, reason))
+    }
+}
+
 /// Checks a request of the `ResourceManager` service, where only a heuristic decision needs a role.
-pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<(), Error> {
+fn check_role(caller: &Caller, request: &Request) -> Result<(), Error> {
     let (call_name, xid, reason) = match request {
         Request::Commit(CommitRequest { xid, heuristic_reason: Some(reason), .. }) => {
             ("heuristic Commit", xid, reason)

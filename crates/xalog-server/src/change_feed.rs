@@ -14,6 +14,8 @@ use xalog_log::HistoryPosition;
 use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_server::ChangeFeed};
 
 use crate::{
+    authorization::Authorizer,
+    connection::ConnectionInfo,
     group::create_not_leader_error,
     metrics::{Metric, list_metrics},
     node::ServerState,
@@ -63,6 +65,8 @@ pub(crate) async fn list_feed_metrics(node: &ServerState) -> Vec<Metric> {
 
 struct Subscription {
     node: Arc<ServerState>,
+    authorizer: Authorizer,
+    key_prefix: Vec<u8>,
     prefers_leader: bool,
     member_addresses: Vec<String>,
     has_caught_up: bool,
@@ -74,8 +78,13 @@ struct Subscription {
 type ChangeStream = BatchStream<ChangeDecoder>;
 
 impl Subscription {
-    async fn open(node: Arc<ServerState>, request: SubscribeRequest) -> Result<(Self, ChangeStream), Error> {
+    async fn open(
+        node: Arc<ServerState>,
+        authorizer: Authorizer,
+        request: SubscribeRequest,
+    ) -> Result<(Self, ChangeStream), Error> {
         let SubscribeRequest { position, key_prefix, prefers_leader } = request;
+        authorizer.authorize_feed(&key_prefix)?;
         let position = (!position.is_empty()).then(|| position.parse::<HistoryPosition>()).transpose();
         let position =
             position.map_err(|error| create_error(ErrorCode::InvalidArgument, error.to_string()))?;
@@ -85,13 +94,15 @@ impl Subscription {
                 format!("this member has its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"),
             )
         })?;
-        let decoder = ChangeDecoder::new(key_prefix);
+        let decoder = ChangeDecoder::new(key_prefix.clone());
         let stream =
             BatchStream::open(Environment::from_os(), node.member.clone(), position, decoder).await?;
         let member_addresses = node.member.list_voter_addresses();
         Ok((
             Self {
                 node,
+                authorizer,
+                key_prefix,
                 prefers_leader,
                 member_addresses,
                 has_caught_up: false,
@@ -115,6 +126,8 @@ impl Subscription {
         }
         let limits = &self.node.feed_limits;
         let (page, stream) = stream.read_page(&limits.reads).await?;
+        // After the wait, so that no commit from after a revocation is sent.
+        self.authorizer.authorize_feed(&self.key_prefix)?;
         let byte_count = page.output.byte_count.min(LARGE_PAGE_BUDGET_BYTES);
         if byte_count > MAX_SMALL_PAGE_BYTES {
             let permit =
@@ -144,7 +157,10 @@ impl ChangeFeed for ChangeFeedService {
         call: tonic::Request<SubscribeRequest>,
     ) -> Result<tonic::Response<Self::SubscribeStream>, Status> {
         self.0.wait_for_phase(call.metadata()).await?;
-        let state = Subscription::open(self.0.clone(), call.into_inner()).await.map_err(convert_to_status)?;
+        let authorizer = Authorizer::new(&self.0, ConnectionInfo::from_extensions(call.extensions()).caller);
+        let state = Subscription::open(self.0.clone(), authorizer, call.into_inner())
+            .await
+            .map_err(convert_to_status)?;
         let responses = stream::try_unfold(state, |(mut subscription, stream)| async move {
             let (response, stream) = subscription.read_response(stream).await?;
             Ok(Some((response, (subscription, stream))))

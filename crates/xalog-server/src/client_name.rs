@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tonic::metadata::MetadataMap;
+use xalog_access::Permissions;
 use xalog_engine::{RequestOrigin, StreamPresence};
 use xalog_proto::{CLIENT_NAME_METADATA, MAX_CLIENT_NAME_LENGTH};
 
@@ -29,8 +30,12 @@ impl ClientIdentity {
         self.name.as_ref().unwrap_or(&self.address)
     }
 
-    pub fn to_origin<'a>(&'a self, presence: Option<&'a StreamPresence>) -> RequestOrigin<'a> {
-        RequestOrigin { client: &self.address, client_name: self.name.as_ref(), presence }
+    pub fn to_origin<'a>(
+        &'a self,
+        presence: Option<&'a StreamPresence>,
+        permissions: Option<&'a Arc<Permissions>>,
+    ) -> RequestOrigin<'a> {
+        RequestOrigin { client: &self.address, client_name: self.name.as_ref(), presence, permissions }
     }
 }
 

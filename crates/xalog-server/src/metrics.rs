@@ -65,6 +65,10 @@ impl Snapshot {
             Phase::Stopping => {}
         }
         metrics.extend(node.tls.iter().flat_map(list_tls_metrics));
+        metrics.extend(node.access_rules.iter().map(|file| file.get_status()).flat_map(|status| list_metrics! {
+            access_rules_checksum = status.checksum, "CRC-32C of the access rules in use";
+            access_rules_reload_failed = u8::from(status.has_reload_failed), "1 while the access rules' file is unusable, and earlier rules are in use";
+        }));
         metrics.extend(engine_status.iter().flat_map(list_engine_metrics));
         metrics.extend(engine_status.iter().flat_map(|status| list_volume_metrics(status.available_bytes)));
         Self { state, engine_status, metrics }

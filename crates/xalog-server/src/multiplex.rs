@@ -29,10 +29,9 @@ use xalog_engine::{Reply, StreamPresence};
 use xalog_log::SyncMode;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
-use xalog_tls::Caller;
 
 use crate::{
-    authorization::authorize_request,
+    authorization::Authorizer,
     budget::Reservation,
     client_name::ClientIdentity,
     connection::ConnectionInfo,
@@ -57,7 +56,7 @@ struct Session {
     engine: Arc<OpenEngine>,
     client: ClientIdentity,
     diagnostics: Arc<DiagnosticsRecorder>,
-    caller: Arc<Caller>,
+    authorizer: Authorizer,
     presence: StreamPresence,
     reply_budget: Arc<ReplyBudget>,
     gate: Arc<SessionGate>,
@@ -82,15 +81,20 @@ struct HeldReply {
 impl Session {
     async fn handle_request(&self, request: Request) -> Reply {
         let refuse = |error| Reply::new(Response::Error(error), 0);
-        if let Err(error) = authorize_request(&self.caller, &request) {
-            return refuse(error);
-        }
+        let (call, permissions) = match self.authorizer.authorize_request(&request) {
+            Ok(permissions) => (Call::from(&request), permissions),
+            Err(error) => return refuse(error),
+        };
         let session = match &request {
             Request::GetStoreInfo(GetStoreInfoRequest { session, .. }) => session.clone(),
             _ => None,
         };
-        let reply = pin!(self.engine.handle_from(request, self.client.to_origin(Some(&self.presence))));
+        let reply = pin!(
+            self.engine
+                .handle_from(request, self.client.to_origin(Some(&self.presence), permissions.as_ref()))
+        );
         let reply = self.gate.run_request(reply).await.unwrap_or_else(refuse);
+        self.authorizer.log_denial(call, &reply.response);
         // Only a handshake that the store accepts may fence that store's streams.
         if let (Some(session), Response::GetStoreInfo(_)) = (session, &reply.response)
             && let Err(error) = self.sessions.start_session(&self.gate, &session)
@@ -192,7 +196,7 @@ impl MultiplexStream {
                 engine,
                 client: ClientIdentity::new(connection.client, metadata),
                 diagnostics: node.diagnostics.clone(),
-                caller: connection.caller,
+                authorizer: Authorizer::new(node, connection.caller),
                 presence,
                 reply_budget: ReplyBudget::new(&node.pools.replies, connection.close_signal),
                 gate: Arc::default(),

@@ -12,6 +12,7 @@ use std::{
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
+use xalog_access::RuleFile;
 use xalog_engine::{Engine, Environment, LOG_DIRECTORY_NAME, RecoveryProgress, check_expected_store_id};
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
@@ -92,6 +93,7 @@ pub(crate) struct ServerState {
     pub request_metrics: RequestMetrics,
     pub diagnostics: Arc<DiagnosticsRecorder>,
     pub tls: Option<TlsContext>,
+    pub access_rules: Option<Arc<RuleFile>>,
 }
 
 impl ServerState {
@@ -100,6 +102,7 @@ impl ServerState {
         request_limits: RequestLimits,
         member: Arc<GroupMember>,
         tls: Option<TlsContext>,
+        access_rules: Option<Arc<RuleFile>>,
         diagnostics: DiagnosticsRecorder,
     ) -> Self {
         Self {
@@ -114,6 +117,7 @@ impl ServerState {
             request_metrics: RequestMetrics::default(),
             diagnostics: diagnostics.into(),
             tls,
+            access_rules,
         }
     }
 

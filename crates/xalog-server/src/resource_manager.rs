@@ -6,7 +6,7 @@ use tonic::{Extensions, Status, Streaming};
 use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
-    authorization::authorize_request,
+    authorization::Authorizer,
     client_name::ClientIdentity,
     connection::ConnectionInfo,
     group::add_member_addresses,
@@ -31,7 +31,8 @@ impl ResourceManagerService {
     async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
         let (ConnectionInfo { client, host, caller, reply_budget, .. }, arrival_time) =
             (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
-        authorize_request(&caller, call.get_ref()).map_err(convert_to_status)?;
+        let authorizer = Authorizer::new(&self.node, caller);
+        let permissions = authorizer.authorize_request(call.get_ref()).map_err(convert_to_status)?;
         let phase = self.node.wait_for_phase(call.metadata()).await?;
         if let Request::GetStoreInfo(request) = call.get_ref() {
             if request.session.is_some() {
@@ -49,13 +50,15 @@ impl ResourceManagerService {
         let call = Call::from(&request);
         let reservation = self.pending_budgets.assign_budget(&mut request).reserve_memory();
         let run_request = async {
-            let (read, handle_request) =
-                (copy_read(&request), |request| engine.handle_from(request, client.to_origin(None)));
+            let (read, handle_request) = (copy_read(&request), |request| {
+                engine.handle_from(request, client.to_origin(None, permissions.as_ref()))
+            });
             reply_budget.wait_for_capacity(handle_request(request).await, read, handle_request).await
         };
         let stopping = || convert_to_status(create_stopping_error());
         let mut reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
         drop(reservation);
+        authorizer.log_denial(call, &reply.response);
         add_member_addresses(&self.node.member, &mut reply.response);
         let mut extensions = Extensions::new();
         if let Some(reservation) = reply_budget.reserve_reply(reply.response.encoded_len()) {

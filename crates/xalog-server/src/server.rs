@@ -19,6 +19,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tonic::{codegen::Service, service::Routes};
 use tonic_health::pb::health_server::HealthServer;
+use xalog_access::RuleFile;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
 use xalog_proto::{
@@ -64,6 +65,8 @@ pub struct ServerOptions {
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
     pub tls: Option<TlsContext>,
+    /// They restrict certificates without a role, so they need `tls`.
+    pub access_rules: Option<Arc<RuleFile>>,
     /// Any other store is refused.
     pub expected_store_id: Option<StoreId>,
     pub peer_transport: GrpcTransport,
@@ -223,6 +226,7 @@ pub async fn run_server(
         request_limits,
         member.clone(),
         options.tls.clone(),
+        options.access_rules.clone(),
         DiagnosticsRecorder::new(options.slow_request_threshold),
     ));
     let router = build_router(&node);

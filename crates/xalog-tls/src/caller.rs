@@ -2,7 +2,13 @@
 
 use std::net::SocketAddr;
 
-use x509_parser::{certificate::X509Certificate, error::X509Error, nom, parse_x509_certificate};
+use x509_parser::{
+    certificate::X509Certificate,
+    error::X509Error,
+    nom,
+    objects::{oid_registry, oid2abbrev},
+    parse_x509_certificate,
+};
 
 use crate::warnings::is_warning_due;
 
@@ -41,13 +47,15 @@ pub struct Caller {
     pub address: SocketAddr,
     /// `None` without TLS.
     subject: Option<String>,
+    /// The abbreviated name and the value of each attribute of the subject that is text.
+    pub subject_attributes: Vec<(String, String)>,
     roles: Vec<Role>,
 }
 
 impl Caller {
     /// A server without TLS cannot distinguish its clients, so each has every role.
     pub(crate) fn without_certificate(address: SocketAddr) -> Self {
-        Self { address, subject: None, roles: Role::ALL.into() }
+        Self { address, subject: None, subject_attributes: Vec::new(), roles: Role::ALL.into() }
     }
 
     /// The handshake must have verified `certificate_der`.
@@ -57,7 +65,25 @@ impl Caller {
     ) -> Result<Self, nom::Err<X509Error>> {
         let (_, certificate) = parse_x509_certificate(certificate_der)?;
         let roles = Role::ALL.into_iter().filter(|role| role.is_granted_by(&certificate)).collect();
-        Ok(Self { address, subject: Some(certificate.subject().to_string()), roles })
+        let subject_attributes = certificate.subject().iter_attributes().filter_map(|attribute| {
+            Some((
+                oid2abbrev(attribute.attr_type(), oid_registry()).ok()?.to_owned(),
+                attribute.as_str().ok()?.to_owned(),
+            ))
+        });
+        let subject = Some(certificate.subject().to_string());
+        Ok(Self { address, subject, subject_attributes: subject_attributes.collect(), roles })
+    }
+
+    pub fn has_role(&self) -> bool {
+        !self.roles.is_empty()
+    }
+
+    /// Logs one refusal of `call_name` in each interval for a host and a subject. `reason` may differ each time.
+    pub fn log_denial(&self, call_name: &str, reason: &str) {
+        if is_warning_due(self.address.ip(), &format!("denied {call_name} {:?}", self.subject)) {
+            tracing::warn!(call = call_name, subject = self.subject, client = %self.address, reason, "permission denied");
+        }
     }
 
     /// Succeeds if the caller has one of `roles`. Otherwise logs the refusal of `call_name`.
@@ -71,9 +97,7 @@ impl Caller {
             units.join(" or OU="),
             self.subject.as_deref().unwrap_or_default()
         );
-        if is_warning_due(self.address.ip(), &reason) {
-            tracing::warn!(client = %self.address, reason, "permission denied");
-        }
+        self.log_denial(call_name, &reason);
         Err(PermissionDenied(reason))
     }
 

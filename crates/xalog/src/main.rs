@@ -11,6 +11,7 @@ mod log_writer;
 mod narayana;
 mod output;
 mod path_arguments;
+mod private_files;
 mod removed_arguments;
 mod restore_time;
 mod transaction_xid;
@@ -28,6 +29,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    private_files::restrict_umask();
     xalog_index::set_hash_seed(rand::random());
     let matches = path_arguments::refuse_urls(CommandLine::command())
         .try_get_matches()

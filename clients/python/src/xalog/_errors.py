@@ -90,6 +90,10 @@ class HistoryUnavailableError(XalogError):
     """A change feed's position has expired, or is from another history. Start again from a snapshot."""
 
 
+class PermissionDeniedError(XalogError):
+    """The node's access rules or roles do not permit the request to this client's certificate."""
+
+
 class StaleStoreError(XalogError):
     """The node has another store than expected, or an old copy of it."""
 
@@ -113,6 +117,7 @@ _ERROR_CLASSES: dict[ErrorCode, type[XalogError]] = {
     ErrorCode.SNAPSHOT_EXPIRED: SnapshotExpiredError,
     ErrorCode.HISTORY_EXPIRED: HistoryUnavailableError,
     ErrorCode.HISTORY_DIVERGED: HistoryUnavailableError,
+    ErrorCode.PERMISSION_DENIED: PermissionDeniedError,
     ErrorCode.STALE_STORE: StaleStoreError,
     ErrorCode.UNAVAILABLE: UnavailableError,
 }

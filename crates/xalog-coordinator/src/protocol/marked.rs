@@ -53,7 +53,12 @@ impl Transport for Shared {
             }
             if matches!(
                 error.get_code(),
-                Some(ErrorCode::StorageFull | ErrorCode::DataCorrupted | ErrorCode::StaleStore)
+                Some(
+                    ErrorCode::StorageFull
+                        | ErrorCode::DataCorrupted
+                        | ErrorCode::StaleStore
+                        | ErrorCode::PermissionDenied
+                )
             ) {
                 *store.last_refusal.lock() = Some(error.to_string());
             }

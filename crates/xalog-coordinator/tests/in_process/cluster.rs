@@ -165,6 +165,7 @@ impl Node {
             metrics_address: None,
             slow_request_threshold: Duration::MAX,
             tls: None,
+            access_rules: None,
             expected_store_id: None,
             group: Default::default(),
             peer_transport: xalog_replication::grpc::GrpcTransport(Default::default()),

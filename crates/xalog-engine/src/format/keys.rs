@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use xalog_index::{Direction, Key};
 
 pub const ROW_SPACE: u8 = 0;
-/// Heuristic decisions that are not forgotten, vote fences and stale marks. They are stored, cleaned and rebuilt
-/// as rows are.
+/// Heuristic decisions that are not forgotten, vote fences, stale marks and claims of XIDs. They are stored,
+/// cleaned and rebuilt as rows are.
 pub const HEURISTIC_SPACE: u8 = 1;
 pub const OUTCOME_SPACE: u8 = 2;
 

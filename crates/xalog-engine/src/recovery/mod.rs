@@ -59,6 +59,7 @@ use crate::{
         known_timelines::{KnownTimelines, TIMELINE_KEY_PREFIX},
         stale_mark::{STALE_KEY_PREFIX, StaleMark},
         vote_fence::parse_fence_key,
+        xid_claims::{CLAIM_KEY_PREFIX, XidClaims},
     },
 };
 
@@ -244,6 +245,7 @@ fn assemble_node(
     restore_heuristics(&state, log.get_directory(), options)?;
     let stale_mark = StaleMark::restore(&state, &log.get_directory().get_manifest())?;
     let known_timelines = KnownTimelines::restore(&state, log.get_directory(), last_vote_sequence)?;
+    let xid_claims = XidClaims::restore(&state)?;
     let checkpoint_length = environment
         .file_system
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
@@ -286,6 +288,7 @@ fn assemble_node(
         commit_holds: Default::default(),
         snapshots: Default::default(),
         known_timelines,
+        xid_claims,
         session_epochs: Default::default(),
         warm_up: Default::default(),
         staging_lock: Default::default(),
@@ -409,7 +412,10 @@ fn restore_heuristics(
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {
-        if key.starts_with(&STALE_KEY_PREFIX) || key.starts_with(&TIMELINE_KEY_PREFIX) {
+        if [STALE_KEY_PREFIX, TIMELINE_KEY_PREFIX, CLAIM_KEY_PREFIX]
+            .iter()
+            .any(|prefix| key.starts_with(prefix))
+        {
             continue;
         }
         if let Some(id) = parse_fence_key(&key) {

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::{sync::SetOnce, time::Instant};
+use xalog_access::Permissions;
 use xalog_index::Key;
 use xalog_log::Location;
 use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
@@ -40,6 +41,8 @@ pub struct ActiveBranch {
     pub id: BranchId,
     pub client: Arc<str>,
     pub client_name: Option<Arc<str>>,
+    /// Under access rules, those of the request that has started it.
+    pub owner: Option<Arc<Permissions>>,
     pub start_time: Instant,
     pub deadline: Instant,
     /// Of the stream to which the branch is bound.
@@ -68,6 +71,8 @@ pub struct PreparedBranch {
     #[serde(skip)]
     pub client: Option<Arc<str>>,
     #[serde(skip)]
+    pub owner: Option<Arc<Permissions>>,
+    #[serde(skip)]
     pub start_time: Option<Instant>,
     /// One for each increment of `vote`, once its locks are held.
     #[serde(skip)]
@@ -86,6 +91,7 @@ impl PreparedBranch {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length(),
             client: None,
+            owner: None,
             start_time: None,
             counters: SmallVec::new(),
             decision_signal: None,

@@ -22,6 +22,7 @@ use crate::{
     state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
     tuning::MAX_REASON_LENGTH,
     xa::{
+        authorization::CallerPermissions,
         update::Update,
         vote_fence::{ConditionalRollback, take_fence},
         watermark::parse_start_time_ms,
@@ -136,23 +137,28 @@ impl Node {
         (sequence, true)
     }
 
-    pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, RequestError> {
+    pub async fn commit(
+        self: &Arc<Self>,
+        request: CommitRequest,
+        permissions: CallerPermissions<'_>,
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let sync_mode = SyncMode::from_flag(request.defers_sync);
-        let decided = self.with_branch(&id, ReadPriority::Decision, |shard, lookup| match lookup {
-            BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
-                Err(RequestError::from_state("commit fenced", &id, &lookup))
-            }
-            BranchLookup::Prepared { sequence } => {
-                let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
-            }
-            BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
-                Ok((sequence, is_heuristic))
-            }
-            lookup => Err(self.create_state_error("commit", &id, &lookup)),
-        });
+        let decided =
+            self.with_branch(&id, permissions, ReadPriority::Decision, |shard, lookup| match lookup {
+                BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
+                    Err(RequestError::from_state("commit fenced", &id, &lookup))
+                }
+                BranchLookup::Prepared { sequence } => {
+                    let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
+                    Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
+                }
+                BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
+                    Ok((sequence, is_heuristic))
+                }
+                lookup => Err(self.create_state_error("commit", &id, &lookup)),
+            });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
         Ok(Reply { sync_mode, ..Reply::new(response, self.cover_forget(durable_at, heuristic)) })
@@ -163,7 +169,11 @@ impl Node {
         if is_heuristic { sequence } else { sequence.max(self.get_last_forget_sequence()) }
     }
 
-    pub async fn roll_back(self: &Arc<Self>, request: RollbackRequest) -> Result<Reply, RequestError> {
+    pub async fn roll_back(
+        self: &Arc<Self>,
+        request: RollbackRequest,
+        permissions: CallerPermissions<'_>,
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let conditional = ConditionalRollback::from_request(&request)?;
@@ -191,7 +201,7 @@ impl Node {
             }
             lookup => Err(RequestError::from_state("roll back", &id, &lookup)),
         };
-        let decided = self.with_branch(&id, ReadPriority::Decision, |shard, mut lookup| {
+        let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, mut lookup| {
             if let Some(conditional) = conditional {
                 self.check_rollback_condition(shard, &id, &mut lookup, conditional)?;
             }

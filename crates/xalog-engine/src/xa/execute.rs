@@ -35,6 +35,7 @@ use crate::{
     trace::{WaitKind, start_wait},
     tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH, MAX_UNSYNCED_BYTES, MIN_WAITING_RECORD_BYTES},
     xa::{
+        authorization::{CallerPermissions, authorize_completion, authorize_operations},
         rename::{VoteResult, parse_new_id},
         update::Update,
     },
@@ -87,7 +88,7 @@ impl Node {
 
     pub async fn execute(
         self: &Arc<Self>,
-        request: ExecuteRequest,
+        mut request: ExecuteRequest,
         origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
@@ -102,6 +103,13 @@ impl Node {
         if request.bind_to_stream && origin.presence.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
+        let permissions = origin.permissions;
+        // A refused request runs no operation, and fails its branch: only a durable rollback excludes a vote.
+        let denial =
+            permissions.and_then(|permissions| authorize_operations(permissions, &request.operations).err());
+        if denial.is_some() {
+            request.operations.clear();
+        }
         self.prefetch_operations(Some(&id), &request.operations);
         let deadline = wait_parameters.get_deadline();
         let mut read_priority = self.admit_execute(&request, origin.client).await?;
@@ -112,16 +120,16 @@ impl Node {
             {
                 admission = Box::pin(self.admit_deletes(&request, &mut read_priority)).await;
             }
-            self.with_branch(&id, read_priority, |shard, lookup| {
+            self.with_branch(&id, permissions, read_priority, |shard, lookup| {
                 // A known XID gets its state. Its rows may be absent because it has committed.
                 if matches!(lookup, BranchLookup::Unknown) {
                     admission?;
                 }
-                self.start_branch(shard, lookup, &id, &request, origin)
+                self.start_branch(shard, lookup, &id, &request, origin, denial.is_none())
             })
             .await?
         } else {
-            self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
+            self.with_branch(&id, permissions, ReadPriority::Admitted, |shard, lookup| {
                 match self.apply_timeout(shard, lookup) {
                     BranchLookup::Active(branch) => {
                         take_token(&branch, &request.branch_token).map(|()| branch)
@@ -136,6 +144,11 @@ impl Node {
         let mut executor =
             OperationExecutor::new(self, &id, &branch.workspace, wait_parameters, read_priority);
         let mut results = executor.run_operations(request.operations).await;
+        if let Some(denial) = denial {
+            results = Err(denial);
+        } else if completion != Completion::Unspecified {
+            results = authorize_completion(permissions, &branch).and(results);
+        }
         let mut large_payload = None;
         if completion != Completion::Unspecified && results.is_ok() && self.has_large_record(&branch) {
             let admission =
@@ -206,6 +219,7 @@ impl Node {
         id: &BranchId,
         request: &ExecuteRequest,
         origin: RequestOrigin<'_>,
+        may_claim_series: bool,
     ) -> Result<Arc<ActiveBranch>, RequestError> {
         if !matches!(lookup, BranchLookup::Unknown) {
             let mut refusal = RequestError::from_state("start", id, &lookup);
@@ -218,12 +232,16 @@ impl Node {
         // Refused before it starts, so that the refusal itself takes no space in the log.
         let is_one_phase = request.completion() == Completion::Commit;
         self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
+        if let Some(permissions) = origin.permissions.filter(|_| may_claim_series) {
+            self.authorize_start(permissions, shard, id)?;
+        }
         let start_time = Instant::now();
         let deadline = start_time + self.get_branch_timeout(request);
         let branch = Arc::new(ActiveBranch {
             id: id.clone(),
             client: origin.client.clone(),
             client_name: origin.client_name.cloned(),
+            owner: origin.permissions.cloned(),
             start_time,
             deadline,
             presence: origin.presence.filter(|_| request.bind_to_stream).cloned(),
@@ -241,7 +259,11 @@ impl Node {
         *branch.workspace.lock().token.insert(token)
     }
 
-    pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, RequestError> {
+    pub async fn prepare(
+        self: &Arc<Self>,
+        request: PrepareRequest,
+        permissions: CallerPermissions<'_>,
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let new_id = parse_new_id(&id, request.new_xid.as_deref())?;
         let large_branch = self
@@ -267,6 +289,8 @@ impl Node {
             None => Ok(None),
         };
         let log_vote = |shard: &mut BranchShard, branch: &ActiveBranch| {
+            authorize_completion(permissions, branch)
+                .map_err(|denial| self.fail_branch(shard, branch, denial))?;
             if !branch.workspace.lock().has_writes() {
                 return Ok((BranchState::ReadOnly, self.finish_active(shard, branch, Outcome::ReadOnly)));
             }
@@ -274,9 +298,11 @@ impl Node {
         };
         let token = &request.branch_token;
         let (state, durable_at) = match &new_id {
-            Some(new_id) => Box::pin(self.prepare_under_new_id(&id, new_id, token, log_vote)).await?,
+            Some(new_id) => {
+                Box::pin(self.prepare_under_new_id(&id, new_id, token, permissions, log_vote)).await?
+            }
             None => {
-                let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
+                let vote = self.with_branch(&id, permissions, ReadPriority::Admitted, |shard, lookup| {
                     match self.apply_timeout(shard, lookup) {
                         BranchLookup::Active(branch) => {
                             take_token(&branch, token).and_then(|()| log_vote(shard, &branch))
@@ -374,6 +400,7 @@ impl Node {
             payload_offset: record.get_payload_offset(),
             record_length: appended.length,
             client: Some(branch.client.clone()),
+            owner: branch.owner.clone(),
             start_time: Some(branch.start_time),
             counters,
             decision_signal: None,

@@ -22,6 +22,7 @@
 //! A repeated `Prepare` or decision gets its first answer while the state is unchanged. Any other request
 //! is refused by [`RequestError::from_state`]. [`update`] appends every decision.
 
+pub mod authorization;
 pub mod commit_hold;
 mod decisions;
 pub mod epoch_gaps;
@@ -39,6 +40,7 @@ pub mod transaction_lookup;
 pub mod update;
 pub mod vote_fence;
 pub mod watermark;
+pub mod xid_claims;
 
 use std::sync::Arc;
 
@@ -58,14 +60,19 @@ use crate::{
         released::{Coverage, is_expired},
     },
     trace::{WaitKind, start_wait},
+    xa::authorization::CallerPermissions,
 };
 
 impl Node {
     pub async fn dispatch_request(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
+        let permissions = origin.permissions;
+        if let Some(permissions) = permissions {
+            self.authorize_request(permissions, &mut request)?;
+        }
         if self.commit_holds.may_hold_request(&request) {
             let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.commit_holds.wait_for_release()).await;
@@ -85,11 +92,11 @@ impl Node {
         }
         match request {
             Request::Execute(request) => self.execute(request, origin).await,
-            Request::Prepare(request) => self.prepare(request).await,
-            Request::Commit(request) => self.commit(request).await,
+            Request::Prepare(request) => self.prepare(request, permissions).await,
+            Request::Commit(request) => self.commit(request, permissions).await,
             Request::Rollback(request) => {
                 self.check_rollback_after_loss(&request)?;
-                self.roll_back(request).await
+                self.roll_back(request, permissions).await
             }
             Request::Recover(request) => self.recover(request),
             Request::Read(request) => self.read(request, origin).await,
@@ -97,7 +104,7 @@ impl Node {
                 self.release_outcomes(Box::pin(self.include_unused_gap(request)).await)
             }
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
-            Request::GetBranch(request) => self.get_branch(request).await,
+            Request::GetBranch(request) => self.get_branch(request, permissions).await,
             Request::Forget(request) => self.forget(request),
             Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request)).await,
             Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request)).await,
@@ -105,11 +112,12 @@ impl Node {
         }
     }
 
-    /// Runs `action` with the XID's shard locked and its state known. The shard is not held while
-    /// an outcome is read from the disk.
+    /// Runs `action` with the XID's shard locked and its state known, if `permissions` extend to the branch. The shard
+    /// is not held while an outcome is read from the disk.
     pub async fn with_branch<T>(
         self: &Arc<Self>,
         id: &BranchId,
+        permissions: CallerPermissions<'_>,
         mut priority: ReadPriority,
         action: impl FnOnce(&mut BranchShard, BranchLookup) -> Result<T, RequestError>,
     ) -> Result<T, RequestError> {
@@ -118,6 +126,7 @@ impl Node {
             {
                 let mut shard = self.state.branches.lock_shard(id);
                 if let Some(lookup) = self.find_state(&shard, id, earlier_lookup) {
+                    self.authorize_branch(permissions, &shard, id, &lookup)?;
                     return action(&mut shard, lookup);
                 }
             }

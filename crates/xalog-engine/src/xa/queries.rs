@@ -21,7 +21,7 @@ use crate::{
     tuning::{
         DEFAULT_RECOVER_PAGE_SIZE, MAX_RECOVER_PAGE_BYTES, MAX_RECOVER_PAGE_SIZE, RECOVER_ENTRY_OVERHEAD,
     },
-    xa::transaction_lookup::precedes_accepted_loss,
+    xa::{authorization::CallerPermissions, transaction_lookup::precedes_accepted_loss},
 };
 
 pub fn check_expected_store_id(store_id: StoreId, expected_id: &[u8]) -> Result<(), Box<xalog_proto::Error>> {
@@ -89,11 +89,15 @@ impl Node {
         Ok(self.reply_at_log_end(Response::Recover(response)))
     }
 
-    pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, RequestError> {
+    pub async fn get_branch(
+        self: &Arc<Self>,
+        request: GetBranchRequest,
+        permissions: CallerPermissions<'_>,
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let manifest = self.log.get_manifest();
         let has_accepted_loss = manifest.get_accepted_loss_bound() > 0;
-        let response = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
+        let response = self.with_branch(&id, permissions, ReadPriority::Admitted, |shard, lookup| match lookup {
             BranchLookup::Released | BranchLookup::Expired => Err(RequestError::from_state("report", &id, &lookup)),
             lookup if self.is_unproven_rollback(&id, &lookup) => {
                 Ok(GetBranchResponse { has_unproven_rollback: true, may_have_lost_records: has_accepted_loss, ..Default::default() })

@@ -17,7 +17,7 @@ use crate::{
         branches::{ActiveBranch, BranchLookup, BranchShard},
         workspace::Workspace,
     },
-    xa::execute::take_token,
+    xa::{authorization::CallerPermissions, execute::take_token},
 };
 
 /// The state that a vote reports, and the sequence number that must be durable first.
@@ -69,11 +69,14 @@ impl Node {
         id: &BranchId,
         new_id: &BranchId,
         token: &[u8],
+        permissions: CallerPermissions<'_>,
         log_vote: impl FnOnce(&mut BranchShard, &ActiveBranch) -> VoteResult,
     ) -> VoteResult {
         {
             let (mut shard, target) = self.lock_for_rename(id, new_id).await?;
-            let lookup = shard.find_branch(id).map(|lookup| self.apply_timeout(&mut shard, lookup));
+            let lookup = shard.find_branch(id);
+            lookup.iter().try_for_each(|lookup| self.authorize_branch(permissions, &shard, id, lookup))?;
+            let lookup = lookup.map(|lookup| self.apply_timeout(&mut shard, lookup));
             if let Some(BranchLookup::Active(branch)) = lookup {
                 take_token(&branch, token)?;
                 return self.vote_under_new_id(&mut shard, &branch, target, log_vote);
@@ -83,8 +86,11 @@ impl Node {
             BranchLookup::Decided { outcome: Outcome::Renamed, .. } => Ok(()),
             lookup => Err(self.create_state_error("rename", id, &lookup)),
         };
-        self.with_branch(id, ReadPriority::Admitted, check_renamed).await?;
-        self.with_branch(new_id, ReadPriority::Admitted, |_, lookup| self.repeat_vote(new_id, lookup)).await
+        self.with_branch(id, permissions, ReadPriority::Admitted, check_renamed).await?;
+        self.with_branch(new_id, permissions, ReadPriority::Admitted, |_, lookup| {
+            self.repeat_vote(new_id, lookup)
+        })
+        .await
     }
 
     /// Moves the locks and writes of `branch` to `target`, and calls `log_vote`, which rolls back the branch that it
@@ -108,6 +114,7 @@ impl Node {
             id: target.id.clone(),
             client: branch.client.clone(),
             client_name: branch.client_name.clone(),
+            owner: branch.owner.clone(),
             presence: None,
             workspace: Mutex::new(workspace),
             ..*branch

@@ -13,7 +13,10 @@ use crate::support::*;
 
 async fn send_named(node: &TestNode, client_name: &str, request: Request) -> Reply {
     let (client, client_name) = (&"address".into(), Some(&Arc::from(client_name)));
-    let reply = node.engine.handle_from(request, RequestOrigin { client, client_name, presence: None }).await;
+    let reply = node
+        .engine
+        .handle_from(request, RequestOrigin { client, client_name, presence: None, permissions: None })
+        .await;
     node.engine.wait_until_sendable(&reply).await.unwrap();
     reply
 }

@@ -42,3 +42,4 @@ mod support;
 mod throttle;
 mod vote_fences;
 mod watermark;
+mod xid_claims;

@@ -1,7 +1,11 @@
-use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathBuf, thread, time::Duration};
+use std::{
+    collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::Path, path::PathBuf, sync::Arc, thread,
+    time::Duration,
+};
 
 use bytesize::ByteSize;
 use clap::Args;
+use xalog_access::RuleFile;
 use xalog_client::{ClientOptions, Role};
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
@@ -18,6 +22,7 @@ use crate::{
     exit_status::ExitStatus,
     file_system_check::{FileSystemArguments, check_file_systems},
     linked_directories::claim_linked_directories,
+    private_files::restrict_store_directories,
     removed_arguments::check_removed_variable,
 };
 
@@ -48,6 +53,9 @@ pub struct Arguments {
     /// The leadership moves to the voter with the highest value that keeps up
     #[arg(long, env = "XALOG_LEADER_PRIORITY", value_name = "NUMBER", default_value_t = 0)]
     leader_priority: u32,
+    /// TOML file that limits each application's certificate to its key prefixes; reloaded when it changes
+    #[arg(long, env = "XALOG_ACCESS_RULES", value_name = "FILE", requires = "tls_certificate")]
+    access_rules: Option<PathBuf>,
     /// The VMClock device, from which a member learns that its machine was restored from a memory snapshot
     #[arg(long, hide = true, default_value = VM_CLOCK_PATH)]
     vm_clock: PathBuf,
@@ -149,6 +157,12 @@ fn parse_sync_interval(text: &str) -> anyhow::Result<Duration> {
     Ok(interval)
 }
 
+fn load_access_rules(path: &Path) -> anyhow::Result<Arc<RuleFile>> {
+    let file = RuleFile::load(path).map_err(|error| ExitStatus::InvalidArgument.with_message(error))?;
+    file.start_reloading()?;
+    Ok(file)
+}
+
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
     check_removed_variable()?;
     let mut engine = EngineOptions {
@@ -182,6 +196,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         metrics_address,
         slow_request_threshold: arguments.slow_request_threshold,
         tls: tls.clone(),
+        access_rules: arguments.access_rules.as_deref().map(load_access_rules).transpose()?,
         expected_store_id: arguments.store_id.map(StoreId),
         group: build_group_options(arguments)
             .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
@@ -201,6 +216,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         configure_heap(&mut options.engine);
         check_file_systems(&options.data_directory, options.listen_address, &arguments.file_system)?;
         claim_linked_directories(&options.data_directory)?;
+        restrict_store_directories(&options.data_directory);
         Ok(run_server(options, announce, shutdown).await?)
     })
 }

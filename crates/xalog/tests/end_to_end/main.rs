@@ -5,6 +5,7 @@ mod bound_branches;
 mod client_failover;
 mod command_line;
 mod duplicate_requests;
+mod file_modes;
 mod fleet;
 mod flow_control;
 mod grpc;

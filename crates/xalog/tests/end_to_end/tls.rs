@@ -1,5 +1,6 @@
 //! Mutual TLS in the server, the Rust client and the command line.
 
+mod access_rules;
 mod rejections;
 mod reload;
 mod roles;

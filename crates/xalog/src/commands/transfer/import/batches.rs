@@ -13,15 +13,12 @@ use std::{path::PathBuf, time::Duration};
 
 use xalog_client::{Branch, Client, ClientError, CommitTime};
 use xalog_proto::{
-    BranchState, ErrorCode, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest,
-    RollbackResponse, Xid,
+    BranchState, ErrorCode, GetBranchRequest, IMPORT_FORMAT_ID, Operation, ReleaseOutcomesRequest,
+    RollbackRequest, RollbackResponse, Xid,
 };
 
 use super::check_latest_run;
 use crate::commands::transfer::{Retries, retry_request};
-
-/// "ximp" in ASCII.
-const FORMAT_ID: i32 = 0x7869_6d70;
 
 /// One connection of one run.
 pub struct BatchWriter {
@@ -49,7 +46,7 @@ impl BatchWriter {
         let fields =
             [self.epoch, self.connection_index.into(), batch_index, attempt_index].map(u64::to_be_bytes);
         let global_transaction_id = [&self.import_id[..], fields.as_flattened()].concat();
-        Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() }
+        Xid { format_id: IMPORT_FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() }
     }
 
     /// Rolls an attempt back unless it has committed, which returns `None`. It cannot commit afterwards.
@@ -145,7 +142,8 @@ impl BatchWriter {
 
     /// The node refuses every later request for a global transaction ID in `[start_id, end_id)`.
     async fn release_range(&self, start_id: Vec<u8>, end_id: Vec<u8>) -> Result<(), ClientError> {
-        let request = ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id, end_id, ..Default::default() };
+        let request =
+            ReleaseOutcomesRequest { format_id: IMPORT_FORMAT_ID, start_id, end_id, ..Default::default() };
         retry_request(self.retry_timeout, || self.client.release_outcomes(request.clone())).await.map(drop)
     }
 }

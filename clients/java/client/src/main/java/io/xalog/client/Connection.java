@@ -119,6 +119,7 @@ final class Connection {
         return switch (error.getCode()) {
             case ERROR_CODE_CONDITION_FAILED -> new ConditionFailedException(located);
             case ERROR_CODE_SNAPSHOT_EXPIRED -> new SnapshotExpiredException(located);
+            case ERROR_CODE_PERMISSION_DENIED -> new PermissionDeniedException(located, wasSent);
             default -> new XalogException(located, wasSent, cause);
         };
     }

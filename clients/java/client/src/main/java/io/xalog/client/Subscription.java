@@ -56,6 +56,7 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
         if (event instanceof Error error) {
             throw switch (error.getCode()) {
                 case ERROR_CODE_HISTORY_EXPIRED, ERROR_CODE_HISTORY_DIVERGED -> new HistoryUnavailableException(error);
+                case ERROR_CODE_PERMISSION_DENIED -> new PermissionDeniedException(error, true);
                 default -> new XalogException(error, true, null);
             };
         }

@@ -10,7 +10,7 @@ import io.xalog.v1.ErrorCode;
 /** A request that the node refused or did not answer. The transaction that made it cannot commit. */
 public sealed class XalogException extends RuntimeException
         permits ConditionFailedException, HistoryUnavailableException, OutcomeUnknownException,
-        SnapshotExpiredException {
+        PermissionDeniedException, SnapshotExpiredException {
     private static final long serialVersionUID = 1L;
     private static final Metadata.Key<Error> ERROR_TRAILER =
             Metadata.Key.of("xalog-error-bin", ProtoUtils.metadataMarshaller(Error.getDefaultInstance()));
@@ -99,8 +99,7 @@ public sealed class XalogException extends RuntimeException
      */
     boolean excludesVote() {
         return !wasSent || switch (getCode()) {
-            case ERROR_CODE_STORAGE_FULL, ERROR_CODE_PERMISSION_DENIED, ERROR_CODE_OUTCOME_EXPIRED,
-                    ERROR_CODE_CLOCK_MISMATCH -> true;
+            case ERROR_CODE_STORAGE_FULL, ERROR_CODE_OUTCOME_EXPIRED, ERROR_CODE_CLOCK_MISMATCH -> true;
             // A copy may have voted, and an operator may have rolled it back and forgotten that.
             case ERROR_CODE_DUPLICATE_XID, ERROR_CODE_ALREADY_DECIDED -> false;
             default -> error.getState() == BranchState.BRANCH_STATE_ROLLED_BACK;

@@ -1,9 +1,6 @@
 package io.xalog.client.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -134,7 +131,7 @@ public final class DecisionLog implements AutoCloseable {
         if (LOCKED_FILES.containsKey(realPath)) {
             throw new IOException("this JVM has already opened it");
         }
-        FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+        FileChannel channel = PrivateFiles.openFile(path);
         if (channel.tryLock() == null) {
             channel.close();
             throw new IOException("another JVM has locked it; give each JVM its own name and log directory");

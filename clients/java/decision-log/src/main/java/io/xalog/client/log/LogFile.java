@@ -1,8 +1,6 @@
 package io.xalog.client.log;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -122,7 +120,8 @@ class LogFile {
         close();
         Path newPath = path.resolveSibling(path.getFileName() + ".new");
         int newLength = SNAPSHOT_OFFSET + getBatchSize(snapshot);
-        try (FileChannel newChannel = FileChannel.open(newPath, CREATE, TRUNCATE_EXISTING, WRITE)) {
+        Files.deleteIfExists(newPath);
+        try (FileChannel newChannel = PrivateFiles.openFile(newPath)) {
             writeSyncedLength(newChannel, newLength);
             writeSyncedLength(newChannel, newLength);
             writeBatch(newChannel, SNAPSHOT_OFFSET, snapshot);

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,18 @@ class DecisionLogTest {
             for (String key : keys) {
                 log.writeRecords(Map.of(key, VALUE));
             }
+        }
+    }
+
+    @Test
+    void otherUsersHaveNoAccessEvenToALogOfAnEarlierRelease() throws IOException {
+        writeKeys("a");
+        for (Path file : List.of(path, Files.createFile(Path.of(path + ".new")))) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+        }
+        writeKeys("b");
+        for (Path file : List.of(path, Path.of(path + ".lock"))) {
+            assertEquals("---", PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).substring(6));
         }
     }
 

@@ -1,0 +1,176 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.ByteString;
+import io.xalog.client.MarkedTransaction.Voter;
+import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.Completion;
+import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.ExecuteRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AccessRulesTest extends NodeFixture {
+    private static final String RULES = """
+            [[application]]
+            name = "billing"
+            subjects = [{ CN = "billing" }, { CN = "survivor" }]
+            write = ["key"]
+
+            [[application]]
+            name = "inventory"
+            subjects = [{ CN = "inventory" }]
+            write = ["other"]
+            """;
+
+    private final List<XalogNode> nodes = new ArrayList<>();
+
+    private void createCertificate(String name) throws IOException {
+        String request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=" + name
+                + " -keyout " + name + ".key -out " + name + ".pem";
+        String signing = " -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE"
+                + " -addext subjectAltName=IP:127.0.0.1";
+        String command = name.equals("ca") ? request : request + signing;
+        ChildProcess.runCommand(List.of(command.split(" ")), directory.resolve("openssl.log"));
+    }
+
+    @BeforeEach
+    void startNodes() throws Exception {
+        createCertificate("ca");
+        createCertificate("node");
+        Files.writeString(directory.resolve("rules.toml"), RULES);
+        for (String name : List.of("a", "b")) {
+            nodes.add(startNode(name, "--tls-certificate=" + directory.resolve("node.pem"),
+                    "--tls-key=" + directory.resolve("node.key"), "--tls-ca=" + directory.resolve("ca.pem"),
+                    "--access-rules=" + directory.resolve("rules.toml")));
+        }
+    }
+
+    private List<XalogClient> connectClients(String name) throws IOException {
+        createCertificate(name);
+        return nodes.stream().map(target -> closeAfterTest(configureClient(target.getEndpoint()).setTls(
+                directory.resolve(name + ".pem"), directory.resolve(name + ".key"), directory.resolve("ca.pem"))
+                .build())).toList();
+    }
+
+    private void replaceRules(String rules, List<XalogClient> clients, boolean mayRead) throws Exception {
+        Files.writeString(directory.resolve("rules.toml"), rules);
+        for (XalogClient target : clients) {
+            waitUntil("the rules are reloaded", () -> {
+                try {
+                    target.getLastCommitted(KEY);
+                    return mayRead;
+                } catch (PermissionDeniedException exception) {
+                    return !mayRead;
+                }
+            });
+        }
+    }
+
+    /** Sets resource, and puts VALUE under each key on the store with its index. */
+    private void runBooking(List<XalogClient> clients, byte[]... keys) throws XAException {
+        FleetSession fleetSession = closeAfterTest(new XalogFleet(clients)).createSession();
+        resource = fleetSession.getXAResource();
+        resource.start(xid, XAResource.TMNOFLAGS);
+        for (int index = 0; index < keys.length; index++) {
+            fleetSession.getSession(clients.get(index)).put(keys[index], VALUE);
+        }
+        resource.end(xid, XAResource.TMSUCCESS);
+    }
+
+    private static void assertFinalValue(List<XalogClient> clients, byte[] expectedValue) throws Exception {
+        for (XalogClient target : clients) {
+            assertArrayEquals(expectedValue, Retries.callTransaction(Duration.ofMinutes(1), () -> target.get(KEY)));
+        }
+    }
+
+    @Test
+    void refusalIsTypedIsNotRetriedAndCommitsNothing() throws Exception {
+        client = connectClients("billing").get(0);
+        AtomicInteger attemptCount = new AtomicInteger();
+        assertThrows(PermissionDeniedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            attemptCount.incrementAndGet();
+            commitLocally(transaction -> {
+                transaction.put(KEY, VALUE);
+                transaction.put(OTHER_KEY, VALUE);
+            });
+        }));
+        assertEquals(1, attemptCount.get());
+        assertNull(client.get(KEY));
+        assertThrows(PermissionDeniedException.class, () -> client.get(OTHER_KEY));
+        assertThrows(PermissionDeniedException.class, client::subscribe);
+        try (XalogSnapshot snapshot = client.createSnapshot()) {
+            assertThrows(PermissionDeniedException.class, () -> snapshot.get(OTHER_KEY));
+        }
+    }
+
+    @Test
+    void revocationBeforeTheVotesIsReportedAsARollback() throws Exception {
+        List<XalogClient> clients = connectClients("billing");
+        runBooking(clients, KEY, KEY);
+        replaceRules("application = []", clients, false);
+        XAException exception = assertThrows(XAException.class, () -> resource.commit(xid, true));
+        assertEquals(XAException.XA_RBOTHER, exception.errorCode);
+        assertInstanceOf(PermissionDeniedException.class, exception.getCause());
+        replaceRules(RULES, clients, true);
+        assertFinalValue(clients, null);
+    }
+
+    @Test
+    void revocationAfterTheVotesLeavesTheCommit() throws Exception {
+        List<XalogClient> clients = connectClients("billing");
+        runBooking(clients, KEY, KEY);
+        assertEquals(XAResource.XA_OK, resource.prepare(xid));
+        replaceRules("application = []", clients, false);
+        assertXaError(XAException.XAER_RMFAIL, () -> recoverXids(resource));
+        resource.commit(xid, false);
+        replaceRules(RULES, clients, true);
+        assertFinalValue(clients, VALUE);
+    }
+
+    @Test
+    void onlyASurvivorOfTheApplicationFinishesADeadJvmsBookingAfterARestart() throws Exception {
+        List<XalogClient> clients = connectClients("billing");
+        assertFinalValue(clients, null);
+        XalogXid orderedXid = new TransactionIds(System::currentTimeMillis).createId().encodeXid();
+        List<Voter> voters = clients.stream().map(target -> new Voter(target.getNode().getHistoryPoint())).toList();
+        ByteString context = new MarkedTransaction(orderedXid, voters).encodeContext();
+        for (XalogClient target : clients) {
+            target.getNode().startExecute(ExecuteRequest.newBuilder().setXid(orderedXid.message())
+                    .addOperations(Operations.put(KEY, VALUE)).setCompletion(Completion.COMPLETION_PREPARE)
+                    .setCoordinatorContext(context)).getResponse();
+        }
+        nodes.get(0).restart();
+        closeAfterTest(new XalogFleet(connectClients("inventory")));
+        waitUntil("the other application's resolver is refused",
+                () -> Files.readString(directory.resolve("a/node.log")).contains("permission denied"));
+        assertEquals(1, clients.get(1).getNode().recover().size());
+        List<XalogClient> survivors = connectClients("survivor");
+        closeAfterTest(new XalogFleet(survivors));
+        assertFinalValue(survivors, VALUE);
+    }
+
+    /** The rules may change between two copies of a request. */
+    @Test
+    void refusalWithoutARollbackDoesNotExcludeAVote() {
+        Error error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_PERMISSION_DENIED).build();
+        assertFalse(new PermissionDeniedException(error, true).excludesVote());
+    }
+}

@@ -1,0 +1,137 @@
+//! What one version of the rules permits one subject.
+
+use std::{fmt, sync::Arc};
+
+use xalog_proto::compute_prefix_end;
+
+use crate::{
+    RuleSet, Subject,
+    rules::{Application, Grant},
+};
+
+/// The message of a `PERMISSION_DENIED`. Keys and subjects in it are escaped.
+#[derive(Debug)]
+pub struct Denial(pub String);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum KeyAccess {
+    Read,
+    Write,
+}
+
+/// How a caller is related to the subject that has started a branch, or has first used a series of XIDs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ownership {
+    /// The same subject, even if it has no rule any more, or one of the same application.
+    Own,
+    /// A subject of another application.
+    Foreign,
+    /// The subject is unknown, or belongs to no application any more.
+    Ownerless,
+}
+
+#[derive(Debug)]
+pub struct Permissions {
+    subject: Arc<Subject>,
+    rules: Arc<RuleSet>,
+    application_index: Option<usize>,
+}
+
+fn quote_key(key: &[u8]) -> String {
+    const MAX_QUOTED_LENGTH: usize = 64;
+    let omission = if key.len() > MAX_QUOTED_LENGTH { "..." } else { "" };
+    format!("\"{}\"{omission}", key[..key.len().min(MAX_QUOTED_LENGTH)].escape_ascii())
+}
+
+impl Permissions {
+    pub fn new(rules: Arc<RuleSet>, subject: Arc<Subject>) -> Self {
+        Self { application_index: rules.find_application(&subject), subject, rules }
+    }
+
+    pub fn get_subject(&self) -> &Arc<Subject> {
+        &self.subject
+    }
+
+    fn get_application(&self) -> Option<&Application> {
+        Some(&self.rules.applications[self.application_index?])
+    }
+
+    pub fn get_application_name(&self) -> Option<&str> {
+        Some(&self.get_application()?.name)
+    }
+
+    fn get_grant(&self, access: KeyAccess) -> Option<&Grant> {
+        let application = self.get_application()?;
+        Some(if access == KeyAccess::Read { &application.read } else { &application.write })
+    }
+
+    pub fn decides_all(&self) -> bool {
+        self.get_application().is_some_and(|application| application.decides_all)
+    }
+
+    pub fn has_any_key(&self, access: KeyAccess) -> bool {
+        self.get_grant(access).is_some_and(|grant| !grant.keys.is_empty())
+    }
+
+    pub fn find_ownership(&self, owner: &Subject) -> Ownership {
+        if *owner == *self.subject {
+            return Ownership::Own;
+        }
+        match self.rules.find_application(owner) {
+            None => Ownership::Ownerless,
+            index if index == self.application_index => Ownership::Own,
+            Some(_) => Ownership::Foreign,
+        }
+    }
+
+    /// `action` continues the sentence "The caller may not".
+    #[cold]
+    pub fn create_denial(&self, action: fmt::Arguments<'_>) -> Denial {
+        Denial(match self.get_application_name() {
+            Some(name) => format!("application {name:?} may not {action}"),
+            None => format!(
+                "the subject {} has no application in the access rules, so it may not {action}",
+                self.subject
+            ),
+        })
+    }
+
+    #[cold]
+    fn deny_keys(&self, access: KeyAccess, keys: fmt::Arguments<'_>) -> Denial {
+        let verb = if access == KeyAccess::Read { "read" } else { "write" };
+        let describe_grant = |grant: &Grant| format!("; it may {verb} the prefixes {}", grant.description);
+        let grant = self.get_grant(access).map(describe_grant).unwrap_or_default();
+        self.create_denial(format_args!("{verb} {keys}{grant}"))
+    }
+
+    /// Succeeds for a subject that belongs to an application.
+    pub fn check_application(&self, action: &str) -> Result<(), Denial> {
+        self.application_index.map(drop).ok_or_else(|| self.create_denial(format_args!("{action}")))
+    }
+
+    pub fn check_key(&self, access: KeyAccess, key: &[u8]) -> Result<(), Denial> {
+        if self.get_grant(access).is_some_and(|grant| grant.keys.contains_key(key)) {
+            return Ok(());
+        }
+        Err(self.deny_keys(access, format_args!("the key {}", quote_key(key))))
+    }
+
+    /// For a read of `[start_key, end_key)`. An empty `end_key` means no upper bound.
+    pub fn check_range(&self, start_key: &[u8], end_key: &[u8]) -> Result<(), Denial> {
+        if self.get_grant(KeyAccess::Read).is_some_and(|grant| grant.keys.contains_range(start_key, end_key))
+        {
+            return Ok(());
+        }
+        let keys = match (start_key, end_key) {
+            ([], []) => "all keys".into(),
+            (_, []) => format!("all keys from {}", quote_key(start_key)),
+            _ => format!("the keys from {} to {}", quote_key(start_key), quote_key(end_key)),
+        };
+        Err(self.deny_keys(KeyAccess::Read, format_args!("{keys}")))
+    }
+
+    /// For a read of the keys that start with `prefix`.
+    pub fn check_prefix(&self, prefix: &[u8]) -> Result<(), Denial> {
+        self.check_range(prefix, &compute_prefix_end(prefix))
+    }
+}

@@ -1,0 +1,252 @@
+//! Applies access rules to requests. See `docs/access-rules.md`.
+//!
+//! A caller without [`Permissions`] is unrestricted. Any other request passes [`Node::authorize_request`], and
+//! [`Node::authorize_branch`] under the shard's lock if it names an XID. A refusal changes no branch and reports no
+//! state, so it is no answer to a resolver. The exception is a refusal of keys in the caller's own active branch, which
+//! fails that branch like any failed operation.
+
+use std::{hash::BuildHasher, sync::Arc};
+
+use foldhash::fast::FixedState;
+use xalog_access::{Denial, KeyAccess, Ownership, Permissions};
+use xalog_proto::{
+    COORDINATOR_FORMAT_ID, ErrorCode, Operation, ReleaseOutcomesRequest, Request, Xid, operation::Kind,
+};
+
+use crate::{
+    format::{
+        branch_id::BranchId,
+        keys::{KeyRange, to_user_key},
+    },
+    locks::LockMode,
+    node::Node,
+    request_error::RequestError,
+    state::branches::{ActiveBranch, BranchLookup, BranchShard},
+    xa::{decisions::parse_release_bounds, xid_claims::get_series},
+};
+
+/// `None` without access rules, and for operators and peers.
+pub type CallerPermissions<'a> = Option<&'a Arc<Permissions>>;
+
+impl From<Denial> for RequestError {
+    fn from(Denial(message): Denial) -> Self {
+        Self { reveals_state: false, ..Self::new(ErrorCode::PermissionDenied, message) }
+    }
+}
+
+fn deny_foreign_xid(permissions: &Permissions, id: &BranchId) -> RequestError {
+    permissions.create_denial(format_args!("use the XID {id}, which belongs to another application")).into()
+}
+
+pub fn authorize_operations(permissions: &Permissions, operations: &[Operation]) -> Result<(), RequestError> {
+    let check_key = |is_write, key: &[u8]| {
+        permissions.check_key(if is_write { KeyAccess::Write } else { KeyAccess::Read }, key)
+    };
+    for (index, operation) in operations.iter().enumerate() {
+        let result = match &operation.kind {
+            Some(Kind::Get(get)) => check_key(get.for_update, &get.key),
+            Some(Kind::Check(check)) => check_key(false, &check.key),
+            Some(Kind::Scan(scan)) => permissions.check_range(&scan.start_key, &scan.end_key),
+            Some(Kind::Put(put)) => check_key(true, &put.key),
+            Some(Kind::Delete(delete)) => check_key(true, &delete.key),
+            Some(Kind::Add(add)) => check_key(true, &add.key),
+            Some(Kind::Increment(increment)) => check_key(true, &increment.key),
+            // It fails as an invalid argument.
+            None => Ok(()),
+        };
+        result.map_err(|denial| RequestError::from(denial).with_operation_index(index))?;
+    }
+    Ok(permissions.check_application("run operations")?)
+}
+
+/// Succeeds if the caller could take these locks itself.
+fn check_locks<'a>(
+    permissions: &Permissions,
+    keys: impl IntoIterator<Item = (&'a [u8], LockMode)>,
+    ranges: &[KeyRange],
+) -> Result<(), Denial> {
+    for (key, mode) in keys {
+        let access = if mode == LockMode::Shared { KeyAccess::Read } else { KeyAccess::Write };
+        permissions.check_key(access, to_user_key(key))?;
+    }
+    for range in ranges {
+        permissions.check_range(to_user_key(&range.start), to_user_key(&range.end))?;
+    }
+    permissions.check_application("complete a branch")
+}
+
+fn check_active_locks(permissions: &Permissions, branch: &ActiveBranch) -> Result<(), Denial> {
+    let workspace = branch.workspace.lock();
+    check_locks(
+        permissions,
+        workspace.keys.iter().map(|(key, state)| (&key[..], state.mode)),
+        &workspace.ranges,
+    )
+}
+
+/// Before a vote or a one-phase commit, because the rules may have changed since the branch's earlier requests.
+pub fn authorize_completion(
+    permissions: CallerPermissions,
+    branch: &ActiveBranch,
+) -> Result<(), RequestError> {
+    match (permissions, &branch.owner) {
+        (None, _) => Ok(()),
+        (Some(permissions), Some(owner)) if Arc::ptr_eq(permissions, owner) => Ok(()),
+        (Some(permissions), _) => Ok(check_active_locks(permissions, branch)?),
+    }
+}
+
+impl Node {
+    /// The checks that need no branch. It also limits what `request` can do to other applications.
+    pub(super) fn authorize_request(
+        &self,
+        permissions: &Permissions,
+        request: &mut Request,
+    ) -> Result<(), RequestError> {
+        match request {
+            // `execute` checks the operations, once it has a branch to fail.
+            Request::Execute(request) => self.authorize_new_xid(permissions, request.new_xid.as_deref()),
+            Request::Prepare(request) => self.authorize_new_xid(permissions, request.new_xid.as_deref()),
+            // `with_branch` checks these, so a revoked subject can still finish its own branches.
+            Request::Commit(_) | Request::Rollback(_) | Request::GetBranch(_) => Ok(()),
+            Request::Forget(request) => {
+                permissions.check_application("call Forget")?;
+                self.authorize_series(permissions, &BranchId::from_request(request.xid.as_ref())?)
+            }
+            Request::Read(request) => authorize_operations(permissions, &request.operations),
+            // It lists every branch: recovery would take an omitted one for a finished one.
+            Request::Recover(request) => {
+                // A resolver cannot finish another application's transactions, so it must not take their listing.
+                if let Some(filter) = request.filter.as_mut().filter(|filter| filter.resolver_group != 0) {
+                    let group = (filter.resolver_group, permissions.get_application_name());
+                    filter.resolver_group = FixedState::default().hash_one(group) | 1;
+                }
+                Ok(permissions.check_application("list branches")?)
+            }
+            Request::ReleaseOutcomes(request) => self.authorize_release(permissions, request),
+            Request::GetStoreInfo(request) => {
+                // A stale mark stops the store for every application.
+                request.skip_stale_mark |= !permissions.has_any_key(KeyAccess::Write);
+                // A session disconnects the coordinator whose ID it has.
+                let owner_id = request.session.as_ref().map(|session| &session.owner_id[..]);
+                owner_id.filter(|id| id.len() == size_of::<u64>()).map_or(Ok(()), |owner_id| {
+                    self.authorize_series(
+                        permissions,
+                        &BranchId::from_parts(COORDINATOR_FORMAT_ID, owner_id, &[]),
+                    )
+                })
+            }
+            // Each read of a snapshot is checked like any other.
+            Request::CreateSnapshot(request) => match &request.exact_prefix {
+                Some(prefix) => Ok(permissions.check_prefix(prefix)?),
+                None if permissions.has_any_key(KeyAccess::Read) => Ok(()),
+                None => Err(permissions
+                    .create_denial(format_args!("create a snapshot without a key to read"))
+                    .into()),
+            },
+            // These need the snapshot's random ID, which only its creator has.
+            Request::AdvanceSnapshot(_) => Ok(permissions.check_application("create a snapshot")?),
+            Request::ReleaseSnapshot(_) => Ok(()),
+        }
+    }
+
+    fn authorize_new_xid(
+        &self,
+        permissions: &Permissions,
+        new_xid: Option<&Xid>,
+    ) -> Result<(), RequestError> {
+        // An invalid one is refused later, with its field's name.
+        let new_id = new_xid.and_then(|xid| BranchId::from_request(Some(xid)).ok());
+        new_id.map_or(Ok(()), |id| self.authorize_series(permissions, &id))
+    }
+
+    fn authorize_series(&self, permissions: &Permissions, id: &BranchId) -> Result<(), RequestError> {
+        if permissions.decides_all()
+            || self.xid_claims.find_ownership(permissions, id, u64::MAX) != Ownership::Foreign
+        {
+            return Ok(());
+        }
+        Err(deny_foreign_xid(permissions, id))
+    }
+
+    fn authorize_release(
+        &self,
+        permissions: &Permissions,
+        request: &ReleaseOutcomesRequest,
+    ) -> Result<(), RequestError> {
+        let ReleaseOutcomesRequest { format_id, start_id, end_id, gap_start_id, .. } = request;
+        if permissions.decides_all() {
+            return Ok(());
+        }
+        let (first_id, range) = parse_release_bounds(*format_id, start_id, end_id)?;
+        let is_in_one_series = get_series(&first_id).is_some_and(|series| {
+            let series_id = &start_id[..start_id.len() + series.len() - range.start.len()];
+            end_id.starts_with(series_id) && (gap_start_id.is_empty() || gap_start_id.starts_with(series_id))
+        });
+        if !is_in_one_series {
+            let action =
+                format_args!("release the range from {first_id}, which is not within one series of XIDs");
+            return Err(permissions.create_denial(action).into());
+        }
+        match self.xid_claims.find_ownership(permissions, &first_id, u64::MAX) {
+            Ownership::Own => Ok(()),
+            Ownership::Foreign => Err(deny_foreign_xid(permissions, &first_id)),
+            Ownership::Ownerless => Ok(permissions.check_application("release outcomes")?),
+        }
+    }
+
+    /// Whether the caller may continue, inspect or decide the branch. One without an owner goes by its locks.
+    pub(super) fn authorize_branch(
+        &self,
+        permissions: CallerPermissions,
+        shard: &BranchShard,
+        id: &BranchId,
+        lookup: &BranchLookup,
+    ) -> Result<(), RequestError> {
+        let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
+            return Ok(());
+        };
+        let find_ownership = |owner: &Option<Arc<Permissions>>, sequence_bound| match owner {
+            Some(owner) if Arc::ptr_eq(owner, permissions) => Ownership::Own,
+            Some(owner) => permissions.find_ownership(owner.get_subject()),
+            None => self.xid_claims.find_ownership(permissions, id, sequence_bound),
+        };
+        // The denial of a lock is dropped, because it names another application's key.
+        let is_permitted = match lookup {
+            BranchLookup::Active(branch) => match find_ownership(&branch.owner, 0) {
+                Ownership::Ownerless => check_active_locks(permissions, branch).is_ok(),
+                ownership => ownership == Ownership::Own,
+            },
+            BranchLookup::Prepared { sequence } => {
+                let branch = &shard.prepared[id];
+                let keys =
+                    branch.vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
+                match find_ownership(&branch.owner, *sequence) {
+                    Ownership::Ownerless => check_locks(permissions, keys, &branch.vote.ranges).is_ok(),
+                    ownership => ownership == Ownership::Own,
+                }
+            }
+            BranchLookup::Unknown
+            | BranchLookup::Decided { .. }
+            | BranchLookup::Released
+            | BranchLookup::Expired => {
+                return self.authorize_series(permissions, id);
+            }
+        };
+        if is_permitted { Ok(()) } else { Err(deny_foreign_xid(permissions, id)) }
+    }
+
+    /// Claims the series of a new branch. Not even `decide_all` starts a branch in another application's series.
+    pub(super) fn authorize_start(
+        &self,
+        permissions: &Permissions,
+        shard: &mut BranchShard,
+        id: &BranchId,
+    ) -> Result<(), RequestError> {
+        let is_own = self.xid_claims.find_ownership(permissions, id, u64::MAX) == Ownership::Own;
+        if is_own || self.try_claim_series(shard, permissions, id) {
+            return Ok(());
+        }
+        Err(deny_foreign_xid(permissions, id))
+    }
+}

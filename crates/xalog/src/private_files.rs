@@ -1,0 +1,31 @@
+//! Keeps rows from the machine's other users. The group keeps whatever access the caller's umask gives it.
+
+use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
+
+use rustix::{fs::Mode, process::umask};
+use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
+
+/// Covers every file that a command or a library creates. It must precede the first thread.
+pub fn restrict_umask() {
+    umask(umask(Mode::RWXO) | Mode::RWXO);
+}
+
+fn remove_world_access(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & Mode::RWXO.bits() == 0 {
+        return Ok(());
+    }
+    fs::set_permissions(path, PermissionsExt::from_mode(mode & !Mode::RWXO.bits()))
+}
+
+/// For a store that an earlier release or another tool has created. `data_directory` itself may be a mount point of
+/// another owner, and has no rows.
+pub fn restrict_store_directories(data_directory: &Path) {
+    for path in [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME].map(|name| data_directory.join(name)) {
+        if let Err(error) = remove_world_access(&path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(?path, %error, "cannot remove other users' access to a directory with rows");
+        }
+    }
+}

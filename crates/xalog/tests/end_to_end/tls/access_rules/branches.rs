@@ -1,0 +1,294 @@
+//! Who may join, inspect, decide, fence and release a branch.
+
+use std::{
+    process::{Command, Stdio},
+    time::SystemTime,
+};
+
+use xalog_client::operation;
+use xalog_coordinator::{
+    Branch, Coordinator, CoordinatorOptions, StoreKey,
+    one_sync::{OrderedId, Voter, encode_marked_context},
+};
+use xalog_harness::process::spawn_dependent_child;
+use xalog_proto::{Request, *};
+
+use super::*;
+
+fn create_series(random_bits: u128) -> impl Fn(u64) -> Xid {
+    let start_time_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    move |sequence| OrderedId { start_time_unix_ms, random_bits, sequence }.encode_xid()
+}
+
+async fn prepare_xid(client: &Client, xid: &Xid, operation: Operation, context: &[u8]) {
+    let mut branch = xalog_client::Branch::new(client, xid.clone());
+    branch.execute_and_prepare(vec![operation], context.into()).await.unwrap();
+}
+
+fn create_release(start_xid: Xid, end_xid: Xid) -> ReleaseOutcomesRequest {
+    let (start_id, end_id) = (start_xid.global_transaction_id, end_xid.global_transaction_id);
+    ReleaseOutcomesRequest { format_id: start_xid.format_id, start_id, end_id, ..Default::default() }
+}
+
+async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitResponse, ClientError> {
+    client.commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }).await
+}
+
+/// No refusal may have a state, which a resolver would take for an answer, or name a key.
+async fn assert_xid_is_foreign(client: &Client, xid: &Xid, branch_token: &[u8]) {
+    let (xid, branch_token) = (Some(xid.clone()), branch_token.to_vec());
+    let roll_back = |condition: RollbackCondition| {
+        Request::Rollback(RollbackRequest {
+            xid: xid.clone(),
+            condition: condition.into(),
+            ..Default::default()
+        })
+    };
+    let prepare =
+        PrepareRequest { xid: xid.clone(), branch_token: branch_token.clone(), ..Default::default() };
+    for request in [
+        Request::Execute(ExecuteRequest { xid: xid.clone(), branch_token, ..Default::default() }),
+        Request::Prepare(PrepareRequest { new_xid: Some(create_xid("renamed").into()), ..prepare.clone() }),
+        Request::Prepare(prepare),
+        Request::Commit(CommitRequest { xid: xid.clone(), ..Default::default() }),
+        Request::GetBranch(GetBranchRequest { xid: xid.clone() }),
+        roll_back(RollbackCondition::Unspecified),
+        roll_back(RollbackCondition::UnlessVoted),
+        roll_back(RollbackCondition::UnlessFenced),
+    ] {
+        let error = assert_denied(client.send_request(request.clone()).await);
+        assert!(
+            error.state() == BranchState::Unspecified && !error.message.contains('/'),
+            "{request:?}: {error:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branches_and_outcomes_stay_with_their_application_across_a_failover_and_restarts() {
+    let deployment = Deployment::new();
+    let mut group = TestGroup::create(3);
+    group.add_arguments(&deployment.serve_arguments);
+    group.restart_members();
+    let (endpoint, names) = (group.get_endpoint(), ["billing", "billing-2", "inventory", "resolver"]);
+    let [billing, _, inventory, _] = deployment.connect_clients(&endpoint, names);
+    let operator = write_files(&deployment.issue_certificate("operator"));
+    let run_command = |arguments: &[&str]| {
+        run_xalog(
+            &[arguments, &["--endpoint", &endpoint], &operator.1.each_ref().map(String::as_str)].concat(),
+        )
+    };
+    let is_redundant = async || run_command(&["members"]).stdout.matches("counting").count() == 2;
+    wait_until("all members are admitted", is_redundant).await;
+
+    let create_id = create_series(1);
+    let [committed, writer, reader, unused] = [0, 1, 2, 3].map(&create_id);
+    let manager_xid = create_xid("manager");
+    prepare_xid(&billing, &committed, operation::put("billing/0", ""), &[]).await;
+    commit_xid(&billing, &committed).await.unwrap();
+    prepare_xid(&billing, &writer, operation::put("billing/1", ""), &[]).await;
+    // The other application could take this lock too.
+    prepare_xid(&billing, &reader, operation::get("ports/1"), &[]).await;
+    prepare_xid(&billing, &manager_xid, operation::put("billing/2", ""), &[]).await;
+    let active = create_execute("active", vec![operation::get("ports/2")], Completion::Unspecified);
+    let token = billing.execute(active).await.unwrap().branch_token;
+    assert_xid_is_foreign(&inventory, &create_xid("active"), &token).await;
+
+    for step in 0..3 {
+        match step {
+            0 => {}
+            1 => drop(run_command(&["transfer-leadership"]).assert_success()),
+            _ => {
+                run_command(&["checkpoint"]).assert_success();
+                group.restart_members();
+            }
+        }
+        let [inventory] = deployment.connect_clients(&endpoint, ["inventory"]);
+        inventory.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        for xid in [&committed, &writer, &reader, &unused, &manager_xid] {
+            assert_xid_is_foreign(&inventory, xid, &[]).await;
+        }
+        assert_denied(inventory.forget(ForgetRequest { xid: Some(committed.clone()) }).await);
+        let own_id = create_series(0);
+        for release in [
+            create_release(create_id(0), create_id(1)),
+            create_release(
+                own_id(0),
+                Xid {
+                    global_transaction_id: [&own_id(0).global_transaction_id[..8], &[9]].concat(),
+                    ..own_id(0)
+                },
+            ),
+            ReleaseOutcomesRequest { gap_start_id: vec![0; 32], ..create_release(own_id(0), own_id(1)) },
+            create_release(create_xid("a"), create_xid("b")),
+        ] {
+            assert_denied(inventory.release_outcomes(release).await);
+        }
+        assert_eq!(inventory.recover_all().await.unwrap().branches.len(), 3);
+    }
+
+    let [billing, survivor, _, resolver] = deployment.connect_clients(&endpoint, names);
+    commit_xid(&survivor, &manager_xid).await.unwrap();
+    commit_xid(&survivor, &writer).await.unwrap();
+    commit_xid(&resolver, &reader).await.unwrap();
+    assert_denied(try_get(&resolver, "billing/1").await);
+    billing.release_outcomes(create_release(create_id(0), create_id(3))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_subject_finishes_its_votes_and_a_successor_takes_over_its_series() {
+    let deployment = Deployment::new();
+    let mut node = deployment.start_node();
+    let endpoint = node.process.get_endpoint();
+    let [billing, successor, inventory] =
+        deployment.connect_clients(&endpoint, ["billing", "billing-2", "inventory"]);
+    let create_id = create_series(1);
+    let xids = [create_xid("manager"), create_id(0), create_id(1)];
+    for (index, xid) in xids.iter().enumerate() {
+        prepare_xid(&billing, xid, operation::put(format!("billing/{index}"), ""), &[]).await;
+    }
+    deployment.replace_rules(&[&node.process], &RULES.replace(r#"{ CN = "billing" }, "#, "")).await;
+    assert_denied(try_get(&billing, "billing/0").await);
+    commit_xid(&billing, &xids[0]).await.unwrap();
+    node.process.restart().unwrap();
+    for client in [&billing, &successor, &inventory] {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    commit_xid(&billing, &xids[1]).await.unwrap();
+
+    prepare_xid(&successor, &create_id(2), operation::put("billing/3", ""), &[]).await;
+    assert_xid_is_foreign(&inventory, &create_id(3), &[]).await;
+    assert_xid_is_foreign(&inventory, &xids[2], &[]).await;
+    commit_xid(&successor, &xids[2]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn claim_of_a_series_gives_no_access_to_its_earlier_votes() {
+    let deployment = Deployment::new();
+    let node = deployment.start_node();
+    let [billing, inventory, operator] =
+        deployment.connect_clients(&node.process.get_endpoint(), ["billing", "inventory", "operator"]);
+    let create_id = create_series(1);
+    // Like a vote from before the rules, it has no owner.
+    prepare_xid(&operator, &create_id(0), operation::put("billing/1", ""), &[]).await;
+    prepare_xid(&inventory, &create_id(1), operation::put("inventory/1", ""), &[]).await;
+    assert_xid_is_foreign(&inventory, &create_id(0), &[]).await;
+    commit_xid(&billing, &create_id(0)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn application_takes_no_listing_of_another_and_a_reader_cannot_mark_the_store_stale() {
+    let deployment = Deployment::new();
+    let node = deployment.start_node();
+    let clients =
+        deployment.connect_clients(&node.process.get_endpoint(), ["inventory", "billing", "resolver"]);
+    let filter = Some(BranchFilter { min_age_ms: u32::MAX, resolver_group: 1, ..Default::default() });
+    for client in &clients {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    for client in &clients {
+        let page = client.recover(RecoverRequest { filter: filter.clone(), ..Default::default() }).await;
+        assert!(!page.unwrap().is_skipped);
+    }
+    let point = HistoryPoint { synced_position: u64::MAX, ..clients[2].get_history_point().unwrap() };
+    let request = GetStoreInfoRequest { known_point: Some(point), ..Default::default() };
+    assert_refused(clients[2].get_store_info(request).await, ErrorCode::StaleStore);
+    try_put(&clients[1], "billing/1", "").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_reports_a_refused_booking_as_rolled_back_and_does_not_retry_it() {
+    let deployment = Deployment::new();
+    let nodes = [(); 2].map(|()| deployment.start_node());
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
+    let options = CoordinatorOptions {
+        tls: Some(deployment.issue_certificate("billing")),
+        request_timeout: LONG_TIMEOUT,
+        retry_timeout: LONG_TIMEOUT,
+        ..Default::default()
+    };
+    let coordinator =
+        Coordinator::open(&deployment.directory.path().join("log"), &endpoints, options).await.unwrap();
+    let run_booking = async |keys: [&str; 2]| {
+        let create_branch =
+            |node_index: usize| Branch { node_index, operations: vec![operation::put(keys[node_index], "")] };
+        coordinator
+            .run_with_retries(|transaction| transaction.execute_and_commit([0, 1].map(create_branch).into()))
+            .await
+            .result
+    };
+    run_booking(["billing/1"; 2]).await.unwrap();
+    let [inventory, operator] = deployment.connect_clients(&endpoints[0], ["inventory", "operator"]);
+    let owner_id = hex::decode(coordinator.get_id().to_string()).unwrap();
+    let session = Some(Session { owner_id, epoch: u64::MAX });
+    assert_denied(inventory.get_store_info(GetStoreInfoRequest { session, ..Default::default() }).await);
+
+    for is_revoked in [false, true] {
+        if is_revoked {
+            deployment.replace_rules(&nodes.each_ref().map(|node| &node.process), "application = []").await;
+        }
+        let error = run_booking(["billing/2", "inventory/1"]).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::PermissionDenied), "{error}");
+        assert!(error.is_rolled_back() && !error.is_retryable());
+        assert_eq!(
+            operator.read(create_get("billing/2", LONG_TIMEOUT)).await.unwrap().results[0].value,
+            None
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
+    let deployment = Deployment::new();
+    let nodes = [(); 2].map(|()| deployment.start_node());
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
+    let clients =
+        endpoints.each_ref().map(|endpoint| deployment.connect_clients(endpoint, ["billing"])[0].clone());
+    let mut voters = Vec::new();
+    for client in &clients {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let HistoryPoint { store_id, incarnation, synced_position, .. } = client.get_history_point().unwrap();
+        voters.push(Voter {
+            store: StoreKey::from_store_id(&store_id.try_into().unwrap()),
+            incarnation,
+            synced_position,
+        });
+    }
+    let (context, create_id) = (encode_marked_context(voters.into_iter()), create_series(1));
+    let start_watcher = |name| {
+        let (directory, flags) = write_files(&deployment.issue_certificate(name));
+        let mut command = Command::new(EXECUTABLE);
+        command
+            .args(["resolve", "--watch", "--endpoints", &endpoints.join(",")])
+            .args(flags)
+            .stdout(Stdio::null());
+        (spawn_dependent_child(command).unwrap(), directory)
+    };
+    let (mut foreign_watcher, _files) = start_watcher("inventory");
+    for (index, name) in [(0, "billing-2"), (2, "resolver")] {
+        // The first booking has both votes, and the second only one.
+        for (sequence, voter_count) in [(index, 2), (index + 1, 1)] {
+            for client in &clients[..voter_count] {
+                prepare_xid(
+                    client,
+                    &create_id(sequence),
+                    operation::put(format!("billing/{sequence}"), ""),
+                    &context,
+                )
+                .await;
+            }
+        }
+        wait_for_log_event(&nodes[1].process, "permission denied", "CN=inventory").await;
+        assert_eq!(clients[0].recover_all().await.unwrap().branches.len(), 2);
+        let (mut watcher, _files) = start_watcher(name);
+        for client in &clients {
+            for (sequence, is_committed) in [(index, true), (index + 1, false)] {
+                let response =
+                    client.read(create_get(&format!("billing/{sequence}"), LONG_TIMEOUT)).await.unwrap();
+                assert_eq!(response.results[0].value.is_some(), is_committed);
+            }
+        }
+        watcher.kill().and_then(|()| watcher.wait()).unwrap();
+    }
+    foreign_watcher.kill().and_then(|()| foreign_watcher.wait()).unwrap();
+}

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::{sync::SetOnce, time::sleep};
 use xalog_engine::{FollowerReserve, Promotion, StoreError};
-use xalog_log::{IoAction, LogError, LogTip, Manifest};
+use xalog_log::{IoAction, Location, LogError, LogTip, Manifest};
 use xalog_platform::Environment;
 
 use crate::{
@@ -131,6 +131,13 @@ impl Follower {
             repair_request_count: requests.get_request_count(),
         };
         LogReport { lost_record: self.lost_record.filter(|_| log.tip.is_none()), damage, ..log }
+    }
+
+    /// See [`Replica::restore_batch`]. Blocks.
+    pub fn restore_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+        let _promise = self.promise.read();
+        self.check_failure()?;
+        self.replica.restore_batch(location, bytes).inspect_err(|error| self.record_failure(error))
     }
 
     fn refill_reserve(&self, length: Option<u64>) -> Result<()> {

@@ -7,6 +7,7 @@ mod confirmation;
 mod heartbeats;
 mod lifecycle;
 mod startup;
+mod tail_repair;
 mod vm_generation;
 
 use std::{

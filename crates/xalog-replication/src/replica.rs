@@ -4,6 +4,7 @@ mod damage;
 mod repair_requests;
 mod space;
 mod standby;
+mod tail_repair;
 
 use std::{
     any::Any,

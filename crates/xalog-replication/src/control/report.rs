@@ -188,6 +188,15 @@ impl Machine {
             .collect()
     }
 
+    /// The other members' addresses and promises, while this member has neither a tip nor a leader to repair it.
+    pub fn list_repair_sources(&self) -> Vec<(String, u64)> {
+        let needs_repair = self.log.tip.is_none() && self.grants_pre_vote();
+        let describe_source = |member: &Member| {
+            Some((member.address.clone(), self.peers.find_responsive(member)?.stored.promised_epoch))
+        };
+        self.list_other_members().filter(|_| needs_repair).filter_map(describe_source).collect()
+    }
+
     /// Whether it is a single node, which never follows, or may turn out to be one.
     pub fn is_standalone(&self) -> bool {
         self.may_lead_alone() && (self.stored.id == 0 || self.stored.is_sole_voter())

@@ -56,6 +56,7 @@ impl GroupMember {
                 error = follower.run_until_failure() => return Err(error),
                 () = self.run_follower_actions(&follower) => {}
                 Err(error) = self.observe_log(&follower) => return Err(error),
+                never = self.repair_tail(&follower) => match never {},
             }
             self.directory.modify(|directory| *directory = Directory::Closed);
             match self.take_leadership(follower, &options, &progress).await {

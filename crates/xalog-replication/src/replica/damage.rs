@@ -133,6 +133,11 @@ impl LogScanner<'_> {
         Ok(self.catch_damage(reader.read_batch(offset))?.flatten().filter(Batch::is_intact))
     }
 
+    pub(super) fn read_header(&self, location: Location) -> Result<Option<BatchHeader>, LogError> {
+        let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };
+        Ok(self.catch_damage(reader.read_header(location.offset))?.flatten())
+    }
+
     /// Returns `None` unless an intact batch starts at `location`, which may be in any segment.
     pub fn read_batch_bytes(&self, location: Location) -> Result<Option<Bytes>, LogError> {
         let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };

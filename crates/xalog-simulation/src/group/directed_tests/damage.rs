@@ -1,6 +1,6 @@
 //! Damage that a leader cannot repair from its followers, and torn writes that look like damage.
 
-use xalog_log::SegmentId;
+use xalog_log::{Location, SegmentId, batch::BATCH_HEADER_SIZE};
 use xalog_platform::simulated_scheduler::Delays;
 use xalog_proto::ErrorCode;
 use xalog_replication::replica::Replica;
@@ -8,6 +8,9 @@ use xalog_replication::replica::Replica;
 use super::*;
 
 const ROW_COUNT: usize = 20;
+/// Within a batch.
+const HEADER_OFFSET: u32 = 30;
+const RECORD_OFFSET: u32 = BATCH_HEADER_SIZE as u32 + 5;
 
 /// Returns the path of the cleaner's last output.
 pub async fn clean_rows(engine: &Engine) -> std::path::PathBuf {
@@ -107,5 +110,80 @@ fn follower_is_intact_after_a_power_loss_during_one_write_of_several_batches() {
             let damage = Replica::open(&environment, crate::DATA_DIRECTORY.as_ref()).unwrap().get_damage();
             assert!(damage.is_none(), "violation in seed {}: {damage:?}", fixture.seed);
         }
+    });
+}
+
+/// Returns the locations of `count` consecutive batches after the last checkpoint. Further batches follow them.
+async fn write_tail(fixture: &Fixture, count: usize) -> Vec<Location> {
+    let mut locations = Vec::new();
+    for index in 0..count + 2 {
+        commit_value(&fixture.leader_engine, &format!("tail {index}"), 100).await;
+        sleep(Duration::from_millis(100)).await;
+        locations.push(fixture.leader_engine.get_log().get_tip().last_batch);
+    }
+    locations.truncate(count);
+    locations
+}
+
+/// Restarts each member with one flipped bit in each of its batches, at `offset` from the batch's start.
+fn restart_with_damage(fixture: &mut Fixture, locations: &[&[Location]], offset: u32) {
+    let disks = Vec::from_iter((0..locations.len()).map(|index| fixture.copy_disk(index)));
+    for (index, (disk, locations)) in disks.iter().zip(locations).enumerate() {
+        for location in *locations {
+            let path = fixture.leader_engine.get_log().get_segment_path(location.segment);
+            disk.flip_bit(path, (location.offset + offset).into(), 0);
+        }
+        fixture.start_process(index, disk);
+    }
+}
+
+fn run_without_checkpoints(voter_count: usize, schedule: impl AsyncFn(Fixture)) {
+    run_schedule_with(voter_count, async |fixture| {
+        sleep(Duration::from_secs(5)).await;
+        let _hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("checkpoint.before_cut");
+        sleep(Duration::from_secs(2)).await;
+        schedule(fixture).await;
+    });
+}
+
+#[test]
+fn a_group_elects_if_each_copy_has_other_damage_after_its_checkpoint() {
+    for (voter_count, offset) in
+        [(2, HEADER_OFFSET), (2, RECORD_OFFSET), (3, HEADER_OFFSET), (3, RECORD_OFFSET)]
+    {
+        run_without_checkpoints(voter_count, async |mut fixture| {
+            let tail = write_tail(&fixture, 4).await;
+            let locations: [&[Location]; 3] = [&[tail[0], tail[2]], &[tail[1]], &[tail[0], tail[3]]];
+            restart_with_damage(&mut fixture, &locations[..voter_count], offset);
+            let engine = fixture.later_leaderships.select_next_some().await.engine;
+            for index in 0..6 {
+                assert_row_exists(&engine, &format!("tail {index}")).await;
+            }
+            fixture.wait_for_members(&Vec::from_iter(0..voter_count)).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_member_takes_no_batch_of_a_deposed_leader() {
+    run_without_checkpoints(MEMBER_COUNT, async |mut fixture| {
+        let log = fixture.leader_engine.get_log();
+        let location = log.get_tip().next_batch;
+        let path = log.get_segment_path(location.segment);
+        // Only the deposed leader has its batch at `location`.
+        fixture.isolate_member(LEADER_INDEX);
+        fixture.leader_engine.request_batch();
+        fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
+        let _holds =
+            [1, 2].map(|index| fixture.processes[index].host.scheduler.hold_point("checkpoint.before_cut"));
+        write_tail(&fixture, 2).await;
+        fixture.partition_members(&[]);
+        restart_with_damage(&mut fixture, &[&[], &[location], &[location]], HEADER_OFFSET);
+        let read_block = |index: usize| {
+            fixture.processes[index].host.disk.read_file(&path)[location.offset as usize..][..64].to_vec()
+        };
+        let expected_block = read_block(1);
+        sleep(Duration::from_secs(10)).await;
+        assert!(read_block(1) == expected_block, "violation in seed {}", fixture.seed);
     });
 }

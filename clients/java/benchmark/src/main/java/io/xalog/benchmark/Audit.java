@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import javax.transaction.xa.XAResource;
 
 /** Compares every row with what the load generators were told. Throws IllegalStateException on a difference. */
@@ -50,12 +51,12 @@ final class Audit {
         checkEqual("free and booked slots on node " + nodeIndex, BranchWork.SAILING_CAPACITY, slotCount.sum());
     }
 
-    /** Checks that exactly the acknowledged bookings exist, each on all of its nodes. */
-    void checkBookings(long commitCount, long commitHash) {
+    /** Checks that exactly the acknowledged bookings exist, each on all of its nodes. Unreported ones may exist too. */
+    void checkBookings(long commitCount, long commitHash, LongPredicate isUnreported) {
         checkEqual("split bookings", 0, missingNodes.values().stream().filter(mask -> mask != 0).count());
-        checkEqual("bookings", commitCount, missingNodes.size());
-        checkEqual("hash of the booking IDs", commitHash,
-                missingNodes.keySet().stream().mapToLong(BranchWork::hashBookingId).sum());
+        long[] ids = missingNodes.keySet().stream().mapToLong(id -> id).filter(isUnreported.negate()).toArray();
+        checkEqual("bookings", commitCount, ids.length);
+        checkEqual("hash of the booking IDs", commitHash, Arrays.stream(ids).map(BranchWork::hashBookingId).sum());
     }
 
     private static void checkEqual(String name, long expected, long actual) {

@@ -94,7 +94,7 @@ public final class BookingBenchmark {
             Files.writeString(settings.resultsFile, results.formatJson() + "\n",
                     StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         }
-        boolean isSteady = settings.endpoints.isEmpty() && settings.burstSeconds == 0;
+        boolean isSteady = settings.endpoints.isEmpty() && settings.burstSeconds == 0 && settings.killedJvmCount == 0;
         boolean hasBurstReport = settings.burstStartSeconds > 0 && settings.deadlineMillis > 0;
         return (isSteady && !settings.showsDetails ? "" : totals.timeline.formatSeconds() + "\n")
                 + (settings.showsDetails ? totals.formatDetails() : "")
@@ -123,6 +123,10 @@ public final class BookingBenchmark {
         signalGenerators(Long.toString(startTime.toEpochMilli()));
         sleepUntil(startTime);
         addCpuTimes(-1);
+        if (settings.killedJvmCount > 0) {
+            sleepUntil(startTime.plusSeconds(settings.killSeconds));
+            killGenerators();
+        }
         if (settings.killedLeaderCount > 0) {
             List<XalogNode> leaders = deployment.findLeaders(settings.killedLeaderCount);
             sleepUntil(startTime.plusSeconds(settings.burstStartSeconds + settings.burstSeconds - 1));
@@ -137,6 +141,24 @@ public final class BookingBenchmark {
         for (ChildProcess generator : generators) {
             totals.addEncoded(generator.readUntil("result "));
         }
+    }
+
+    /** Those of this machine that are among the first --kill-jvms. */
+    private void killGenerators() throws IOException {
+        int count = (int) IntStream.range(0, settings.killedJvmCount)
+                .filter(jvmIndex -> jvmIndex % settings.machineCount == settings.machineIndex).count();
+        List<ChildProcess> victims = generators.subList(0, count);
+        long cpuMicros = sumCpuMicros(victims.stream().map(ChildProcess::getHandle));
+        totals.cpuMicros.add(cpuMicros);
+        totals.jvmCpuMicros.add(cpuMicros);
+        for (ChildProcess victim : victims) {
+            victim.writeLine("kill");
+        }
+        for (ChildProcess victim : victims) {
+            totals.addEncoded(victim.readUntil("result "));
+            victim.close();
+        }
+        victims.clear();
     }
 
     private static void sleepUntil(Instant time) throws InterruptedException {
@@ -155,7 +177,7 @@ public final class BookingBenchmark {
         }
         Audit audit = new Audit(settings.rowCount);
         deployment.runOnStores(audit::checkStore);
-        audit.checkBookings(totals.commitCount.sum(), totals.commitHash.sum());
+        audit.checkBookings(totals.commitCount.sum(), totals.commitHash.sum(), totals::isUnreported);
         return totals.commitCount.sum();
     }
 

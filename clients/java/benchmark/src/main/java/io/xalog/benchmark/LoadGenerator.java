@@ -36,7 +36,7 @@ import org.apache.commons.rng.simple.RandomSource;
 
 /**
  * One JVM with its own Narayana and decision log. It reads four lines: its index with the certificates' directory and
- * the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
+ * the stores' addresses, then the signal to start, the measurement's start time, and the signal to stop or die.
  */
 final class LoadGenerator {
     private static final int MAX_AMOUNT = 1000;
@@ -87,6 +87,11 @@ final class LoadGenerator {
         for (Store store : stores) {
             store.close();
         }
+        exitWithResult(result);
+    }
+
+    /** Runs no shutdown hook. */
+    private static void exitWithResult(String result) {
         System.out.println("result " + result);
         Runtime.getRuntime().halt(0);
     }
@@ -115,7 +120,7 @@ final class LoadGenerator {
         List<Thread> threads = new ArrayList<>();
         for (int threadIndex = 0; threadIndex < settings.threadCount; threadIndex++) {
             BookingRunner runner = runnerFactory.call();
-            long firstBookingId = (long) (jvmIndex * settings.threadCount + threadIndex) << Integer.SIZE;
+            long firstBookingId = LoadTotals.getFirstBookingId(jvmIndex * settings.threadCount + threadIndex);
             threads.add(new Thread(() -> runBookings(runner, firstBookingId)));
         }
         System.out.println("ready");
@@ -134,8 +139,12 @@ final class LoadGenerator {
         measurementStartNanos = readClockNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
         TimeUnit.MILLISECONDS.sleep(delayMillis);
         addMeasuredCounters(-1);
-        input.readLine();
+        boolean isKilled = input.readLine().equals("kill");
         addMeasuredCounters(1);
+        if (isKilled) {
+            totals.stopRecordingCommits(jvmIndex * settings.threadCount);
+            exitWithResult(totals.encode());
+        }
         isRunning = false;
         for (Thread thread : threads) {
             thread.join();
@@ -241,9 +250,8 @@ final class LoadGenerator {
             totals.timeline.recordCommit(TimeUnit.NANOSECONDS.toMillis(endNanos - measurementStartNanos),
                     lastWork.nodeList(), TimeUnit.NANOSECONDS.toMicros(endNanos - startNanos));
         }
-        totals.commitCount.increment();
+        totals.recordCommit(lastWork.bookingId());
         firstCommit.countDown();
-        totals.commitHash.add(BranchWork.hashBookingId(lastWork.bookingId()));
         slotCount.add(lastWork.takesSlot() ? 1 : 0);
         return true;
     }

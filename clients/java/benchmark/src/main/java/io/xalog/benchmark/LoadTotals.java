@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +32,10 @@ final class LoadTotals {
     final LongAdder collectionCount = new LongAdder();
     final LongAdder collectionMillis = new LongAdder();
     private final Queue<String> abortReasons = new ArrayBlockingQueue<>(MAX_ABORT_REASON_COUNT);
+    /** By thread, the ID after its last recorded commit. */
+    private final Map<Integer, Long> nextBookingIds = new HashMap<>();
+    /** The same for the threads of killed JVMs, whose later bookings may or may not have committed. */
+    private final Map<Integer, Long> firstUnreportedIds = new HashMap<>();
     private final Settings settings;
 
     LoadTotals(Settings settings) {
@@ -40,6 +46,34 @@ final class LoadTotals {
     private List<LongAdder> listCounters() {
         return List.of(commitCount, commitHash, abortCount, missedCount, measuredSlotCount, attemptCount, cpuMicros,
                 jvmCpuMicros, cleanedSegmentCount, compilationMillis, collectionCount, collectionMillis);
+    }
+
+    /** A thread's bookings have consecutive IDs, from this one. */
+    static long getFirstBookingId(int threadNumber) {
+        return (long) threadNumber << Integer.SIZE;
+    }
+
+    private static int getThreadNumber(long bookingId) {
+        return (int) (bookingId >> Integer.SIZE);
+    }
+
+    synchronized void recordCommit(long bookingId) {
+        if (firstUnreportedIds.isEmpty()) {
+            commitCount.increment();
+            commitHash.add(BranchWork.hashBookingId(bookingId));
+            nextBookingIds.put(getThreadNumber(bookingId), bookingId + 1);
+        }
+    }
+
+    /** Ignores later commits, so that a JVM can report its totals while its threads continue until its death. */
+    synchronized void stopRecordingCommits(int firstThreadNumber) {
+        for (int number = firstThreadNumber; number < firstThreadNumber + settings.threadCount; number++) {
+            firstUnreportedIds.put(number, nextBookingIds.getOrDefault(number, getFirstBookingId(number)));
+        }
+    }
+
+    synchronized boolean isUnreported(long bookingId) {
+        return bookingId >= firstUnreportedIds.getOrDefault(getThreadNumber(bookingId), Long.MAX_VALUE);
     }
 
     /** Keeps only the first few. */
@@ -58,6 +92,8 @@ final class LoadTotals {
     /** Returns one line, for {@link #addEncoded}. */
     String encode() {
         return listCounters().stream().map(counter -> counter + " ").collect(joining()) + timeline.encode()
+                + " " + firstUnreportedIds.size()
+                + firstUnreportedIds.values().stream().map(id -> " " + id).collect(joining())
                 + abortReasons.stream().map(reason -> " " + URLEncoder.encode(reason, UTF_8)).collect(joining());
     }
 
@@ -65,6 +101,10 @@ final class LoadTotals {
         Iterator<String> fields = List.of(line.strip().split(" ")).iterator();
         listCounters().forEach(counter -> counter.add(Long.parseLong(fields.next())));
         timeline.addEncoded(fields.next());
+        for (int count = Integer.parseInt(fields.next()); count > 0; count--) {
+            long bookingId = Long.parseLong(fields.next());
+            firstUnreportedIds.put(getThreadNumber(bookingId), bookingId);
+        }
         fields.forEachRemaining(reason -> abortReasons.offer(URLDecoder.decode(reason, UTF_8)));
     }
 

@@ -14,6 +14,9 @@ import picocli.CommandLine.ParameterException;
 @Command(name = "xalog-benchmark", showDefaultValues = true, sortOptions = false,
         description = "Measures bookings a second under Narayana, then audits every row.")
 final class Settings {
+    /** Within this time, the other JVMs finish a dead one's commits. */
+    private static final int TAKEOVER_SECONDS = 5;
+
     enum Backend { XALOG, XALOG_DEFERRED, XALOG_SINGLE_RESOURCE, POSTGRESQL, JE, NO_OP }
 
     enum Reads { NONE, SERIAL, PARALLEL }
@@ -70,6 +73,11 @@ final class Settings {
     int burstStartSeconds;
     @Option(names = "--kill-leaders", description = "groups that lose their leader 1 s before the burst ends")
     int killedLeaderCount;
+    @Option(names = "--kill-jvms", description = "JVMs that die without any cleanup, and whose share of --rate ends."
+            + " The audit accepts their last bookings either way, unless one is split or in doubt")
+    int killedJvmCount;
+    @Option(names = "--kill-time", description = "seconds from the start of the measurement until --kill-jvms")
+    int killSeconds;
     @Option(names = "--burst-factor", description = "see --burst-seconds")
     int burstFactor = 4;
     @Option(names = "--deadline", description = "milliseconds from a booking's intended start until it is given up."
@@ -154,6 +162,13 @@ final class Settings {
         if (settings.burstStartSeconds < 0 || settings.burstStartSeconds > 0 && (settings.burstSeconds == 0
                 || settings.burstStartSeconds + settings.burstSeconds > settings.durationSeconds)) {
             throw new ParameterException(commandLine, "--burst-start needs --burst-seconds that end within --duration");
+        }
+        if (settings.killedJvmCount != 0 && !(settings.backend == Backend.XALOG_SINGLE_RESOURCE
+                && settings.killedJvmCount > 0 && settings.killedJvmCount < settings.jvmCount
+                && settings.killedLeaderCount == 0 && settings.killSeconds >= 0
+                && settings.killSeconds + TAKEOVER_SECONDS <= settings.durationSeconds)) {
+            throw new ParameterException(commandLine, "--kill-jvms must be below --jvms, excludes --kill-leaders, and"
+                    + " needs xalog_single_resource and a --kill-time " + TAKEOVER_SECONDS + " s before the end");
         }
         if (settings.killedLeaderCount != 0 && !(settings.isXalog() && settings.usesGroups
                 && settings.burstStartSeconds > 0 && settings.killedLeaderCount > 0

@@ -1,6 +1,7 @@
 package io.xalog.benchmark;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -69,8 +70,7 @@ final class Timeline {
     synchronized String encode() {
         return Stream.concat(commitTimes.stream().map(BitSet::toByteArray), listHistograms().map(histogram -> {
             ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-            histogram.encodeIntoByteBuffer(buffer);
-            return buffer.array();
+            return Arrays.copyOf(buffer.array(), histogram.encodeIntoByteBuffer(buffer));
         })).map(HexFormat.of()::formatHex).collect(Collectors.joining(","));
     }
 

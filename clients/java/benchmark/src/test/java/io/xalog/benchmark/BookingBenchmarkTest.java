@@ -39,6 +39,14 @@ class BookingBenchmarkTest {
         assertTrue(results.get("audited_count").getAsLong() > 0, results.toString());
     }
 
+    @Test
+    void survivorFinishesTheBookingsOfAKilledJvm(@TempDir Path directory) throws Exception {
+        String result = BookingBenchmark.runBenchmark(("--backend=xalog_single_resource --jvms=2 --kill-jvms=1"
+                + " --kill-time=1 --duration=10 --warmup=0 --nodes=2 --rows=20 --threads=4 --rate=400"
+                + " --jvm-option=-XX:TieredStopAtLevel=1 --directory=" + directory).split(" "));
+        assertTrue(result.matches("(?s).* audited=[1-9].*"), result);
+    }
+
     /** Every booking waits for a sync, so four threads cannot reach a tenth of this rate. */
     @Test
     void latencyOfAnOverloadedOpenLoopIncludesTheBacklog(@TempDir Path directory) throws Exception {
@@ -153,13 +161,13 @@ class BookingBenchmarkTest {
             Audit audit = new Audit(2);
             long hash = BranchWork.hashBookingId(7);
             audit.checkStore(0, store);
-            assertAuditFails("split bookings: expected 0, found 1", () -> audit.checkBookings(1, hash));
+            assertAuditFails("split bookings: expected 0, found 1", () -> audit.checkBookings(1, hash, id -> false));
 
             assertAuditFails("rows of another store's booking: expected 0, found 1", () -> audit.checkStore(2, store));
 
             audit.checkStore(1, store);
-            audit.checkBookings(1, hash);
-            assertAuditFails("bookings: expected 2, found 1", () -> audit.checkBookings(2, hash));
+            audit.checkBookings(1, hash, id -> false);
+            assertAuditFails("bookings: expected 2, found 1", () -> audit.checkBookings(2, hash, id -> false));
         } finally {
             store.close();
         }

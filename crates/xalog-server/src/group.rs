@@ -18,6 +18,7 @@ use xalog_replication::{
 pub(crate) use self::starvation::monitor_starvation;
 use crate::{
     metrics::{Metric, list_metrics},
+    node::OpenEngine,
     status_code::create_error,
     tuning::HOST_RECORD_INTERVAL,
 };
@@ -66,16 +67,28 @@ pub(crate) fn add_member_addresses(member: &GroupMember, response: &mut Response
     }
 }
 
-/// Repeats `response` after each later change of its `member_addresses`. Never repeats an error.
+/// Sets `has_old_votes` in `response`, and repeats it after each later change of that or of its `member_addresses`.
+/// Never repeats an error.
 pub(crate) fn watch_members(
     member: &GroupMember,
-    response: MultiplexResponse,
+    engine: &OpenEngine,
+    request_id: u64,
+    response: &mut Response,
 ) -> BoxStream<'static, MultiplexResponse> {
-    stream::unfold((member.watch_voter_addresses(), response), async |(mut addresses, mut response)| {
-        addresses.changed().await.ok()?;
-        let Some(Response::GetStoreInfo(info)) = &mut response.response else { return None };
+    let Response::GetStoreInfo(info) = response else { return stream::empty().boxed() };
+    let (addresses, mut has_old_votes) = (member.watch_voter_addresses(), engine.has_old_votes.subscribe());
+    info.has_old_votes = Some(*has_old_votes.borrow_and_update());
+    let synced_position = engine.get_log().get_committed_sequence();
+    let state = (addresses, has_old_votes, info.clone());
+    stream::unfold(state, move |(mut addresses, mut has_old_votes, mut info)| async move {
+        tokio::select! {
+            change = addresses.changed() => change.ok()?,
+            change = has_old_votes.changed() => change.ok()?,
+        }
         info.member_addresses = addresses.borrow_and_update().clone();
-        Some((response.clone(), (addresses, response)))
+        info.has_old_votes = Some(*has_old_votes.borrow_and_update());
+        let response = Some(Response::GetStoreInfo(info.clone()));
+        Some((MultiplexResponse { request_id, response, synced_position }, (addresses, has_old_votes, info)))
     })
     .boxed()
 }

@@ -19,6 +19,7 @@ mod listener;
 mod metrics;
 mod multiplex;
 mod node;
+mod old_votes;
 mod pools;
 mod presence;
 mod prometheus;

@@ -299,8 +299,9 @@ impl MultiplexStream {
         };
         // The watch starts before the addresses are read, so it misses no change.
         if header.watches_members {
-            self.member_updates =
-                select_all([watch_members(&self.member, create_response(reply.response.clone()))]);
+            let updates =
+                watch_members(&self.member, &self.session.engine, header.request_id, &mut reply.response);
+            self.member_updates = select_all([updates]);
         }
         add_member_addresses(&self.member, &mut reply.response);
         let (Session { engine, client, diagnostics, .. }, latency) =

@@ -37,6 +37,8 @@ pub(crate) struct OpenEngine {
     pub stop_token: CancellationToken,
     /// See [`crate::stall_monitor`].
     pub is_stalled: AtomicBool,
+    /// See [`crate::old_votes`].
+    pub has_old_votes: watch::Sender<bool>,
 }
 
 impl Deref for OpenEngine {

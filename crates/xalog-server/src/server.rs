@@ -280,12 +280,14 @@ async fn run_engine(
             engine: engine.clone(),
             stop_token: stop_token.clone(),
             is_stalled: false.into(),
+            has_old_votes: Default::default(),
         });
         node.phase.send_replace(Phase::Serving(open_engine.clone()));
         log_start(&engine);
         let failure = tokio::select! {
             failure = engine.wait_for_failure() => failure,
             never = monitor_stalls(&open_engine) => match never {},
+            never = crate::old_votes::monitor_old_votes(&open_engine) => match never {},
         };
         drop(open_engine);
         match failure {

@@ -187,7 +187,7 @@ impl Node {
                 has_rollback_conditions: true,
                 reports_expired_outcomes: true,
                 protocol_version: PROTOCOL_VERSION,
-                member_addresses: Vec::new(),
+                ..Default::default()
             }),
             0,
         ))

@@ -21,7 +21,7 @@ final class FailureDetector {
     /** The search starts after this many. Checks are counted, so that a pause of this JVM is no evidence. */
     private static final int MAX_CHECK_COUNT = 4;
     /** A stream without requests is probed after this many, which exceeds the interval of a fleet's scans. */
-    private static final int IDLE_CHECK_COUNT = 42;
+    private static final int IDLE_CHECK_COUNT = 600;
     private static final System.Logger LOGGER = System.getLogger(FailureDetector.class.getName());
 
     private final MultiplexStream stream;

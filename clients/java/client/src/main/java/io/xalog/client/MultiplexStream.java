@@ -39,6 +39,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private volatile long syncedPosition;
     private volatile long responseCount;
     private volatile boolean isDeposed;
+    private volatile boolean mayHaveOldVotes = true;
     private volatile Metadata closeTrailers;
 
     MultiplexStream(ManagedChannel channel) {
@@ -78,6 +79,11 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     boolean hasPendingRequests() {
         return !pendingRequests.isEmpty();
+    }
+
+    /** False only while the node would report such a vote by itself. */
+    boolean mayHaveOldVotes() {
+        return mayHaveOldVotes;
     }
 
     long getSyncedPosition() {
@@ -126,6 +132,9 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         responseCount++;
         if (message.getError().getCode() == ErrorCode.ERROR_CODE_NOT_LEADER) {
             isDeposed = true;
+        }
+        if (message.getGetStoreInfo().hasHasOldVotes()) {
+            mayHaveOldVotes = message.getGetStoreInfo().getHasOldVotes();
         }
         CompletableFuture<MultiplexResponse> response = pendingRequests.remove(message.getRequestId());
         if (response != null) {

@@ -96,6 +96,12 @@ final class NodeApi {
         return connection.getOpener().getLatestPoint();
     }
 
+    /** Whether the stream is open and awaits no response, and its node would report an abandoned vote by itself. */
+    boolean isIdle() {
+        MultiplexStream stream = connection.findOpenStream();
+        return stream != null && !stream.mayHaveOldVotes() && !stream.hasPendingRequests();
+    }
+
     /** For a request that waits for no lock. */
     Call startCall(MultiplexRequest.Builder request) {
         return Call.startCall(connection, request, requestTimeout);

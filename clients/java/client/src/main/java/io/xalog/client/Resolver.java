@@ -32,9 +32,30 @@ final class Resolver {
 
     private enum ScanResult { NO_ANSWER, ANSWERED, SKIPPED }
 
+    private static final class StoreScans {
+        private final ScanBackoff backoff = new ScanBackoff();
+        /** Null once its result is recorded. */
+        private CompletableFuture<ScanResult> runningScan;
+
+        boolean hasAnswered() {
+            return runningScan == null || runningScan.getNow(ScanResult.NO_ANSWER) != ScanResult.NO_ANSWER;
+        }
+
+        boolean isScanDue(boolean isStoreIdle) {
+            if (runningScan != null) {
+                if (!hasAnswered()) {
+                    return runningScan.isDone();
+                }
+                backoff.recordScan(runningScan.join() == ScanResult.SKIPPED);
+                runningScan = null;
+            }
+            return backoff.tryStartScan(isStoreIdle);
+        }
+    }
+
     private final List<XalogClient> clients;
     /** Only {@link #startScans} uses the map. */
-    private final Map<XalogClient, CompletableFuture<ScanResult>> latestScans = new HashMap<>();
+    private final Map<XalogClient, StoreScans> storeScans = new HashMap<>();
     private final Set<XalogXid> resolvingXids = ConcurrentHashMap.newKeySet();
     private final Cache<String, Boolean> loggedMessages =
             CacheBuilder.newBuilder().maximumSize(MAX_RESOLUTION_COUNT).build();
@@ -50,8 +71,8 @@ final class Resolver {
 
     /** A store that does not answer delays only the transactions that use it. Calls must not overlap. */
     void startScans() {
-        long group = computeGroup(latestScans.entrySet().stream()
-                .filter(scan -> scan.getValue().getNow(ScanResult.NO_ANSWER) != ScanResult.NO_ANSWER)
+        long group = computeGroup(storeScans.entrySet().stream()
+                .filter(scan -> scan.getValue().hasAnswered())
                 .mapToLong(scan -> scan.getKey().findStoreKey().orElseThrow()));
         BranchFilter.Builder filter = BranchFilter.newBuilder()
                 .setFormatId(TransactionIds.FORMAT_ID)
@@ -60,15 +81,12 @@ final class Resolver {
                 .setResolverGroup(group);
         RecoverRequest request = RecoverRequest.newBuilder().setFilter(filter).build();
         for (XalogClient client : clients) {
-            CompletableFuture<ScanResult> scan = latestScans.get(client);
-            if (scan != null && scan.getNow(null) == ScanResult.SKIPPED) {
-                // The resolver that got the listing keeps the short interval, so the others omit a round.
-                latestScans.put(client, CompletableFuture.completedFuture(ScanResult.ANSWERED));
-            } else if (scan == null || scan.isDone()) {
-                latestScans.put(client, scanStore(client, request).exceptionally(failure -> {
+            StoreScans store = storeScans.computeIfAbsent(client, key -> new StoreScans());
+            if (store.isScanDue(client.getNode().isIdle())) {
+                store.runningScan = scanStore(client, request).exceptionally(failure -> {
                     logOnce(Level.WARNING, "the scan of " + client + " failed: " + failure);
                     return ScanResult.NO_ANSWER;
-                }));
+                });
             }
         }
     }

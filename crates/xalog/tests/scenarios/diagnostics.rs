@@ -292,7 +292,7 @@ async fn top_ranks_the_keys_of_a_fleet_and_goes_on_without_a_store() {
         [&dead_endpoint, &paused_endpoint, &node_endpoint, &follower_endpoint].map(String::as_str).join(",");
     let result = run_xalog(&["top", "--endpoints", &endpoints, "--json"]);
     let report: Value = serde_json::from_str(&result.stdout).unwrap();
-    result.assert_failure(3, "no result from 2 of 4 stores");
+    result.assert_failure(6, "no result from 2 of 4 stores");
     let create_key = |endpoint: &str, key: &str, conflict_count: u64| {
         json!({
             "endpoint": endpoint, "key": key, "conflict_count": conflict_count, "wait_count": 0, "wait_ms": 0.0,

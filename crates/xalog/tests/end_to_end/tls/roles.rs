@@ -32,6 +32,7 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
             &["remove-member", "--accept-split-brain-risk", &endpoint],
             &["members"],
             &["branches"],
+            &["top"],
             &["checkpoint"],
             &["clean"],
         ] {

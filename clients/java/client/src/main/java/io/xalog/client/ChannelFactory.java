@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.net.HostAndPort;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
@@ -22,6 +23,7 @@ final class ChannelFactory {
             Pattern.compile("(?:[\\w.-]+|\\[[\\p{XDigit}.]*:[\\p{XDigit}:.]+(?:%[\\w.]+)?]):0*([1-9]\\d{0,4})");
 
     private final TlsFiles tlsFiles;
+    private final ClientInterceptor nameInterceptor;
     private final LoadingCache<String, HostLookup> lookups;
     private final int threadCount =
             NetworkThreads.parseThreadCount(System.getProperty(NetworkThreads.THREAD_COUNT_PROPERTY, "1"));
@@ -32,6 +34,11 @@ final class ChannelFactory {
     }
 
     ChannelFactory(TlsFiles tlsFiles, HostLookup.SystemResolver resolver) {
+        this(tlsFiles, resolver, null);
+    }
+
+    ChannelFactory(TlsFiles tlsFiles, HostLookup.SystemResolver resolver, String applicationName) {
+        nameInterceptor = ClientName.createInterceptor(applicationName);
         this.tlsFiles = tlsFiles;
         lookups = CacheBuilder.newBuilder().maximumSize(MAX_HOST_COUNT)
                 .build(CacheLoader.from(name -> new HostLookup(name, resolver)));
@@ -58,6 +65,7 @@ final class ChannelFactory {
                 .channelType(NioSocketChannel.class)
                 .directExecutor()
                 .disableRetry()
+                .intercept(nameInterceptor)
                 .flowControlWindow(RECEIVE_WINDOW_SIZE)
                 .maxInboundMessageSize(Integer.MAX_VALUE);
         return (tlsFiles == null ? builder.usePlaintext() : builder.sslContext(tlsFiles.getLatestContext())).build();

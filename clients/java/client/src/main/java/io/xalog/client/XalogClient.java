@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.nio.ByteBuffer;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -41,7 +42,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         pinnedStoreId = builder.storeId;
         branchTimeout = builder.branchTimeout;
         usesDeferredLocking = builder.usesDeferredLocking;
-        channelFactory = new ChannelFactory(builder.tlsFiles);
+        channelFactory = new ChannelFactory(builder.tlsFiles, InetAddress::getAllByName, builder.applicationName);
         connection = new Connection(endpoint, channelFactory, pinnedStoreId);
         node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
         new SecureRandom().nextBytes(localPrefix);
@@ -176,6 +177,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         private final String endpoint;
         private ByteString storeId = ByteString.EMPTY;
         private TlsFiles tlsFiles;
+        private String applicationName;
         private Duration requestTimeout = Duration.ofSeconds(10);
         private Duration lockTimeout;
         private Duration branchTimeout = Duration.ofSeconds(60);
@@ -194,6 +196,15 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
                 throw new IllegalArgumentException("storeId \"" + hexadecimalId + "\" is not 32 hexadecimal digits");
             }
             storeId = ByteString.copyFrom(HexFormat.of().parseHex(hexadecimalId.strip()));
+            return this;
+        }
+
+        /**
+         * Operators and lock errors name this JVM as PID@HOST/APPLICATION, truncated to 120 bytes. The default, which
+         * null selects, is the main class or the JAR file.
+         */
+        public Builder setApplicationName(String name) {
+            applicationName = name;
             return this;
         }
 

@@ -20,8 +20,10 @@ import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
+import org.springframework.core.env.Environment;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.util.Assert;
+import org.springframework.util.StringUtils;
 
 /**
  * Provides {@link XalogNodes}, {@link RetryTransaction} and, unless the application has one, a JTA manager. Spring Boot
@@ -52,15 +54,17 @@ public class XalogAutoConfiguration {
     /** Never lazy: recovery has to start even if no request arrives. */
     @Bean("xalogNodes")
     @Lazy(false)
-    XalogNodes createNodes(
-            XalogProperties properties, JtaTransactionManager manager, EntityManagerFactoryCheck factoryCheck) {
+    XalogNodes createNodes(XalogProperties properties, Environment environment, JtaTransactionManager manager,
+            EntityManagerFactoryCheck factoryCheck) {
         Assert.notEmpty(properties.nodes(), "xalog.nodes is empty; set xalog.nodes.NAME.endpoint and store-id");
         Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
                 "the JtaTransactionManager must use Narayana");
         if (properties.diskless()) {
             NarayanaSetup.applyDisklessSettings(properties);
         }
-        return new XalogNodes(properties.nodes(), manager, factoryCheck);
+        String applicationName = StringUtils.hasText(properties.applicationName()) ? properties.applicationName()
+                : environment.getProperty("spring.application.name");
+        return new XalogNodes(properties.nodes(), applicationName, manager, factoryCheck);
     }
 
     @Bean("xalogEntityManagerFactoryCheck")

@@ -31,12 +31,12 @@ public final class XalogNodes implements AutoCloseable {
     private final TransactionSynchronizationRegistry registry =
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
 
-    XalogNodes(Map<String, XalogProperties.Node> nodes, JtaTransactionManager manager,
+    XalogNodes(Map<String, XalogProperties.Node> nodes, String applicationName, JtaTransactionManager manager,
             EntityManagerFactoryCheck factoryCheck) {
         this.manager = manager;
         this.factoryCheck = factoryCheck;
         try {
-            nodes.forEach(this::addClient);
+            nodes.forEach((name, node) -> addClient(name, node, applicationName));
             startRecovery();
             fleet = new XalogFleet(clients.values());
         } catch (RuntimeException exception) {
@@ -62,9 +62,9 @@ public final class XalogNodes implements AutoCloseable {
         executor.execute(closeEvent::join);
     }
 
-    private void addClient(String name, XalogProperties.Node node) {
+    private void addClient(String name, XalogProperties.Node node, String applicationName) {
         try {
-            clients.put(name, node.createBuilder().build());
+            clients.put(name, node.createBuilder().setApplicationName(applicationName).build());
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException("xalog.nodes." + name + ": " + exception.getMessage(), exception);
         }

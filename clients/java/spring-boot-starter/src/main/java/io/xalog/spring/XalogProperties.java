@@ -14,7 +14,7 @@ import org.springframework.util.Assert;
 @ConfigurationProperties("xalog")
 public record XalogProperties(@DefaultValue Map<String, Node> nodes, @DefaultValue Narayana narayana,
         @DefaultValue("10s") Duration retryTimeout, @DefaultValue Set<String> nonTransactionalDataSources,
-        boolean diskless, boolean allowUnreplicatedStores) {
+        boolean diskless, boolean allowUnreplicatedStores, String applicationName) {
 
     /** Unused if the application has its own JtaTransactionManager. */
     public record Narayana(String nodeIdentifier, String logDirectory) {

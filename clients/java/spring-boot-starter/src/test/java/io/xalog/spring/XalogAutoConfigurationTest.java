@@ -16,6 +16,7 @@ import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
+import io.xalog.client.XalogException;
 import io.xalog.client.narayana.AgroalIntegration;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
@@ -316,6 +317,20 @@ class XalogAutoConfigurationTest {
         }));
         assertCounters("outer", 3, 200);
         assertCounters("empty", 0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',booking", "booking-eu,booking-eu"})
+    void lockConflictNamesTheApplication(String configuredName, String expectedName) {
+        String[] arguments =
+                buildArguments(Map.of("spring.application.name", "booking", "xalog.application-name", configuredName));
+        byte[] key = expectedName.getBytes(UTF_8);
+        try (ConfigurableApplicationContext named = SpringApplication.run(BookingApplication.class, arguments);
+                LocalTransaction holder = named.getBean(XalogNodes.class).getClient("billing").beginTransaction()) {
+            holder.getForUpdate(key);
+            String message = assertThrows(XalogException.class, () -> observers.get(1).get(key)).getMessage();
+            assertTrue(message.contains("/" + expectedName + ";"), message);
+        }
     }
 
     @Test

@@ -38,6 +38,10 @@ tests:
       - {series: 'xalog_throttled{instance="throttled"}', values: 1x40}
       - {series: 'xalog_request_errors_total{instance="healthy",code="OVERLOADED"}', values: 0x40}
       - {series: 'xalog_request_errors_total{instance="overloaded",code="OVERLOADED"}', values: 0+10x40}
+      - {series: 'xalog_overload_limit{instance="overloaded",limit="branch_memory"}', values: 1x40}
+      - {series: 'xalog_overload_limit{instance="overloaded",limit="client_concurrency"}', values: 1x40}
+      - {series: 'xalog_overload_limit{instance="overloaded",limit="disk_reads"}', values: 0x40}
+      - {series: 'xalog_overload_limit{instance="healthy",limit="write_rate"}', values: 1x40}
       - {series: 'xalog_serving{instance="unconfirmed"}', values: 0x40}
       - {series: 'xalog_blocked{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_serving{instance="blocked"}', values: 0x40}
@@ -80,7 +84,7 @@ tests:
       - {series: 'xalog_tls_reload_failed{instance="healthy"}', values: 0x39 1}
       - {series: 'xalog_tls_reload_failed{instance="invalid-files"}', values: 1x40}
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, instance, limit) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="XalogNodeDown",instance="down"}', value: 1}
@@ -104,7 +108,7 @@ tests:
           - {labels: '{alertname="XalogLockConflicts",instance="contended"}', value: 1}
           - {labels: '{alertname="XalogCongested",instance="contended"}', value: 1}
           - {labels: '{alertname="XalogThrottled",instance="throttled"}', value: 1}
-          - {labels: '{alertname="XalogOverloaded",instance="overloaded"}', value: 1}
+          - {labels: '{alertname="XalogOverloaded",instance="overloaded",limit="branch_memory"}', value: 1}
           - {labels: '{alertname="XalogCorruption",instance="misread"}', value: 1}
           - {labels: '{alertname="XalogNoSecondCopy",instance="single"}', value: 1}
           - {labels: '{alertname="XalogOldActiveBranch",instance="old-branch"}', value: 1}

@@ -131,7 +131,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses many lock requests"
-          description: xalog branches shows which keys have waiters.
+          description: xalog top shows the keys, and the clients that hold them.
       - alert: XalogCongested
         expr: rate(xalog_congestion_conflicts_total[5m]) > 1 + 0.025 * rate(xalog_committed_branches_total[5m])
         for: 10m
@@ -147,12 +147,14 @@ groups:
           summary: "{{ $labels.instance }} delays new branches"
           description: The log, checkpoints or cleaning cannot keep up with the writes.
       - alert: XalogOverloaded
-        expr: rate(xalog_request_errors_total{code="OVERLOADED"}[5m]) > 0
+        expr: >-
+          max_over_time(xalog_overload_limit{limit!~"client_concurrency|storage"}[5m]) > 0
+          and ignoring (limit, code) rate(xalog_request_errors_total{code="OVERLOADED"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests as OVERLOADED"
-          description: The error that clients get names the limit.
+          summary: "{{ $labels.instance }} refuses requests as OVERLOADED, at its limit {{ $labels.limit }}"
+          description: /health and xalog top --json describe the limit.
       - alert: XalogCertificateExpiring
         expr: xalog_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

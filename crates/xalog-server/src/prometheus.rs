@@ -17,7 +17,7 @@ use prometheus_client::{
 };
 use tokio::net::TcpListener;
 use xalog_log::SYNC_LATENCY_BOUNDS_US;
-use xalog_proto::NodeState;
+use xalog_proto::{NodeState, OverloadLimit};
 
 use crate::{
     diagnostics::{LIMITS, PHASE_NAMES, get_limit_name},
@@ -50,9 +50,12 @@ async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
     let mut lines = vec![format!("{state:?}").to_lowercase()];
     lines.extend(node.member.get_report().health.describe_slowness());
     let limits = node.diagnostics.list_limits(phase.get_engine()).into_iter();
-    lines.extend(
-        limits.map(|(limit, description)| format!("limited by {}: {description}", get_limit_name(limit))),
-    );
+    lines.extend(limits.map(|(limit, description)| {
+        // Any error may be the cause of this one, and its message may have a key.
+        let description =
+            if limit == OverloadLimit::Unspecified { "see xalog top --json" } else { &description };
+        format!("limited by {}: {description}", get_limit_name(limit))
+    }));
     (code, lines.join("\n") + "\n")
 }
 

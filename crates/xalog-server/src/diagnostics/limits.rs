@@ -36,7 +36,7 @@ pub(super) struct LimitTracker([Mutex<(Option<Instant>, String)>; LIMITS.len()])
 
 impl LimitTracker {
     pub fn record_error(&self, error: &Error) {
-        // `/health` needs no certificate, so it never gets a message that can have a key.
+        // `/health` needs no certificate, and shows the description of each named limit, so those have no keys.
         let (limit, description) = match error.code() {
             ErrorCode::Overloaded => (error.limit(), &*error.message),
             ErrorCode::StorageFull => {

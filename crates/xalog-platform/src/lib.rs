@@ -13,6 +13,7 @@ pub mod scheduler;
 pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
+pub mod task_group;
 pub mod thread_priority;
 
 pub use scheduler::Environment;

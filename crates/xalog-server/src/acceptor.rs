@@ -4,15 +4,15 @@ use std::{io, net, sync::Arc};
 
 use tokio::{
     net::TcpStream,
+    sync::OwnedSemaphorePermit,
     time::{Instant, timeout_at},
 };
+use xalog_platform::task_group::TaskGroup;
 use xalog_replication::{AppendServer, ConnectionKind, group::GroupMember};
 use xalog_tls::{HANDSHAKE_TIMEOUT, TlsContext, accept_handshake, warn_of_rejection};
 
 use crate::{
-    connection::{
-        CloseSignal, Connection, ConnectionGuard, ConnectionInfo, PrefaceTimer, report_preface_timeout,
-    },
+    connection::{CloseSignal, Connection, ConnectionInfo, PrefaceTimer, report_preface_timeout},
     eviction::ReplyPool,
     replies::ReplyBudget,
 };
@@ -27,11 +27,12 @@ pub(crate) struct Acceptor {
 }
 
 impl Acceptor {
-    /// Ties `socket` to the calling thread's event loop. Returns `None` for a connection of appends.
+    /// The caller is one of `tasks`. Returns `None` for a connection of appends.
     pub async fn accept_connection(
         self,
         socket: net::TcpStream,
-        guard: ConnectionGuard,
+        permit: OwnedSemaphorePermit,
+        tasks: TaskGroup,
     ) -> io::Result<Option<Connection>> {
         let (address, deadline) = (socket.peer_addr()?, Instant::now() + HANDSHAKE_TIMEOUT);
         let handshake = async {
@@ -49,7 +50,7 @@ impl Acceptor {
                 && (matches!(kind, ConnectionKind::Election) || !self.member.is_standalone())
             {
                 let server = AppendServer(self.member.create_peer());
-                return server.accept_connection(kind, socket, self.tls.clone(), guard).map(|()| None);
+                return server.accept_connection(kind, socket, self.tls.clone(), permit).map(|()| None);
             }
             let (socket, caller) = accept_handshake(socket, self.tls.as_ref()).await?;
             let close_signal = CloseSignal::new(address);
@@ -57,9 +58,10 @@ impl Acceptor {
                 client: address.to_string().into(),
                 host: address.ip(),
                 caller,
-                reply_budget: ReplyBudget::new(&self.reply_pool, close_signal.clone()),
+                reply_budget: ReplyBudget::new(&self.reply_pool, close_signal.clone(), &tasks),
                 close_signal: close_signal.clone(),
                 socket_read_count: Arc::default(),
+                tasks,
             };
             Ok(Some(Connection {
                 socket,
@@ -67,7 +69,7 @@ impl Acceptor {
                 info,
                 close_signal: Some(close_signal),
                 preface_timer: Some(PrefaceTimer::new(address, deadline)),
-                _guard: guard,
+                _permit: permit,
             }))
         };
         timeout_at(deadline, handshake).await.map_err(|_| report_preface_timeout(address))?

@@ -10,7 +10,7 @@ use std::{
 use axum::http;
 use futures::future::{Either, Ready, ok};
 use tonic::{body::Body, service::Routes};
-use tower::{Layer, Service};
+use tower::Service;
 use xalog_access::{Denial, PermissionCache, Permissions, Subject};
 use xalog_proto::{CommitRequest, Error, ErrorCode, ForgetRequest, Request, Response, RollbackRequest, Xid};
 use xalog_tls::{Caller, PermissionDenied, Role};
@@ -116,19 +116,9 @@ fn describe_xid(xid: &Option<Xid>) -> String {
     format!("{:.1024}", xid.as_ref().map(ToString::to_string).unwrap_or_default())
 }
 
+/// The only routes that can be served, so every service is behind the check of roles.
 #[derive(Clone)]
-pub(crate) struct AuthorizationLayer;
-
-impl Layer<Routes> for AuthorizationLayer {
-    type Service = AuthorizedRoutes;
-
-    fn layer(&self, routes: Routes) -> AuthorizedRoutes {
-        AuthorizedRoutes(routes)
-    }
-}
-
-#[derive(Clone)]
-pub(crate) struct AuthorizedRoutes(Routes);
+pub(crate) struct AuthorizedRoutes(pub Routes);
 
 impl Service<http::Request<Body>> for AuthorizedRoutes {
     type Error = Infallible;

@@ -17,7 +17,7 @@ use tokio::{
     sync::OwnedSemaphorePermit,
     time::{Instant, Sleep, sleep_until},
 };
-use tonic::transport::server::Connected;
+use xalog_platform::task_group::TaskGroup;
 use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Socket, warn_of_rejection};
 
 use crate::replies::ReplyBudget;
@@ -36,6 +36,8 @@ pub(crate) struct ConnectionInfo {
     pub close_signal: Arc<CloseSignal>,
     /// Increases while the client sends anything, answers to pings included.
     pub socket_read_count: Arc<AtomicU64>,
+    /// They run on the thread that reads and writes the socket.
+    pub tasks: TaskGroup,
 }
 
 impl ConnectionInfo {
@@ -62,13 +64,6 @@ impl CloseSignal {
             self.waker.wake();
         }
     }
-}
-
-/// Counts a connection for as long as it is open.
-pub(crate) struct ConnectionGuard {
-    pub _permit: OwnedSemaphorePermit,
-    /// The counter of its request thread.
-    pub _thread_counter: Option<Arc<()>>,
 }
 
 /// Closes a connection that would otherwise hold its file descriptor forever without a request.
@@ -99,7 +94,8 @@ pub(crate) struct Connection<Info = ConnectionInfo> {
     /// `None` once the preface has arrived.
     pub preface_timer: Option<PrefaceTimer>,
     pub close_signal: Option<Arc<CloseSignal>>,
-    pub _guard: ConnectionGuard,
+    /// Counts the connection for as long as it is open.
+    pub _permit: OwnedSemaphorePermit,
 }
 
 impl<Info> Connection<Info> {
@@ -112,14 +108,6 @@ impl<Info> Connection<Info> {
             }
         }
         result
-    }
-}
-
-impl Connected for Connection {
-    type ConnectInfo = ConnectionInfo;
-
-    fn connect_info(&self) -> ConnectionInfo {
-        self.info.clone()
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::{
 use xalog_tls::HANDSHAKE_TIMEOUT;
 
 use crate::{
-    connection::{Connection, ConnectionGuard, PrefaceTimer},
+    connection::{Connection, PrefaceTimer},
     tuning::{ACCEPT_RETRY_DELAY, ACCEPT_WARNING_INTERVAL},
 };
 
@@ -69,7 +69,7 @@ impl axum::serve::Listener for BoundedListener {
                 info: (),
                 read_count: Default::default(),
                 preface_timer: Some(PrefaceTimer::new(address, Instant::now() + HANDSHAKE_TIMEOUT)),
-                _guard: ConnectionGuard { _permit: permit, _thread_counter: None },
+                _permit: permit,
             },
             address,
         )

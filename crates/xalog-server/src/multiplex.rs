@@ -176,7 +176,11 @@ impl MultiplexStream {
     ) -> Self {
         let presence = StreamPresence::default();
         Self {
-            presence_monitor: PresenceMonitor::new(presence.clone(), connection.socket_read_count),
+            presence_monitor: PresenceMonitor::new(
+                presence.clone(),
+                connection.socket_read_count,
+                connection.tasks.clone(),
+            ),
             requests: Some(requests),
             member: node.member.clone(),
             host_recorder: HostRecorder::new(connection.host),
@@ -198,7 +202,11 @@ impl MultiplexStream {
                 diagnostics: node.diagnostics.clone(),
                 authorizer: Authorizer::new(node, connection.caller),
                 presence,
-                reply_budget: ReplyBudget::new(&node.pools.replies, connection.close_signal),
+                reply_budget: ReplyBudget::new(
+                    &node.pools.replies,
+                    connection.close_signal,
+                    &connection.tasks,
+                ),
                 gate: Arc::default(),
                 sessions: node.sessions.clone(),
             }),

@@ -9,8 +9,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use tokio::task::AbortHandle;
+use futures::FutureExt;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use xalog_engine::StreamPresence;
+use xalog_platform::task_group::TaskGroup;
 
 use crate::tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
 
@@ -18,28 +20,30 @@ use crate::tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
 pub(crate) struct PresenceMonitor {
     presence: StreamPresence,
     socket_read_count: Arc<AtomicU64>,
-    task: Option<AbortHandle>,
+    tasks: TaskGroup,
+    check_guard: Option<DropGuard>,
 }
 
 impl PresenceMonitor {
-    pub fn new(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) -> Self {
-        Self { presence, socket_read_count, task: None }
+    pub fn new(presence: StreamPresence, socket_read_count: Arc<AtomicU64>, tasks: TaskGroup) -> Self {
+        Self { presence, socket_read_count, tasks, check_guard: None }
     }
 
-    /// Idempotent. Must run on the thread that reads the socket, so that a stall of one stalls the other.
+    /// Idempotent. The checks run on the thread that reads the socket, so that a stall of one stalls the other.
     pub fn start_checks(&mut self) {
-        self.task.get_or_insert_with(|| {
-            tokio::spawn(detect_unresponsive_client(self.presence.clone(), self.socket_read_count.clone()))
-                .abort_handle()
+        self.check_guard.get_or_insert_with(|| {
+            let (stop_token, presence) = (CancellationToken::new(), self.presence.clone());
+            let checks = detect_unresponsive_client(presence.clone(), self.socket_read_count.clone());
+            let checks = stop_token.clone().run_until_cancelled_owned(checks);
+            // During a move, the last check can run on another thread than the drop, and after it.
+            self.tasks.spawn(checks.map(move |_| presence.set_absent(true)));
+            stop_token.drop_guard()
         });
     }
 }
 
 impl Drop for PresenceMonitor {
     fn drop(&mut self) {
-        if let Some(task) = &self.task {
-            task.abort();
-        }
         self.presence.set_absent(true);
     }
 }

@@ -3,11 +3,13 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::body::Body;
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use prost::bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use xalog_engine::Reply;
+use xalog_platform::task_group::TaskGroup;
 use xalog_proto::{ErrorCode, ReadRequest, Request, Response};
 
 use crate::{
@@ -31,15 +33,17 @@ pub(crate) struct ReplyBudget {
     pub memory: Arc<Budget>,
     pool: Arc<ReplyPool>,
     progress: Arc<SendProgress>,
-    _eviction_task: AbortOnDropHandle<()>,
+    _eviction_guard: DropGuard,
 }
 
 impl ReplyBudget {
-    pub fn new(pool: &Arc<ReplyPool>, close_signal: Arc<CloseSignal>) -> Arc<Self> {
+    pub fn new(pool: &Arc<ReplyPool>, close_signal: Arc<CloseSignal>, tasks: &TaskGroup) -> Arc<Self> {
         let progress = Arc::<SendProgress>::default();
-        let task = tokio::spawn(pool.clone().evict_when_stalled(progress.clone(), close_signal));
+        let (eviction, stop_token) =
+            (pool.clone().evict_when_stalled(progress.clone(), close_signal), CancellationToken::new());
+        tasks.spawn(stop_token.clone().run_until_cancelled_owned(eviction).map(drop));
         let memory = Budget::new(&pool.memory);
-        Arc::new(Self { memory, pool: pool.clone(), progress, _eviction_task: AbortOnDropHandle::new(task) })
+        Arc::new(Self { memory, pool: pool.clone(), progress, _eviction_guard: stop_token.drop_guard() })
     }
 
     pub fn reserve_reply(&self, size: usize) -> Option<Reservation> {

@@ -36,7 +36,7 @@ use xalog_tls::TlsContext;
 use crate::{
     acceptor::Acceptor,
     admin::AdminService,
-    authorization::AuthorizationLayer,
+    authorization::AuthorizedRoutes,
     change_feed::ChangeFeedService,
     diagnostics::DiagnosticsRecorder,
     health::HealthService,
@@ -47,19 +47,15 @@ use crate::{
     requests::{RequestLimits, receive_unary_request},
     resource_manager::ResourceManagerService,
     stall_monitor::monitor_stalls,
-    transport::{Router, ServerBuilder, start_transport},
-    tuning::{
-        CLOSE_TIMEOUT, CONNECTION_WINDOW_SIZE, DRAIN_TIMEOUT, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
-        LISTEN_BACKLOG, MAX_FRAME_SIZE, MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL, PROGRESS_INTERVAL,
-        STREAM_WINDOW_SIZE,
-    },
+    transport::start_transport,
+    tuning::{CLOSE_TIMEOUT, DRAIN_TIMEOUT, LISTEN_BACKLOG, PROGRESS_INTERVAL},
 };
 
 pub struct ServerOptions {
     pub data_directory: PathBuf,
     pub engine: EngineOptions,
     pub listen_address: SocketAddr,
-    /// Threads that run requests, counting the caller's runtime as one. A connection stays on one.
+    /// The most threads that run requests. The caller's runtime runs none.
     pub thread_count: NonZeroUsize,
     /// Plain HTTP: `/metrics` and `/health`.
     pub metrics_address: Option<SocketAddr>,
@@ -109,17 +105,6 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketA
     bind().map_err(|error| ServerError::Listen(address, error))
 }
 
-pub(crate) fn configure_server() -> ServerBuilder {
-    tonic::transport::Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_SIZE)
-        .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
-        .max_frame_size(MAX_FRAME_SIZE)
-        .http2_max_pending_accept_reset_streams(Some(MAX_UNSTARTED_CANCELLED_CALL_COUNT))
-        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
-        .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
-        .layer(AuthorizationLayer)
-}
-
 /// A single node must not buffer a message of the size that a follower accepts.
 async fn serve_replication(State(member): State<Arc<GroupMember>>, request: Request) -> impl IntoResponse {
     let mut service = create_service(member.create_peer());
@@ -129,10 +114,7 @@ async fn serve_replication(State(member): State<Arc<GroupMember>>, request: Requ
     service.call(request).await
 }
 
-fn build_router(node: &Arc<ServerState>) -> Router {
-    let mut builder = configure_server()
-        .http2_keepalive_interval(Some(PING_INTERVAL))
-        .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL + KEEPALIVE_TIMEOUT - PING_INTERVAL));
+fn build_routes(node: &Arc<ServerState>) -> AuthorizedRoutes {
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(xalog_proto::FILE_DESCRIPTOR_SET)
@@ -146,14 +128,14 @@ fn build_router(node: &Arc<ServerState>) -> Router {
         .route_layer(middleware::from_fn_with_state(node.request_limits.clone(), receive_unary_request))
         .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()))
         .route(CALL_PATH, any(serve_replication).with_state(node.member.clone()));
-    builder
-        .add_routes(routes.into())
+    let routes = Routes::from(routes)
         .add_service(AdminServer::new(AdminService(node.clone())))
         .add_service(ChangeFeedServer::new(ChangeFeedService(node.clone())))
         .add_service(crate::archive_source::create_service(node.clone()))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
-        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"));
+    AuthorizedRoutes(routes.prepare())
 }
 
 /// An engine that is being opened.
@@ -229,7 +211,7 @@ pub async fn run_server(
         options.access_rules.clone(),
         DiagnosticsRecorder::new(options.slow_request_threshold),
     ));
-    let router = build_router(&node);
+    let routes = build_routes(&node);
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
         tracing::info!(%address, "serving /metrics and /health");
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
@@ -237,7 +219,7 @@ pub async fn run_server(
     let drain_token = CancellationToken::new();
     let acceptor =
         Acceptor { tls: options.tls.clone(), member: member.clone(), reply_pool: node.pools.replies.clone() };
-    let transport = start_transport(&router, listener, acceptor, options.thread_count, drain_token.clone());
+    let transport = start_transport(routes, listener, acceptor, options.thread_count, drain_token.clone());
     let (request_threads, transport) = transport.map_err(|error| ServerError::Listen(address, error))?;
     node.request_threads.get_or_init(|| request_threads);
     let transport = tokio::spawn(transport);

@@ -13,34 +13,32 @@ const BATCH_SIZE: usize = 16;
 const MAX_THREAD_COUNT: usize = 2;
 
 pub(crate) struct TaskSpreader {
-    other_threads: Vec<Handle>,
+    request_threads: Vec<Handle>,
     moved_count: usize,
 }
 
 impl TaskSpreader {
-    /// Takes those of `request_threads` that follow the calling one, so that streams choose different ones.
     pub fn new(request_threads: &[Handle]) -> Self {
-        let own_id = Handle::current().id();
-        let is_other = |thread: &&Handle| thread.id() != own_id;
-        let later_threads = request_threads.iter().chain(request_threads).skip_while(is_other).skip(1);
-        Self {
-            other_threads: later_threads.take_while(is_other).take(MAX_THREAD_COUNT).cloned().collect(),
-            moved_count: 0,
-        }
+        Self { request_threads: request_threads.into(), moved_count: 0 }
     }
 
-    /// For a stream that has `task_count` waiting requests. `None` means its own thread.
+    /// For a stream that has `task_count` waiting requests. `None` means its own thread, and the others are
+    /// those that follow it, so that streams choose different ones.
     pub fn choose_thread(
         &mut self,
         task_count: usize,
         count_pending_reads: impl FnOnce() -> usize,
     ) -> Option<&Handle> {
-        let thread_count = self.other_threads.len().min(task_count / TASKS_PER_THREAD);
+        let other_count = self.request_threads.len().saturating_sub(1);
+        let thread_count = other_count.min(MAX_THREAD_COUNT).min(task_count / TASKS_PER_THREAD);
         if thread_count == 0 || count_pending_reads() == 0 {
             return None;
         }
         self.moved_count += 1;
-        Some(&self.other_threads[self.moved_count / BATCH_SIZE % thread_count])
+        let own_id = Handle::current().id();
+        let own_index = self.request_threads.iter().position(|thread| thread.id() == own_id)?;
+        let index = own_index + 1 + self.moved_count / BATCH_SIZE % thread_count;
+        Some(&self.request_threads[index % self.request_threads.len()])
     }
 }
 

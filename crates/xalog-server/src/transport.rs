@@ -1,162 +1,165 @@
-//! Accepts connections and gives each to one request thread for its whole life.
+//! Accepts connections, and serves HTTP/2 on each.
 //!
-//! A thread reads, runs and answers its connections' requests without waking another. With a
-//! work-stealing runtime, most messages wake a second thread; see `journal/threading.md`.
+//! tonic's server would spawn a connection's tasks on one runtime for good. Here they are a [`TaskGroup`], which
+//! [`crate::balancer`] moves between the request threads.
 
-use std::{io, net, num::NonZeroUsize, sync::Arc, thread};
+use std::{convert::Infallible, io, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{join_all, ready},
-    stream,
-};
-use tokio::{
-    net::TcpListener,
-    runtime::{Builder, Handle},
-    sync::{mpsc, oneshot},
-};
-use tokio_util::sync::CancellationToken;
-use tower::layer::util::{Identity, Stack};
-use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
+use axum::http::{HeaderMap, Request};
+use futures::FutureExt;
+use hyper::{body::Incoming, server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::{net::TcpListener, runtime::Handle, time::timeout};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tonic::{Status, TimeoutExpired, body::Body};
+use tower::Service;
+use xalog_platform::task_group::TaskGroup;
 
 use crate::{
-    acceptor::Acceptor, authorization::AuthorizationLayer, connection::ConnectionGuard,
-    listener::BoundedListener, tuning::GRPC_DESCRIPTOR_DIVISOR,
+    acceptor::Acceptor,
+    authorization::AuthorizedRoutes,
+    balancer::Balancer,
+    connection::{Connection, ConnectionInfo},
+    listener::BoundedListener,
+    request_threads::start_request_threads,
+    tuning::{
+        CONNECTION_WINDOW_SIZE, GRPC_DESCRIPTOR_DIVISOR, KEEPALIVE_TIMEOUT, MAX_FRAME_SIZE,
+        MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL, STREAM_WINDOW_SIZE,
+    },
 };
 
-pub(crate) type ServerBuilder = tonic::transport::Server<Stack<AuthorizationLayer, Identity>>;
-/// The only router that can be served, so every service is behind the check of roles.
-pub(crate) type Router = tonic::transport::server::Router<Stack<AuthorizationLayer, Identity>>;
+#[derive(Clone)]
+struct GroupExecutor(TaskGroup);
 
-/// The settings of a request thread's runtime, which the caller of `run_server` should use too.
-pub fn create_runtime_builder() -> Builder {
-    let mut builder = Builder::new_current_thread();
-    // By default one task that another thread has woken runs for every 31 local ones, and a busy stream's task
-    // runs many requests each time. A granted lock would wait for seconds; see `journal/overload.md`.
-    builder.global_queue_interval(1).enable_all();
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for GroupExecutor {
+    fn execute(&self, future: F) {
+        self.0.spawn(future);
+    }
+}
+
+/// Returns `None` if the `grpc-timeout` header is missing or malformed.
+fn parse_call_timeout(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_hours(1),
+        "M" => Duration::from_mins(1),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Some(unit * count.parse().ok()?)
+}
+
+/// The call's deadline applies until the response starts.
+async fn answer_call(
+    mut routes: AuthorizedRoutes,
+    info: ConnectionInfo,
+    mut call: Request<Incoming>,
+) -> Result<axum::http::Response<Body>, Infallible> {
+    call.extensions_mut().insert(info);
+    let (call_timeout, response) = (parse_call_timeout(call.headers()), routes.call(call.map(Body::new)));
+    let Some(call_timeout) = call_timeout else { return response.await };
+    let result = timeout(call_timeout, response).await;
+    result.unwrap_or_else(|_| Ok(Status::cancelled(TimeoutExpired(()).to_string()).into_http()))
+}
+
+async fn serve_connection(connection: Connection, routes: AuthorizedRoutes, drain_token: CancellationToken) {
+    let info = connection.info.clone();
+    let mut builder = http2::Builder::new(GroupExecutor(info.tasks.clone()));
     builder
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_SIZE)
+        .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
+        .max_frame_size(MAX_FRAME_SIZE)
+        .max_concurrent_streams(None)
+        .max_local_error_reset_streams(None)
+        .max_pending_accept_reset_streams(MAX_UNSTARTED_CANCELLED_CALL_COUNT)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT);
+    let service = service_fn(move |call| answer_call(routes.clone(), info.clone(), call));
+    let mut server = pin!(builder.serve_connection(TokioIo::new(connection), service));
+    let result = tokio::select! {
+        biased;
+        result = &mut server => result,
+        () = drain_token.cancelled() => {
+            server.as_mut().graceful_shutdown();
+            server.await
+        }
+    };
+    result.unwrap_or_else(|error| tracing::debug!(%error, "a connection failed"));
 }
 
-async fn serve_connections(
-    router: Router,
-    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, ConnectionGuard)>,
-    acceptor: Acceptor,
-    drain_token: CancellationToken,
-) {
-    set_thread_priority(ThreadPriority::Foreground);
-    tokio::spawn(crate::group::monitor_starvation(acceptor.member.clone()));
-    // The listener bounds the concurrent handshakes. The acceptor logs those that it rejects.
-    let connections = stream::poll_fn(move |context| connections.poll_recv(context))
-        .map(move |(socket, guard)| acceptor.clone().accept_connection(socket, guard))
-        .buffer_unordered(usize::MAX)
-        .filter_map(|result| ready(result.ok().flatten().map(io::Result::Ok)));
-    if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
-    {
-        tracing::error!(%error, "a request thread stopped");
-    }
-}
-
-/// Gives each connection to the thread that has the fewest. Taking turns is not enough: every short
-/// connection between two lasting ones would leave a thread idle.
-struct ThreadBalancer {
-    /// Each open connection holds a reference to the counter of its thread.
-    counters: Vec<Arc<()>>,
-    next_index: usize,
-}
-
-impl ThreadBalancer {
-    fn new(thread_count: NonZeroUsize) -> Self {
-        Self { counters: (0..thread_count.get()).map(|_| Arc::default()).collect(), next_index: 0 }
-    }
-
-    fn choose_thread(&mut self) -> (usize, Arc<()>) {
-        let indexes = (self.next_index..self.counters.len()).chain(0..self.next_index);
-        let index =
-            indexes.min_by_key(|index| Arc::strong_count(&self.counters[*index])).expect("there is a thread");
-        self.next_index = index + 1;
-        (index, self.counters[index].clone())
-    }
-}
-
-/// Uses the caller's runtime and `thread_count - 1` more threads, and returns them. The future accepts
-/// connections until `drain_token` is cancelled, and then waits for them to close.
+/// Starts the request threads, and returns their runtimes. The future accepts connections until `drain_token` is
+/// cancelled, waits for them to close, and stops the threads.
 pub(crate) fn start_transport(
-    router: &Router,
+    routes: AuthorizedRoutes,
     listener: TcpListener,
     acceptor: Acceptor,
     thread_count: NonZeroUsize,
     drain_token: CancellationToken,
 ) -> io::Result<(Vec<Handle>, impl Future<Output = ()> + use<>)> {
-    let (mut senders, mut servers, mut threads) = (Vec::new(), Vec::new(), vec![Handle::current()]);
-    for index in 0..thread_count.get() {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        senders.push(sender);
-        let server = serve_connections(router.clone(), receiver, acceptor.clone(), drain_token.clone());
-        if index == 0 {
-            servers.push(server.boxed());
-            continue;
-        }
-        let runtime = create_runtime_builder().build()?;
-        threads.push(runtime.handle().clone());
-        let (guard, has_ended) = oneshot::channel::<()>();
-        thread::Builder::new()
-            .name("requests".into())
-            .spawn(move || (runtime.block_on(server), drop(guard)))?;
-        servers.push(has_ended.map(drop).boxed());
+    let stop_token = CancellationToken::new();
+    let stop_guard = stop_token.clone().drop_guard();
+    let balancer = Balancer::new(start_request_threads(thread_count, &stop_token)?);
+    let runtimes = Vec::from_iter(balancer.threads.iter().map(|thread| thread.runtime.clone()));
+    for runtime in &runtimes {
+        runtime.spawn(crate::group::monitor_starvation(acceptor.member.clone()));
     }
-    let accept = async move {
-        let mut listener = BoundedListener::new(listener, GRPC_DESCRIPTOR_DIVISOR);
-        let mut balancer = ThreadBalancer::new(thread_count);
-        loop {
-            let (socket, _, permit) = listener.accept_socket().await;
-            let (index, counter) = balancer.choose_thread();
-            let guard = ConnectionGuard { _permit: permit, _thread_counter: Some(counter) };
-            match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
-                // The receiver is gone only while the node stops.
-                Ok(socket) => drop(senders[index].send((socket, guard))),
-                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-            }
-        }
-    };
-    Ok((threads, async move {
-        tokio::join!(drain_token.run_until_cancelled(accept), join_all(servers));
-    }))
+    let transport = Transport { routes, acceptor, balancer, drain_token, connections: TaskTracker::new() };
+    Ok((runtimes, Arc::new(transport).run(listener).map(|()| drop(stop_guard))))
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+struct Transport {
+    routes: AuthorizedRoutes,
+    acceptor: Acceptor,
+    balancer: Arc<Balancer>,
+    drain_token: CancellationToken,
+    connections: TaskTracker,
+}
 
-    use super::*;
-
-    #[test]
-    fn tasks_that_another_thread_wakes_run_before_local_ones() {
-        let runtime = create_runtime_builder().build().unwrap();
-        let (handle, run_count) = (runtime.handle().clone(), Arc::new(AtomicUsize::new(0)));
-        let count_at_local_task = runtime.block_on(async {
-            let counter = run_count.clone();
-            let local_task = tokio::spawn(async move { counter.load(Relaxed) });
-            let spawn_remotely = move || {
-                for counter in std::iter::repeat_n(run_count, 100) {
-                    handle.spawn(async move { counter.fetch_add(1, Relaxed) });
-                }
-            };
-            thread::spawn(spawn_remotely).join().unwrap();
-            local_task.await.unwrap()
-        });
-        assert_eq!(count_at_local_task, 100);
+impl Transport {
+    async fn run(self: Arc<Self>, listener: TcpListener) {
+        let serve = async {
+            self.drain_token.run_until_cancelled(self.accept_connections(listener)).await;
+            self.connections.close();
+            self.connections.wait().await;
+        };
+        tokio::select! {
+            () = serve => {}
+            never = self.balancer.run() => match never {},
+        }
     }
 
-    #[test]
-    fn lasting_connections_get_a_thread_each_despite_short_ones_between_them() {
-        let mut balancer = ThreadBalancer::new(NonZeroUsize::new(4).unwrap());
-        let connect = |_| {
-            drop(balancer.choose_thread());
-            balancer.choose_thread()
-        };
-        let connections: Vec<_> = (0..4).map(connect).collect();
-        let mut indexes: Vec<_> = connections.iter().map(|(index, _)| *index).collect();
-        indexes.sort();
-        assert_eq!(indexes, [0, 1, 2, 3]);
+    /// All threads take turns at the handshakes, because every client connects at once after a failover.
+    async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
+        let mut listener = BoundedListener::new(listener, GRPC_DESCRIPTOR_DIVISOR);
+        for thread in self.balancer.threads.iter().cycle() {
+            let (socket, _, permit) = listener.accept_socket().await;
+            let socket = match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
+                Ok(socket) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    continue;
+                }
+            };
+            let (transport, tasks) = (self.clone(), TaskGroup::new(thread.runtime.clone()));
+            let handshake = self.acceptor.clone().accept_connection(socket, permit, tasks.clone());
+            tasks.spawn(self.connections.track_future(async move {
+                // The acceptor logs the connections that it rejects.
+                if let Some(Ok(Some(connection))) = transport.drain_token.run_until_cancelled(handshake).await
+                {
+                    transport.balancer.add_connection(connection.info.tasks.clone());
+                    serve_connection(
+                        connection,
+                        transport.routes.clone(),
+                        transport.drain_token.child_token(),
+                    )
+                    .await;
+                }
+            }));
+        }
     }
 }

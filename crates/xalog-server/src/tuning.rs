@@ -27,14 +27,26 @@ const _: () = assert!(255 * STREAM_WINDOW_SIZE < CONNECTION_WINDOW_SIZE / 2);
 pub const MAX_UNSTARTED_CANCELLED_CALL_COUNT: usize = usize::MAX;
 /// HTTP/2's default of 16 KiB would split a large request into many frames.
 pub const MAX_FRAME_SIZE: u32 = 256 << 10;
-/// A connection that stays silent for both, as that of a vanished client does, is closed.
-pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
+/// A connection that answers no ping for this long, as that of a vanished client does, is closed.
+pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60).saturating_sub(PING_INTERVAL);
 /// A live client answers several pings before [`MAX_UNRESPONSIVE_CHECK_COUNT`] is reached.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PRESENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
 pub const MAX_UNRESPONSIVE_CHECK_COUNT: u32 = 25;
+
+// Request threads; a load is the fraction of its time in which a thread has work
+
+/// A blocked thread loses its connections within two of these.
+pub const BALANCING_INTERVAL: Duration = Duration::from_millis(20);
+/// The weight of one interval in a load's average.
+pub const LOAD_SMOOTHING_FACTOR: f64 = 0.1;
+/// One interval with this load shows a backlog, so a burst gets more threads without waiting for the average.
+pub const BACKLOG_LOAD: f64 = 0.98;
+/// A move must lower the higher load of its two threads by this much, so that noise moves nothing.
+pub const MIN_LOAD_DIFFERENCE: f64 = 0.1;
+/// Intervals from a move until the next merge, in which the averages settle.
+pub const MERGE_TICK_COUNT: u32 = 15;
 
 // Requests
 

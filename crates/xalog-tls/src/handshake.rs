@@ -16,7 +16,7 @@ use tokio_rustls::{
 };
 use x509_parser::time::ASN1Time;
 
-use crate::{Caller, TlsContext, warn_of_rejection};
+use crate::{Caller, TlsContext, movable_stream::MovableStream, warn_of_rejection};
 
 /// A server closes a connection that has not sent its handshake and its preface within this time.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -108,7 +108,7 @@ pub async fn connect_handshake(
 }
 
 /// Closing a socket with unread input resets the connection, which may discard what the client has yet to read.
-async fn close_gracefully(mut socket: TcpStream) {
+async fn close_gracefully(mut socket: MovableStream) {
     let _ = socket.shutdown().await;
     let _ = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
 }
@@ -118,7 +118,7 @@ pub async fn accept_handshake(
     socket: TcpStream,
     context: Option<&TlsContext>,
 ) -> io::Result<(Box<dyn Socket>, Arc<Caller>)> {
-    let address = socket.peer_addr()?;
+    let (address, socket) = (socket.peer_addr()?, MovableStream::new(socket));
     let Some(context) = context else {
         return Ok((Box::new(socket), Caller::without_certificate(address).into()));
     };

@@ -4,6 +4,7 @@ mod caller;
 mod context;
 mod files;
 mod handshake;
+mod movable_stream;
 mod warnings;
 
 pub use caller::{Caller, PermissionDenied, Role};

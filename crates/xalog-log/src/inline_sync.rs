@@ -87,7 +87,9 @@ impl Shared {
                     return result;
                 }
             }
-            run_arrived_requests().await;
+            if self.may_start_batch() {
+                run_arrived_requests().await;
+            }
             let handed_over = self.waiter_signal.notified();
             if watermark.get_sequence() < sequence {
                 self.try_start_batch();
@@ -99,6 +101,12 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// False while a leader's next batch waits for a sync or a confirmation, whose thread then sends it.
+    fn may_start_batch(&self) -> bool {
+        let state = self.state.lock();
+        !self.sends_ahead(&state) || self.can_send_ahead(&state)
     }
 
     fn try_start_batch(&self) {

@@ -325,6 +325,11 @@ impl Log {
         self.0.sync_until_reached(&self.0.committed, sequence).await
     }
 
+    /// Whether a wait that starts now may block its thread for a sync.
+    pub fn may_sync_inline(&self) -> bool {
+        self.0.syncs_inline && !self.0.sends_ahead(&self.0.state.lock())
+    }
+
     /// Returns [`LogError::Closed`] after an orderly close.
     pub async fn wait_for_failure(&self) -> LogError {
         self.0.durable.wait_for(u64::MAX).await.expect_err("no record has the highest sequence number")

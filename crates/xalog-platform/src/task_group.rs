@@ -38,18 +38,29 @@ struct Shared {
     members: Mutex<Members>,
     /// Changes under the lock on `members`. A runner that has locked its task after a newer one did sees the change.
     move_count: AtomicU64,
-    started_poll_count: AtomicU64,
-    finished_poll_count: AtomicU64,
-    poll_time_ns: AtomicU64,
+    /// Without `is_polling` and `is_empty`.
+    usage: Mutex<TaskGroupUsage>,
+    running_poll_count: AtomicU64,
 }
 
-/// Totals since the group's creation.
+/// Counts the polls that have finished since the last [`TaskGroup::take_usage`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TaskGroupUsage {
-    /// Of the finished polls.
-    pub poll_time: Duration,
     pub poll_count: u64,
+    pub poll_time: Duration,
+    /// The sum of the squares of their durations, in square microseconds.
+    pub squared_poll_time_us: u64,
     pub is_polling: bool,
+    pub is_empty: bool,
+}
+
+impl TaskGroupUsage {
+    fn add_poll(&mut self, duration: Duration) {
+        self.poll_count += 1;
+        self.poll_time += duration;
+        self.squared_poll_time_us =
+            self.squared_poll_time_us.saturating_add((duration.as_micros() as u64).saturating_pow(2));
+    }
 }
 
 /// A task ends when it finishes, or with the runtime that has the group.
@@ -61,9 +72,8 @@ impl TaskGroup {
         Self(Arc::new(Shared {
             members: Mutex::new(Members { runtime, tasks: BTreeMap::new(), next_task_id: 0 }),
             move_count: 0.into(),
-            started_poll_count: 0.into(),
-            finished_poll_count: 0.into(),
-            poll_time_ns: 0.into(),
+            usage: Mutex::default(),
+            running_poll_count: 0.into(),
         }))
     }
 
@@ -79,9 +89,12 @@ impl TaskGroup {
         runtime.spawn(runner);
     }
 
-    /// A task that is being polled moves after that poll. Every task is polled once more.
+    /// A task that is being polled moves after that poll. A move makes every task poll once more.
     pub fn move_to(&self, runtime: &Handle) {
         let mut members = self.0.members.lock();
+        if members.runtime.id() == runtime.id() {
+            return;
+        }
         members.runtime = runtime.clone();
         self.0.move_count.fetch_add(1, Relaxed);
         let runners =
@@ -90,17 +103,14 @@ impl TaskGroup {
         runners.into_iter().for_each(|runner| drop(runtime.spawn(runner)));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.members.lock().tasks.is_empty()
+    pub fn get_runtime(&self) -> Handle {
+        self.0.members.lock().runtime.clone()
     }
 
-    pub fn get_usage(&self) -> TaskGroupUsage {
-        let poll_count = self.0.finished_poll_count.load(Relaxed);
-        TaskGroupUsage {
-            poll_time: Duration::from_nanos(self.0.poll_time_ns.load(Relaxed)),
-            poll_count,
-            is_polling: self.0.started_poll_count.load(Relaxed) > poll_count,
-        }
+    pub fn take_usage(&self) -> TaskGroupUsage {
+        let (is_polling, is_empty) =
+            (self.0.running_poll_count.load(Relaxed) > 0, self.0.members.lock().tasks.is_empty());
+        TaskGroupUsage { is_polling, is_empty, ..std::mem::take(&mut self.0.usage.lock()) }
     }
 
     /// Requires the lock on `members`.
@@ -146,11 +156,11 @@ impl Future for Runner {
         let Some(mut future) = task.future.take() else { return Poll::Pending };
         drop(task);
 
-        self.group.started_poll_count.fetch_add(1, Relaxed);
+        self.group.running_poll_count.fetch_add(1, Relaxed);
         let start_time = Instant::now();
         let result = future.poll_unpin(context);
-        self.group.poll_time_ns.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
-        self.group.finished_poll_count.fetch_add(1, Relaxed);
+        self.group.usage.lock().add_poll(start_time.elapsed());
+        self.group.running_poll_count.fetch_sub(1, Relaxed);
 
         let future = result.is_pending().then_some(future);
         let mut task = self.task.lock();
@@ -210,7 +220,7 @@ mod tests {
         group.spawn(async move { report_runtime("queued") });
         group.move_to(runtimes[1].handle());
         assert_eq!(ids.recv_timeout(TIMEOUT), Ok(("queued", runtimes[1].handle().id())));
-        assert!(group.get_usage().is_polling);
+        assert!(group.take_usage().is_polling);
         drop(unblock);
         assert_eq!(ids.recv_timeout(TIMEOUT), Ok(("blocking", runtimes[1].handle().id())));
     }
@@ -239,8 +249,8 @@ mod tests {
             assert!(Instant::now() < deadline, "replaced runners are still alive");
             thread::sleep(Duration::from_millis(1));
         }
-        assert!(!group.is_empty());
+        assert!(!group.take_usage().is_empty);
         drop(runtimes);
-        assert!(group.is_empty() && request_sender.is_closed());
+        assert!(group.take_usage().is_empty && request_sender.is_closed());
     }
 }

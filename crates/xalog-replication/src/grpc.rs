@@ -22,7 +22,10 @@ use xalog_log::{
     LogError,
     batch::padding::{remove_padding, restore_padding},
 };
-use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
+use xalog_platform::{
+    task_group::TaskGroup,
+    thread_priority::{ThreadPriority, set_thread_priority},
+};
 use xalog_tls::{Caller, Role};
 
 pub(crate) use self::generated::Frame;
@@ -56,7 +59,7 @@ pub const CALL_PATH: &str = "/xalog.replication.v1.Replication/Call";
 const VERSION_ADVICE: &str =
     "the members of a group and the commands that manage or copy them must run the same release";
 
-/// On a leader, the sessions and their connections share this thread, so a confirmation never queues
+/// On a leader, the sessions use this thread while the request threads are busy, so a confirmation does not queue
 /// behind requests. On a follower, it reads, syncs and confirms the appends.
 pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_foreground_runtime("follower-log"));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("follower-files", 4));
@@ -171,6 +174,44 @@ impl Transport for GrpcTransport {
 
     fn spawn_for_election(&self, task: BoxFuture<'static, ()>) {
         ELECTION_RUNTIME.spawn(task);
+    }
+}
+
+/// A member's transport, whose leader tasks its server can move to a request thread.
+pub struct MemberTransport {
+    peers: GrpcTransport,
+    pub commit_tasks: TaskGroup,
+}
+
+impl MemberTransport {
+    pub fn new(peers: GrpcTransport) -> Self {
+        Self { peers, commit_tasks: TaskGroup::new(LOG_RUNTIME.handle().clone()) }
+    }
+}
+
+impl Transport for MemberTransport {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.peers.connect(address)
+    }
+
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.peers.connect_for_files(address)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.peers.spawn(task);
+    }
+
+    fn spawn_for_commits(&self, task: BoxFuture<'static, ()>) {
+        self.commit_tasks.spawn(task);
+    }
+
+    fn connect_for_election(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.peers.connect_for_election(address)
+    }
+
+    fn spawn_for_election(&self, task: BoxFuture<'static, ()>) {
+        self.peers.spawn_for_election(task);
     }
 }
 

@@ -205,6 +205,10 @@ pub trait Transport: Send + Sync {
     }
     /// Runs a task that makes calls and never blocks.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// [`Self::spawn`] for a leader's task that replies wait for. It may share the thread of the requests.
+    fn spawn_for_commits(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// [`Self::connect`] for heartbeats and votes, which the peer must not queue behind other work.
     fn connect_for_election(&self, address: &str) -> Result<Arc<dyn Peer>> {
         self.connect(address)

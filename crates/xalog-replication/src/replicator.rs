@@ -142,7 +142,7 @@ impl LeaderReplicator {
     /// The task ends with the engine.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let engine = self.engine.clone();
-        self.member.transport.spawn(Box::pin(async move {
+        self.member.transport.spawn_for_commits(Box::pin(async move {
             tokio::select! {
                 biased;
                 _ = engine.wait_for_failure() => {}

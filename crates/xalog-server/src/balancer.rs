@@ -1,30 +1,34 @@
 //! Keeps the connections on as few request threads as their load needs.
 //!
-//! A thread that sleeps between requests pays for a wake-up and cold caches each time, which is more than the request
+//! A thread that sleeps between requests pays for a wake-up and for cold caches each time, which is more than the request
 //! itself costs; see `journal/thread-packing.md`. A thread that is saturated or blocked loses connections to others.
 
 mod placement;
 
 use std::{
     convert::Infallible,
-    sync::Arc,
+    mem,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{runtime::Handle, time::sleep};
 use xalog_platform::task_group::{TaskGroup, TaskGroupUsage};
 
-use self::placement::{ConnectionState, Placement};
-use crate::{request_threads::RequestThread, tuning::BALANCING_INTERVAL};
+use self::placement::{ConnectionSample, Placement};
+use crate::{
+    request_threads::RequestThread,
+    tuning::{BALANCING_INTERVAL, MAX_SAMPLED_DELAY},
+};
 
 struct State {
     placement: Placement,
-    /// In the order of `placement.connections`, each with its last sample.
-    groups: Vec<(TaskGroup, TaskGroupUsage)>,
-    /// The last sample of each thread.
+    /// In the order of `placement.connections`.
+    groups: Vec<TaskGroup>,
+    /// Of each thread, at `sample_time`.
     idle_times: Vec<Duration>,
     sample_time: Instant,
+    handshake_thread_index: usize,
 }
 
 pub(crate) struct Balancer {
@@ -32,62 +36,157 @@ pub(crate) struct Balancer {
     state: Mutex<State>,
 }
 
+/// A leader's tasks that read its followers' confirmations.
+struct CommitTasks {
+    group: TaskGroup,
+    own_runtime: Handle,
+}
+
+impl Drop for CommitTasks {
+    /// They outlive the request threads.
+    fn drop(&mut self) {
+        self.group.move_to(&self.own_runtime);
+    }
+}
+
 impl Balancer {
-    pub fn new(threads: Vec<RequestThread>) -> Arc<Self> {
+    pub fn new(threads: Vec<RequestThread>) -> Self {
         let state = State {
             placement: Placement::new(threads.len()),
             groups: Vec::new(),
             idle_times: threads.iter().map(RequestThread::get_idle_time).collect(),
             sample_time: Instant::now(),
+            handshake_thread_index: 0,
         };
-        Arc::new(Self { threads, state: Mutex::new(state) })
+        Self { threads, state: Mutex::new(state) }
     }
 
-    /// Moves `group`, which must have a task, to a request thread. Balances it until it has none.
+    /// For a new connection's handshake. All threads take turns, because every client connects at once after a failover.
+    pub fn create_group(&self) -> TaskGroup {
+        let mut state = self.state.lock();
+        state.handshake_thread_index = state.placement.choose_handshake_thread(state.handshake_thread_index);
+        TaskGroup::new(self.threads[state.handshake_thread_index].runtime.clone())
+    }
+
+    /// Balances `group` from now on, until it has no task.
     pub fn add_connection(&self, group: TaskGroup) {
         let mut state = self.state.lock();
-        let thread_index = state.placement.choose_thread(0.0);
-        group.move_to(&self.threads[thread_index].runtime);
-        state.placement.connections.push(ConnectionState { thread_index, ..ConnectionState::default() });
-        let usage = group.get_usage();
-        state.groups.push((group, usage));
+        group.move_to(&self.threads[state.placement.add_connection()].runtime);
+        state.groups.push(group);
     }
 
-    /// Must not run on a request thread.
-    pub async fn run(&self) -> Infallible {
+    /// Must not run on a request thread, and must be dropped before they stop.
+    pub async fn run(&self, commit_tasks: TaskGroup) -> Infallible {
+        let commit_tasks = CommitTasks { own_runtime: commit_tasks.get_runtime(), group: commit_tasks };
         loop {
             sleep(BALANCING_INTERVAL).await;
             let mut state = self.state.lock();
             self.sample_loads(&mut state);
-            let previous_connections = state.placement.connections.clone();
             state.placement.rebalance();
-            for (index, connection) in state.placement.connections.iter().enumerate() {
-                if connection.thread_index != previous_connections[index].thread_index {
-                    state.groups[index].0.move_to(&self.threads[connection.thread_index].runtime);
-                }
+            for (group, connection) in state.groups.iter().zip(&state.placement.connections) {
+                group.move_to(&self.threads[connection.thread_index].runtime);
             }
+            let commit_runtime =
+                state.placement.commit_thread_index.map(|index| &self.threads[index].runtime);
+            commit_tasks.group.move_to(commit_runtime.unwrap_or(&commit_tasks.own_runtime));
         }
     }
 
-    fn sample_loads(&self, State { placement, groups, idle_times, sample_time }: &mut State) {
-        let previous_time = std::mem::replace(sample_time, Instant::now());
-        let compute_load = |time: Duration| time.div_duration_f64(*sample_time - previous_time).min(1.0);
+    fn sample_loads(&self, State { placement, groups, idle_times, sample_time, .. }: &mut State) {
+        let previous_time = mem::replace(sample_time, Instant::now());
+        let interval = *sample_time - previous_time;
+        let compute_load = |time: Duration| time.div_duration_f64(interval).min(1.0);
         for ((thread, idle_time), load) in
             self.threads.iter().zip(idle_times).zip(&mut placement.thread_loads)
         {
-            let previous_idle_time = std::mem::replace(idle_time, thread.get_idle_time());
+            let previous_idle_time = mem::replace(idle_time, thread.get_idle_time());
             load.add_sample(1.0 - compute_load(idle_time.saturating_sub(previous_idle_time)));
         }
         for index in (0..groups.len()).rev() {
-            let ((group, usage), connection) = (&mut groups[index], &mut placement.connections[index]);
-            let previous_usage = std::mem::replace(usage, group.get_usage());
-            connection.load.add_sample(compute_load(usage.poll_time - previous_usage.poll_time));
-            (connection.has_run, connection.is_running) =
-                (usage.poll_count > previous_usage.poll_count, usage.is_polling);
-            if group.is_empty() {
+            let TaskGroupUsage { poll_time, squared_poll_time_us, poll_count, is_polling, is_empty } =
+                groups[index].take_usage();
+            // A poll of length d is running for d / interval of the arrivals, and makes them wait d / 2.
+            let delay =
+                Duration::from_micros(squared_poll_time_us / (2 * interval.as_micros() as u64).max(1));
+            let sample = ConnectionSample {
+                load: compute_load(poll_time),
+                delay: delay.min(MAX_SAMPLED_DELAY),
+                has_finished_poll: poll_count > 0,
+                is_polling,
+            };
+            placement.connections[index].add_sample(sample);
+            if is_empty {
                 groups.swap_remove(index);
                 placement.connections.swap_remove(index);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{num::NonZeroUsize, sync::mpsc};
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+        sync::oneshot,
+        time::timeout,
+    };
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::request_threads::start_request_threads;
+
+    /// Echoes bytes, and returns the client's end.
+    async fn add_echo_connection(balancer: &Balancer) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, group) =
+            (listener.accept().await.unwrap().0.into_std().unwrap(), balancer.create_group());
+        group.spawn(async {
+            let (mut socket, _) =
+                xalog_tls::accept_handshake(TcpStream::from_std(socket).unwrap(), None).await.unwrap();
+            while let Ok(byte) = socket.read_u8().await {
+                socket.write_u8(byte).await.unwrap();
+            }
+        });
+        balancer.add_connection(group);
+        client
+    }
+
+    #[tokio::test]
+    async fn a_socket_and_the_commit_tasks_are_served_while_their_thread_is_blocked() {
+        let stop_token = CancellationToken::new();
+        let _stop_guard = stop_token.clone().drop_guard();
+        let balancer =
+            Balancer::new(start_request_threads(NonZeroUsize::new(2).unwrap(), &stop_token).unwrap());
+        let commit_tasks = TaskGroup::new(Handle::current());
+        let check_service = async {
+            let mut client = add_echo_connection(&balancer).await;
+            for byte in 0..4 {
+                while commit_tasks.get_runtime().id() == Handle::current().id() {
+                    sleep(BALANCING_INTERVAL).await;
+                }
+                let ((_unblock, unblocked), (block_sender, is_blocked)) =
+                    (mpsc::channel::<()>(), oneshot::channel());
+                commit_tasks.get_runtime().spawn(async move { (block_sender.send(()), unblocked.recv()) });
+                is_blocked.await.unwrap();
+                let (sender, has_run) = oneshot::channel();
+                commit_tasks.spawn(async { sender.send(()).unwrap() });
+                client.write_u8(byte).await.unwrap();
+                assert_eq!(client.read_u8().await.unwrap(), byte);
+                has_run.await.unwrap();
+            }
+            drop(client);
+            while !balancer.state.lock().groups.is_empty() {
+                sleep(BALANCING_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = timeout(Duration::from_secs(60), check_service) => result.unwrap(),
+            never = balancer.run(commit_tasks.clone()) => match never {},
+        }
+        assert_eq!(commit_tasks.get_runtime().id(), Handle::current().id());
     }
 }

@@ -393,11 +393,15 @@ impl MultiplexStream {
         self.durable_waiter.take_if(|waiter| (waiter.sequence, waiter.sync_mode) != (sequence, sync_mode));
         let waiter = self.durable_waiter.get_or_insert_with(|| {
             let session = self.session.clone();
-            // The wait may sync on this thread, so it is a task that runs after the transport has written.
-            let wait = tokio::spawn(async move {
+            let wait = async move {
                 session.engine.get_log().wait_until_committed(sequence, sync_mode).await.is_ok()
-            });
-            let is_durable = wait.map(|result| result.unwrap_or(false)).boxed();
+            };
+            // A wait that syncs on this thread is a task, which runs after the transport has written.
+            let is_durable = if self.session.engine.get_log().may_sync_inline() {
+                tokio::spawn(wait).map(|result| result.unwrap_or(false)).boxed()
+            } else {
+                wait.boxed()
+            };
             DurableWaiter { sequence, sync_mode, is_durable }
         });
         let Poll::Ready(is_durable) = waiter.is_durable.poll_unpin(context) else { return false };

@@ -29,7 +29,7 @@ use xalog_proto::{
 use xalog_replication::{
     ReplicationError,
     group::{GroupMember, MemberOptions, VmGeneration},
-    grpc::{CALL_PATH, GrpcTransport, MAX_CONTROL_SIZE, create_service},
+    grpc::{CALL_PATH, GrpcTransport, MAX_CONTROL_SIZE, MemberTransport, create_service},
 };
 use xalog_tls::TlsContext;
 
@@ -196,12 +196,10 @@ pub async fn run_server(
         leader_priority: *leader_priority,
     };
     let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
-    let member = GroupMember::start(
-        Environment::from_os(),
-        Arc::new(options.peer_transport.clone()),
-        member_options,
-        vm_generation,
-    );
+    let member_transport = MemberTransport::new(options.peer_transport.clone());
+    let commit_tasks = member_transport.commit_tasks.clone();
+    let member =
+        GroupMember::start(Environment::from_os(), Arc::new(member_transport), member_options, vm_generation);
     let request_limits = RequestLimits::new(options.engine.limits.max_branch_operation_count);
     let node = Arc::new(ServerState::new(
         &options.data_directory,
@@ -219,7 +217,8 @@ pub async fn run_server(
     let drain_token = CancellationToken::new();
     let acceptor =
         Acceptor { tls: options.tls.clone(), member: member.clone(), reply_pool: node.pools.replies.clone() };
-    let transport = start_transport(routes, listener, acceptor, options.thread_count, drain_token.clone());
+    let transport =
+        start_transport(routes, listener, acceptor, options.thread_count, commit_tasks, drain_token.clone());
     let (request_threads, transport) = transport.map_err(|error| ServerError::Listen(address, error))?;
     node.request_threads.get_or_init(|| request_threads);
     let transport = tokio::spawn(transport);

@@ -6,7 +6,6 @@
 use std::{convert::Infallible, io, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
 use axum::http::{HeaderMap, Request};
-use futures::FutureExt;
 use hyper::{body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{net::TcpListener, runtime::Handle, time::timeout};
@@ -99,6 +98,7 @@ pub(crate) fn start_transport(
     listener: TcpListener,
     acceptor: Acceptor,
     thread_count: NonZeroUsize,
+    commit_tasks: TaskGroup,
     drain_token: CancellationToken,
 ) -> io::Result<(Vec<Handle>, impl Future<Output = ()> + use<>)> {
     let stop_token = CancellationToken::new();
@@ -109,19 +109,22 @@ pub(crate) fn start_transport(
         runtime.spawn(crate::group::monitor_starvation(acceptor.member.clone()));
     }
     let transport = Transport { routes, acceptor, balancer, drain_token, connections: TaskTracker::new() };
-    Ok((runtimes, Arc::new(transport).run(listener).map(|()| drop(stop_guard))))
+    Ok((runtimes, async move {
+        let _stop_guard = stop_guard;
+        Arc::new(transport).run(listener, commit_tasks).await;
+    }))
 }
 
 struct Transport {
     routes: AuthorizedRoutes,
     acceptor: Acceptor,
-    balancer: Arc<Balancer>,
+    balancer: Balancer,
     drain_token: CancellationToken,
     connections: TaskTracker,
 }
 
 impl Transport {
-    async fn run(self: Arc<Self>, listener: TcpListener) {
+    async fn run(self: Arc<Self>, listener: TcpListener, commit_tasks: TaskGroup) {
         let serve = async {
             self.drain_token.run_until_cancelled(self.accept_connections(listener)).await;
             self.connections.close();
@@ -129,14 +132,13 @@ impl Transport {
         };
         tokio::select! {
             () = serve => {}
-            never = self.balancer.run() => match never {},
+            never = self.balancer.run(commit_tasks) => match never {},
         }
     }
 
-    /// All threads take turns at the handshakes, because every client connects at once after a failover.
     async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
         let mut listener = BoundedListener::new(listener, GRPC_DESCRIPTOR_DIVISOR);
-        for thread in self.balancer.threads.iter().cycle() {
+        loop {
             let (socket, _, permit) = listener.accept_socket().await;
             let socket = match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
                 Ok(socket) => socket,
@@ -145,7 +147,7 @@ impl Transport {
                     continue;
                 }
             };
-            let (transport, tasks) = (self.clone(), TaskGroup::new(thread.runtime.clone()));
+            let (transport, tasks) = (self.clone(), self.balancer.create_group());
             let handshake = self.acceptor.clone().accept_connection(socket, permit, tasks.clone());
             tasks.spawn(self.connections.track_future(async move {
                 // The acceptor logs the connections that it rejects.

@@ -41,6 +41,17 @@ pub const MAX_UNRESPONSIVE_CHECK_COUNT: u32 = 25;
 pub const BALANCING_INTERVAL: Duration = Duration::from_millis(20);
 /// The weight of one interval in a load's average.
 pub const LOAD_SMOOTHING_FACTOR: f64 = 0.1;
+/// A thread with this average gives connections to another. More threads cost more CPU time for each request.
+pub const SPLIT_LOAD: f64 = 0.8;
+/// For the sum of two threads' loads. It may exceed [`SPLIT_LOAD`], because one thread needs fewer wake-ups.
+pub const MAX_MERGED_LOAD: f64 = 0.9;
+/// Leaves room below [`SPLIT_LOAD`] for reading the followers' confirmations.
+pub const MAX_COMMIT_SHARING_LOAD: f64 = 0.65;
+/// A connection whose polls would delay another's request by more, on average, is kept apart from the quick ones.
+pub const MAX_SHARED_DELAY: Duration = Duration::from_micros(150);
+/// The weight of one interval in that average. With [`MAX_SAMPLED_DELAY`], one long request counts for about 4 s.
+pub const DELAY_SMOOTHING_FACTOR: f64 = 0.01;
+pub const MAX_SAMPLED_DELAY: Duration = Duration::from_millis(100);
 /// One interval with this load shows a backlog, so a burst gets more threads without waiting for the average.
 pub const BACKLOG_LOAD: f64 = 0.98;
 /// A move must lower the higher load of its two threads by this much, so that noise moves nothing.

@@ -1,18 +1,17 @@
 //! The rules that assign connections to threads, without I/O. A load is a fraction of one thread's time.
 
-use crate::tuning::{BACKLOG_LOAD, LOAD_SMOOTHING_FACTOR, MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE};
+use std::time::Duration;
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-static SPLIT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| knob("K_SPLIT", 0.8));
-static MERGE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| knob("K_MERGE", 0.9));
+use crate::tuning::{
+    BACKLOG_LOAD, DELAY_SMOOTHING_FACTOR, LOAD_SMOOTHING_FACTOR, MAX_COMMIT_SHARING_LOAD, MAX_MERGED_LOAD,
+    MAX_SHARED_DELAY, MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE, SPLIT_LOAD,
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Load {
     /// In the last tick.
-    pub current: f64,
-    pub average: f64,
+    current: f64,
+    average: f64,
 }
 
 impl Load {
@@ -20,138 +19,213 @@ impl Load {
         *self = Self { current: load, average: self.average + LOAD_SMOOTHING_FACTOR * (load - self.average) };
     }
 
-    fn get_peak(&self) -> f64 {
-        if self.current >= BACKLOG_LOAD { self.current } else { self.average }
+    fn has_backlog(&self) -> bool {
+        self.current >= BACKLOG_LOAD
     }
+}
+
+/// What a connection's own tasks did in one tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ConnectionSample {
+    pub load: f64,
+    /// The mean time for which a request of another connection would have waited for a running poll to end.
+    pub delay: Duration,
+    pub has_finished_poll: bool,
+    pub is_polling: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ConnectionState {
     pub thread_index: usize,
-    /// Its share of the work that is not in its own tasks is missing.
-    pub load: Load,
-    /// One of its polls has finished in the last tick.
-    pub has_run: bool,
-    pub is_running: bool,
+    sample: ConnectionSample,
+    load: Load,
+    average_delay: Duration,
+}
+
+impl ConnectionState {
+    pub fn add_sample(&mut self, sample: ConnectionSample) {
+        self.sample = sample;
+        self.load.add_sample(sample.load);
+        self.average_delay = self.average_delay.mul_f64(1.0 - DELAY_SMOOTHING_FACTOR)
+            + sample.delay.mul_f64(DELAY_SMOOTHING_FACTOR);
+    }
+
+    fn is_slow(&self) -> bool {
+        self.average_delay > MAX_SHARED_DELAY
+    }
+
+    /// Proportional to its share of its thread's load, also in the first tick of a burst.
+    fn get_weight(&self) -> f64 {
+        self.load.average + self.load.current
+    }
+}
+
+/// A thread, as the rules see it.
+#[derive(Clone, Copy)]
+struct ThreadSummary {
+    index: usize,
+    load: f64,
+    is_used: bool,
+    /// It has spent the whole tick in one poll, in a sync, or without a CPU.
+    is_blocked: bool,
+    has_slow_connection: bool,
 }
 
 pub(super) struct Placement {
     pub thread_loads: Vec<Load>,
     pub connections: Vec<ConnectionState>,
-    /// Since the last change.
+    /// The request thread that also reads the followers' confirmations. With `None`, they have a thread of their own.
+    pub commit_thread_index: Option<usize>,
+    /// Since the last move.
     stable_tick_count: u32,
 }
 
 impl Placement {
     pub fn new(thread_count: usize) -> Self {
-        Self {
-            thread_loads: vec![Load::default(); thread_count],
-            connections: Vec::new(),
-            stable_tick_count: 0,
+        let thread_loads = vec![Load::default(); thread_count];
+        Self { thread_loads, connections: Vec::new(), commit_thread_index: None, stable_tick_count: 0 }
+    }
+
+    /// From the lowest load to the highest.
+    fn list_threads(&self) -> Vec<ThreadSummary> {
+        let mut threads =
+            Vec::from_iter(self.thread_loads.iter().enumerate().map(|(index, load)| ThreadSummary {
+                index,
+                load: if load.has_backlog() { load.current } else { load.average },
+                is_used: false,
+                is_blocked: load.has_backlog(),
+                has_slow_connection: false,
+            }));
+        for connection in &self.connections {
+            let thread = &mut threads[connection.thread_index];
+            thread.is_used = true;
+            thread.is_blocked &= !connection.sample.has_finished_poll;
+            thread.has_slow_connection |= connection.is_slow();
         }
+        threads.sort_by(|a, b| a.load.total_cmp(&b.load));
+        threads
     }
 
-    fn list_connections(&self, thread_index: usize) -> impl Iterator<Item = &ConnectionState> + Clone {
-        self.connections.iter().filter(move |connection| connection.thread_index == thread_index)
+    /// Prefers a thread that is in use, has connections of the same kind and can take `added_load`. Otherwise it is the
+    /// one with the lowest load.
+    fn choose_thread(&self, added_load: f64, is_slow: bool) -> ThreadSummary {
+        let rank = |thread: &ThreadSummary| {
+            let fits = thread.is_used
+                && thread.has_slow_connection == is_slow
+                && thread.load + added_load < SPLIT_LOAD;
+            (thread.is_blocked, !fits, !is_slow && thread.has_slow_connection && thread.load < SPLIT_LOAD)
+        };
+        self.list_threads().into_iter().min_by_key(rank).expect("there is a thread")
     }
 
-    /// Returns the threads that have connections, and then the others, each from the lowest load to the highest.
-    pub fn sort_threads(&self) -> [Vec<usize>; 2] {
-        let mut indexes = Vec::from_iter(0..self.thread_loads.len());
-        indexes.sort_by(|a, b| self.thread_loads[*a].get_peak().total_cmp(&self.thread_loads[*b].get_peak()));
-        indexes
-            .into_iter()
-            .partition::<Vec<_>, _>(|index| self.list_connections(*index).next().is_some())
-            .into()
+    /// Returns its thread.
+    pub fn add_connection(&mut self) -> usize {
+        let thread_index = self.choose_thread(0.0, false).index;
+        self.connections.push(ConnectionState { thread_index, ..ConnectionState::default() });
+        thread_index
     }
 
-    /// Prefers a thread that is in use, if it can take `added_load`.
-    pub fn choose_thread(&self, added_load: f64) -> usize {
-        let [used_indexes, unused_indexes] = self.sort_threads();
-        let get_load = |index: &usize| self.thread_loads[*index].get_peak();
-        let candidates = used_indexes.first().into_iter().chain(unused_indexes.first());
-        (candidates.clone().find(|index| get_load(index) + added_load < *SPLIT))
-            .or_else(|| candidates.min_by(|a, b| get_load(a).total_cmp(&get_load(b))))
-            .copied()
-            .expect("there is a thread")
+    /// Returns the next thread after `previous_index`, in turn, but one with a backlog only if all have one.
+    pub fn choose_handshake_thread(&self, previous_index: usize) -> usize {
+        let thread_count = self.thread_loads.len();
+        let indexes = (1..=thread_count).map(|offset| (previous_index + offset) % thread_count);
+        indexes.min_by_key(|index| self.thread_loads[*index].has_backlog()).expect("there is a thread")
     }
 
-    /// Changes the connections' threads, after the samples of one tick.
+    /// Changes the assignment, after the samples of one tick.
     pub fn rebalance(&mut self) {
-        self.stable_tick_count += 1;
-        let [used_indexes, _] = self.sort_threads();
-        for index in used_indexes.into_iter().rev() {
-            let load = self.thread_loads[index];
-            if load.current >= BACKLOG_LOAD
-                && self.list_connections(index).all(|connection| !connection.has_run)
-            {
-                self.evacuate_thread(index);
-            } else if load.get_peak() >= *SPLIT {
-                self.split_thread(index);
+        self.stable_tick_count = self.stable_tick_count.saturating_add(1);
+        for thread in self.list_threads().into_iter().rev().filter(|thread| thread.is_used) {
+            if thread.is_blocked {
+                // The connection that blocks it stays, so that it cannot block the others again.
+                self.evacuate_thread(thread, |connection| !connection.sample.is_polling);
+            } else if thread.load >= SPLIT_LOAD {
+                self.split_thread(thread);
+            } else if thread.has_slow_connection {
+                self.evacuate_thread(thread, |connection| !connection.is_slow());
             }
         }
         if self.stable_tick_count >= MERGE_TICK_COUNT {
             self.merge_threads();
         }
+        self.place_commit_tasks();
     }
 
-    /// For a thread that is blocked. The connection that blocks it stays, so that it cannot block the others again.
-    fn evacuate_thread(&mut self, source_index: usize) {
-        let load = self.list_connections(source_index).map(|connection| connection.load.average).sum();
-        let target_index = self.choose_thread(load);
-        if self.thread_loads[target_index].current >= BACKLOG_LOAD
-            && self.list_connections(target_index).all(|connection| !connection.has_run)
-        {
-            return;
-        }
+    fn move_connections(
+        &mut self,
+        source_index: usize,
+        target_index: usize,
+        mut is_selected: impl FnMut(&ConnectionState) -> bool,
+    ) {
         for connection in &mut self.connections {
-            if connection.thread_index == source_index && !connection.is_running {
+            if connection.thread_index == source_index && is_selected(connection) {
                 (connection.thread_index, self.stable_tick_count) = (target_index, 0);
+                self.thread_loads[target_index].average += connection.load.average;
             }
         }
-        self.thread_loads[target_index].average += load;
     }
 
-    /// Moves the busiest connections that bring the loads of the source and a target closer.
-    fn split_thread(&mut self, source_index: usize) {
-        let source_load = self.thread_loads[source_index].get_peak();
-        let target_index = self.choose_thread(source_load / 4.0);
-        let mut difference = source_load - self.thread_loads[target_index].get_peak();
-        let get_weight = |connection: &ConnectionState| connection.load.average + connection.load.current;
-        let total_weight: f64 = self.list_connections(source_index).map(get_weight).sum();
-        let mut connections =
-            Vec::from_iter((self.connections.iter_mut()).filter(|connection| {
-                connection.thread_index == source_index && get_weight(connection) > 0.0
-            }));
-        connections.sort_by(|a, b| get_weight(b).total_cmp(&get_weight(a)));
-        let mut moved_load = 0.0;
-        for connection in connections {
-            let load = source_load * get_weight(connection) / total_weight;
-            if load + MIN_LOAD_DIFFERENCE <= difference {
-                (connection.thread_index, self.stable_tick_count) = (target_index, 0);
-                (difference, moved_load) = (difference - 2.0 * load, moved_load + load);
+    fn evacuate_thread(&mut self, source: ThreadSummary, is_selected: impl Fn(&ConnectionState) -> bool) {
+        let connections =
+            self.connections.iter().filter(|connection| connection.thread_index == source.index);
+        let load = connections
+            .filter(|connection| is_selected(connection))
+            .map(|connection| connection.load.average)
+            .sum();
+        let target = self.choose_thread(load, false);
+        if !target.is_blocked
+            && (source.is_blocked || (!target.has_slow_connection && target.load < SPLIT_LOAD))
+        {
+            self.move_connections(source.index, target.index, is_selected);
+        }
+    }
+
+    /// Moves the busiest connections that bring the loads of `source` and of a target closer.
+    fn split_thread(&mut self, source: ThreadSummary) {
+        let target = self.choose_thread(source.load / 2.0, source.has_slow_connection);
+        let is_candidate = |connection: &&mut ConnectionState| connection.thread_index == source.index;
+        let mut connections = Vec::from_iter(self.connections.iter_mut().filter(is_candidate));
+        connections.sort_by(|a, b| b.get_weight().total_cmp(&a.get_weight()));
+        let total_weight: f64 = connections.iter().map(|connection| connection.get_weight()).sum();
+        let (mut source_load, mut target_load) = (source.load, target.load);
+        for connection in connections.into_iter().filter(|connection| connection.get_weight() > 0.0) {
+            let load = source.load * connection.get_weight() / total_weight;
+            if target_load + load + MIN_LOAD_DIFFERENCE <= source_load {
+                (connection.thread_index, self.stable_tick_count) = (target.index, 0);
+                (source_load, target_load) = (source_load - load, target_load + load);
             }
         }
-        if moved_load > 0.0 {
-            let target_load = self.thread_loads[target_index].get_peak() + moved_load;
-            for (index, load) in [(source_index, source_load - moved_load), (target_index, target_load)] {
+        if target_load > target.load {
+            for (index, load) in [(source.index, source_load), (target.index, target_load)] {
                 self.thread_loads[index] = Load { current: load, average: load };
             }
         }
     }
 
-    /// Empties the thread with the lowest load into the next, if the two fit.
+    /// Joins the two threads of each kind that have the lowest loads, if they fit into one.
     fn merge_threads(&mut self) {
-        let [used_indexes, _] = self.sort_threads();
-        let [source_index, target_index, ..] = used_indexes[..] else { return };
-        let load = self.thread_loads[source_index].get_peak() + self.thread_loads[target_index].get_peak();
-        if load < *MERGE {
-            for connection in
-                self.connections.iter_mut().filter(|connection| connection.thread_index == source_index)
+        for is_slow in [false, true] {
+            let mut threads = self.list_threads();
+            threads.retain(|thread| thread.is_used && thread.has_slow_connection == is_slow);
+            if let [source, target, ..] = threads[..]
+                && source.load + target.load < MAX_MERGED_LOAD
             {
-                connection.thread_index = target_index;
+                self.move_connections(source.index, target.index, |_| true);
+                self.thread_loads[source.index] = Load::default();
             }
-            (self.thread_loads[source_index], self.stable_tick_count) = (Load::default(), 0);
         }
     }
+
+    /// A confirmation saves a wake-up on the only thread in use. With several, it would wait for one on behalf of all.
+    fn place_commit_tasks(&mut self) {
+        let used_threads = Vec::from_iter(self.list_threads().into_iter().filter(|thread| thread.is_used));
+        let max_load = if self.commit_thread_index.is_some() { SPLIT_LOAD } else { MAX_COMMIT_SHARING_LOAD };
+        self.commit_thread_index = match used_threads[..] {
+            [thread] if thread.load < max_load && !thread.has_slow_connection => Some(thread.index),
+            _ => None,
+        };
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -92,7 +92,7 @@ pub struct Arguments {
     /// Most disk space for those segments; they are deleted earlier as the volume fills
     #[arg(long, env = "XALOG_HISTORY_SIZE", value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     history_size: u64,
-    /// Threads that run requests [default: one for each core, at most 8]
+    /// The most threads that run requests; a light load uses one [default: one for each core, at most 8]
     #[arg(long, env = "XALOG_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Average time from one small log sync to the next, at least; for many nodes on one disk

@@ -81,7 +81,7 @@ pub struct Arguments {
     /// Coordinators in each process, each with its own log, thread and streams [default: by load]
     #[arg(long, value_name = "COUNT", value_parser = create_count_parser(256))]
     coordinators: Option<usize>,
-    /// Streams from each coordinator to each node; each runs on one thread of the node
+    /// Streams from each coordinator to each node; each runs on one thread of the node at a time
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = create_count_parser(64))]
     streams_per_node: usize,
     /// With --rate: further bookings queue while their latency runs [default: the rate, 256 to 65536]

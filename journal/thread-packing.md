@@ -1,0 +1,1 @@
+# Packing connections onto few threads

@@ -1,6 +1,11 @@
 //! Damage that a leader cannot repair from its followers, and torn writes that look like damage.
 
-use xalog_log::{Location, SegmentId, batch::BATCH_HEADER_SIZE};
+use std::path::Path;
+
+use xalog_log::{
+    Location, SegmentId,
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE},
+};
 use xalog_platform::simulated_scheduler::Delays;
 use xalog_proto::ErrorCode;
 use xalog_replication::replica::Replica;
@@ -164,26 +169,46 @@ fn a_group_elects_if_each_copy_has_other_damage_after_its_checkpoint() {
     }
 }
 
+fn read_block(disk: &SimulatedDisk, path: &Path, location: Location) -> Vec<u8> {
+    disk.read_file(path)[location.offset as usize..][..BLOCK_SIZE].to_vec()
+}
+
+/// A deposed leader and its successor have different batches at one location. No member can be elected, because the
+/// copies of the successor's log have the same damage.
 #[test]
-fn a_damaged_member_takes_no_batch_of_a_deposed_leader() {
-    run_without_checkpoints(MEMBER_COUNT, async |mut fixture| {
-        let log = fixture.leader_engine.get_log();
-        let location = log.get_tip().next_batch;
-        let path = log.get_segment_path(location.segment);
-        // Only the deposed leader has its batch at `location`.
-        fixture.isolate_member(LEADER_INDEX);
-        fixture.leader_engine.request_batch();
-        fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
-        let _holds =
-            [1, 2].map(|index| fixture.processes[index].host.scheduler.hold_point("checkpoint.before_cut"));
-        write_tail(&fixture, 2).await;
-        fixture.partition_members(&[]);
-        restart_with_damage(&mut fixture, &[&[], &[location], &[location]], HEADER_OFFSET);
-        let read_block = |index: usize| {
-            fixture.processes[index].host.disk.read_file(&path)[location.offset as usize..][..64].to_vec()
-        };
-        let expected_block = read_block(1);
-        sleep(Duration::from_secs(10)).await;
-        assert!(read_block(1) == expected_block, "violation in seed {}", fixture.seed);
-    });
+fn a_damaged_member_takes_no_batch_of_another_incarnation() {
+    for damaged_index in [LEADER_INDEX, RETAINED_INDEX] {
+        run_without_checkpoints(MEMBER_COUNT, async |mut fixture| {
+            let _holds = [1, 2]
+                .map(|index| fixture.processes[index].host.scheduler.hold_point("checkpoint.before_cut"));
+            let log = fixture.leader_engine.get_log();
+            let location = log.get_tip().next_batch;
+            let path = log.get_segment_path(location.segment);
+            fixture.isolate_member(LEADER_INDEX);
+            for name in ["first", "second"] {
+                timeout(Duration::from_millis(100), commit_value(&fixture.leader_engine, name, 1))
+                    .await
+                    .unwrap_err();
+            }
+            fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
+            let tail = write_tail(&fixture, 1).await;
+            let blocks = [0, 1].map(|index| read_block(&fixture.processes[index].host.disk, &path, location));
+            assert!(blocks[0] != blocks[1], "seed {} has one batch at {location:?}", fixture.seed);
+            fixture.partition_members(&[]);
+            match damaged_index {
+                LEADER_INDEX => {
+                    restart_with_damage(&mut fixture, &[&[location], &tail, &tail], RECORD_OFFSET)
+                }
+                _ => restart_with_damage(&mut fixture, &[&[], &[location], &[location]], HEADER_OFFSET),
+            }
+            let disk = &fixture.processes[damaged_index].host.disk;
+            let expected_block = read_block(disk, &path, location);
+            sleep(Duration::from_secs(10)).await;
+            assert!(
+                read_block(disk, &path, location) == expected_block,
+                "violation in seed {}",
+                fixture.seed
+            );
+        });
+    }
 }

@@ -76,7 +76,16 @@ A group's member keeps its state, with (3,2). A node with mirrors becomes a vote
 | `replicator.rs`, `session.rs` | The leader's data plane. It knows quorums only from the machine's `ReplicationPlan` |
 | `follower.rs` | The follower's, which checks only the promised epoch |
 
-Without tests, the crate went from 9,866 lines to about 9,140; with them it has the same size. The machine has about 2,400 lines, where the plan estimated 1,200 to 1,500. Commands, reports and the leader's timeouts are a third of it.
+The crate was to end smaller than `xalog-mirror` of 0d4ad8fc, and **it did not**. These are the lines of `src/` without tests:
+
+| | Lines | Without comments and blank lines |
+|---|---|---|
+| `xalog-mirror` of 0d4ad8fc | 10,681 | 8,762 |
+| This crate now | 11,661 | 9,513 |
+
+The first row includes 931 lines of backups, which have moved to `xalog-backup`, so the comparison favors this crate. The rewrite alone did shrink it, from 9,866 lines to about 9,140. The wire encoding for rolling upgrades, degraded leaders, slow followers, damage by batch and the change feed came later. A search for items without a caller found none. A search for repeated runs of four lines found only imports, declarations and test setup. Making `Request` and `Response` protobuf types would save an estimated 300 lines, which does not close the gap, and was not built.
+
+At the rewrite, the machine had about 2,400 lines, where the plan estimated 1,200 to 1,500. Commands, reports and the leader's timeouts are a third of it.
 
 Later work has a place. A further reason for a transfer is one more `TransferCause`, as for [degraded leaders](degraded-leaders.md). For [commits without the leader's own sync](commit-path.md), rules 10 and 13 use the sent tip, and the leader counts only by its synced one (`LEADER_SYNC`, `JOINT_LEADER_SYNC`).
 
@@ -123,3 +132,15 @@ These runs shared a 32-core machine at a load average of about 70, with 2,000 bo
 | At 500/s in a debug build: a survivor restarts beside a dead member; both are killed and restart | 0.2 s; 0.6 s. Format 3 stops |
 
 The paused member voted again 101 to 190 ms after it resumed. From its demotion until then, the group had no failover. With a learner 70 ms away, the median latency of each second was 12 to 23 ms, against 6 to 13 before and 8 to 16 after; it shared the voters' disk.
+
+A later check used e8805506 without LTO, on six cores of that machine at a load average of 40 to 80. It offered 2,000 bookings/s beside 5,000 prepared branches. No booking failed, and every audit passed. A proxy added 35 ms in each direction to a distant member. Those groups ran on tmpfs, so that the shared disk hid no network delay.
+
+| Event | Result |
+|---|---|
+| The leader of three is killed, 10 times | 415 to 468 ms without a commit |
+| The leader of five, 10 times | 412 to 463 ms; once 633 |
+| Three periods of 9 s without a learner, alternating with three that had a distant one | A median of 0.91, 1.12 and 0.57 ms, against 0.99, 0.73 and 0.77. The p99 was 5.9 to 7.2 ms, against 6.4 to 6.6 |
+| Two near voters have `--leader-priority 1`; the idle leader is killed 10 times | The distant voter never won |
+| The leadership is transferred to the distant voter three times | It handed back after 2.1, 4.1 and 8.3 s, as its timeout doubles. The median was about 180 ms meanwhile, and about 1 ms otherwise |
+
+An earlier run of the learner's comparison was useless: compilers shared its cores, and its medians ranged from 1 to 21 ms with or without the learner.

@@ -39,8 +39,20 @@ If C was killed and restarts, demotion costs nothing measurable, because C needs
 | 0.4 s | Stops twice; 0.95 s | Stops twice; 0.39 s |
 | 1 s | 0.37 to 0.46 s | 0.29 to 0.49 s |
 
+## Five voters
+
+A later run used idle groups of e8805506, on six cores of the same machine at a load average of about 40. One of three, or two of five, were killed or paused. Each cell has three trials, and "stops" means no put within 4 s.
+
+| Then | Three voters | Five voters |
+|---|---|---|
+| A follower restarts after 2.5 s | Stops | Stops |
+| It restarts after 3.5 s | 0.03 to 0.08 s | 0.06 to 0.08 s |
+| The leader dies just before the paused ones resume | Stops | Stops |
+| It dies 0.05 s after | Stops once; 0.42 s | 0.40 to 0.43 s |
+| It dies 0.4 s after | 0.39 to 0.44 s | Stops once; 0.39 and 0.40 s |
+
 ## Conclusion
 
 The window without failover begins 3 s into a pause or partition, and ends 0.1 to 0.4 s after it. It is thus as long as the outage, and not only as long as the promotion. Format 3 could not serve during the outage either once A had died, but it recovered when C returned. Now the store waits for A, or for a forced removal.
 
-The gain covers any restart during any outage of more than 3.25 s. The cost needs an outage without a restart of C, and the lasting loss of another member within it. Restarts are far more common than lost machines, so demotion stays. Five voters were not measured.
+The gain covers any restart during any outage of more than 3.25 s. The cost needs an outage without a restart of C, and the lasting loss of another member within it. Restarts are far more common than lost machines, so demotion stays.

@@ -119,6 +119,8 @@ These runs had no anomaly. The last of those with two, three and five voters ran
 | 4 | 2 | 900 | 362 | 94,241 |
 | 5 | 4 | 1,540 | 673 | 153,309 |
 
+After the fixes for outdated names and forced removals, one more run of 300 s each with two, three and five voters had no anomaly, in 17,622, 16,329 and 15,658 commits of a debug build.
+
 Seven other runs failed through faults of the checker. Each rule was corrected, and no timeout changed.
 
 | Report | Cause | Now |

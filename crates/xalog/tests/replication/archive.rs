@@ -79,7 +79,11 @@ async fn expire_history(client: &Client, leader: &LocalNode) {
         try_put(client, "overwritten", vec![1; 100_000]).await.unwrap();
     }
     run_xalog(&["clean", "--endpoint", &leader.get_endpoint()]).assert_success();
-    for entry in leader.data_directory.join("log").read_dir().unwrap().map(Result::unwrap) {
+    delete_history(leader);
+}
+
+fn delete_history(node: &LocalNode) {
+    for entry in node.data_directory.join("log").read_dir().unwrap().map(Result::unwrap) {
         if xalog_log::is_history_file_name(entry.file_name().to_str().unwrap()) {
             fs::remove_file(entry.path()).unwrap();
         }
@@ -132,6 +136,26 @@ async fn an_outage_within_the_history_leaves_no_gap_and_a_longer_one_gets_a_new_
     assert!(archive.replay_store(later_point.round.unix_time_ms, store_id).await == rows);
     rows.remove(&b"overwritten"[..]);
     assert!(archive.replay_store(earlier_point.round.unix_time_ms, store_id).await == rows);
+}
+
+#[tokio::test]
+async fn a_store_that_is_idle_for_longer_than_its_history_gets_no_gap() {
+    let (mut node, archive) = (TestNode::start_with(&["--segment-size=64KiB"]), TestArchive::create());
+    let _archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    for _ in 0..3 {
+        try_put(&node.create_client(), "overwritten", vec![1; 10_000]).await.unwrap();
+    }
+    // The markers of the starts fill the last record's segment. The archive needs them before the next record.
+    for _ in 0..16 {
+        node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    archive.wait_for_restore_point().await;
+    node.run_command(&["clean"]).assert_success();
+    delete_history(&node.process);
+    write_rows(&node.create_client(), 0..1).await;
+    archive.wait_for_restore_point().await;
+    archive.run_verify().assert_success();
 }
 
 #[tokio::test]

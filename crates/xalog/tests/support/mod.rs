@@ -29,6 +29,22 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");
 /// For what must happen eventually, on a machine of any speed.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Is killed when dropped.
+pub struct ChildProcess(pub std::process::Child);
+
+impl ChildProcess {
+    pub fn start(command: &mut Command, log_path: &Path) -> Self {
+        let log = std::fs::File::options().create(true).append(true).open(log_path).unwrap();
+        Self(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
 pub struct TestNode {
     pub process: LocalNode,
     pub directory: TempDir,

@@ -124,6 +124,41 @@ async fn a_group_of_peers_serves_applications_and_obeys_only_operators() {
         run_command(&operator, arguments).assert_success();
     }
     assert_eq!(run_command(&application, &["get", "key", "--endpoint"]).assert_success(), "value\n");
+
+    let archive_directory = create_directory();
+    let archive_path = archive_directory.path().to_str().unwrap();
+    let log_path = group.directory.path().join("archiver.log");
+    let start_archiver = |flags: [String; 3]| {
+        let mut command = std::process::Command::new(EXECUTABLE);
+        command.args([
+            "archive",
+            "--round-interval=50ms",
+            "--archive",
+            archive_path,
+            "--endpoints",
+            &endpoint,
+        ]);
+        ChildProcess::start(
+            command.arg("--staging-directory").arg(group.directory.path()).args(flags),
+            &log_path,
+        )
+    };
+    let [(_application_directory, application_flags), (_operator_directory, operator_flags)] =
+        [&application, &operator].map(write_files);
+    let archiver = start_archiver(application_flags);
+    let is_refused = async || fs::read_to_string(&log_path).unwrap().contains("OU=xalog-operator");
+    wait_until("the archiver names the missing role", is_refused).await;
+    drop(archiver);
+    let _archiver = start_archiver(operator_flags);
+    let is_restorable = async || run_xalog(&["verify", "--archive", archive_path]).exit_code == Some(0);
+    wait_until("a time is restorable", is_restorable).await;
+    run_command(&operator, &["transfer-leadership", "--endpoint"]).assert_success();
+    run_command(&application, &["put", "archived-key", "value", "--endpoint"]).assert_success();
+    let has_write = async || {
+        let arguments = ["-rqs", "--include=*.chunk", "archived-key", archive_path];
+        std::process::Command::new("grep").args(arguments).status().unwrap().success()
+    };
+    wait_until("a chunk has the write", has_write).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,9 +1,9 @@
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs,
     ops::Range,
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::Command,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -27,22 +27,6 @@ pub fn get_unix_time_ms() -> u64 {
 
 pub fn format_time(unix_time_ms: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_time_ms)).to_string()
-}
-
-/// Is killed when dropped.
-pub struct ChildProcess(pub Child);
-
-impl ChildProcess {
-    pub fn start(command: &mut Command, log_path: &Path) -> Self {
-        let log = File::options().create(true).append(true).open(log_path).unwrap();
-        Self(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
-    }
-}
-
-impl Drop for ChildProcess {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
-    }
 }
 
 pub struct TestArchive {

@@ -14,7 +14,7 @@ use xalog_coordinator::Coordinator;
 use xalog_log::StoreId;
 
 use super::{fixture::*, load::*};
-use crate::support::{group::TestGroup, *};
+use crate::support::{delaying_proxy::start_delaying_proxy, group::TestGroup, *};
 
 struct History {
     archive: TestArchive,
@@ -24,12 +24,13 @@ struct History {
     failover_count: usize,
 }
 
-/// Each member's clock is wrong by up to a day. About once a second, a leader is killed or paused.
+/// Each member's clock is wrong by up to a day. About once a second, a leader is killed or paused. The first store is a
+/// single node far from the archiver, so its starts are later than the others', and cuts must advance.
 async fn run_history(duration: Duration, archiver_arguments: &[&str]) -> History {
     let (archive, mut random, mut groups) = (TestArchive::create(), StdRng::seed_from_u64(1), Vec::new());
     let library_path = build_preload_library("clock_offset", archive.directory.path());
-    for _ in 0..STORE_COUNT {
-        let mut group = TestGroup::create(3);
+    for store_index in 0..STORE_COUNT {
+        let mut group = TestGroup::create_with_spares(if store_index == 0 { 1 } else { 3 }, 0);
         for member in &mut group.members {
             member.serve_arguments.retain(|argument| !argument.starts_with("--segment-size"));
             member.serve_arguments.push("--segment-size=4MiB".into());
@@ -46,7 +47,9 @@ async fn run_history(duration: Duration, archiver_arguments: &[&str]) -> History
         group.wait_until_redundant().await;
     }
     let endpoints = Vec::from_iter(groups.iter().map(TestGroup::get_endpoint));
-    let archiver = archive.start_archiver(&endpoints, archiver_arguments);
+    let mut archived_endpoints = endpoints.clone();
+    archived_endpoints[0] = start_delaying_proxy(endpoints[0].clone(), Duration::from_millis(20));
+    let archiver = archive.start_archiver(&archived_endpoints, archiver_arguments);
     archive.wait_for_restore_point().await;
     let coordinator_directory = archive.directory.path().join("coordinator");
     let coordinator =

@@ -27,7 +27,7 @@ use super::fixture::{Rows, get_unix_time_ms};
 use crate::support::*;
 
 pub const STORE_COUNT: usize = 3;
-const WORKER_COUNT: usize = 18;
+const WORKER_COUNT: usize = 48;
 
 pub struct Booking {
     /// The store after the next has the read.
@@ -59,7 +59,7 @@ fn convert_error(error: TransactionError) -> BookingResult {
 impl Worker {
     /// A manager sometimes stalls for several rounds, or across a base.
     async fn stall(&mut self) {
-        let max_delay_ms = if self.random.random_bool(0.01) { 3000 } else { 3 };
+        let max_delay_ms = if self.random.random_bool(0.003) { 3000 } else { 3 };
         sleep(Duration::from_millis(self.random.random_range(0..max_delay_ms))).await;
     }
 

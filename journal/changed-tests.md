@@ -207,3 +207,11 @@ A model that wrote none of the first three changes checked them by reading.
 | record-check reaches its proxy through `jdk.net.hosts.file` instead of `https.proxyHost` (13b8a6d0) | As strict: the blocked links, delays and resets are the same. Every configured or advertised address has the mapped host name, and no fault adds a member. As before, nothing asserts that a JVM uses its proxy |
 | The page loader's `loads_finish_beyond_the_queue_depth_…` waits up to 60 s for all permits, instead of counting them at once | As strict: other tests share the semaphore, a leaked permit never returns, and the file must still have no other reference at once. Stricter in that it compares the bytes and covers direct reads. It accepts failed buffered loads only if it cannot create a ring itself |
 | `lostUnsyncedCommitIsRepeatedAndNeverReversed` and `unsynced_commits.rs` are deleted | Their mechanism [was removed](java-two-phase-cost.md#why-three-syncs-were-removed). The first asserted the split. `operatorRollbackOfTheFirstBranchRollsBackItsSibling` stays |
+
+## The restore to a time
+
+| Change | Reason |
+|---|---|
+| `assessment.rs` expects no decision for a foreign transaction whose stores are both `prepared expired`, where it expected a presumed abort | That [could split a transaction](bugs/expired-sibling-on-same-store.md) |
+| The archive's tests restore with `plan-restore` and `restore --plan` instead of `extract-backup`. The branch `late` must now be absent until its commit, where the test used to commit it by hand | The command is gone. The rows must still equal the store's |
+| The archive's unit tests expect a complete round to be restorable by itself, one round earlier, and prune by running time | [A round has its own horizons](restore.md#the-horizon) |

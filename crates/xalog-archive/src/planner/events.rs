@@ -17,7 +17,7 @@ use crate::{
     layout::get_chunk_path,
 };
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub enum Action {
     /// Has the coordinator's context.
     Prepare(Vec<u8>),

@@ -368,7 +368,16 @@ impl Fleet {
             // With every read-only vote, the cut also has each write that the transaction has read.
             let is_whole = branches.iter().all(|branch| is_applied(branch) || is_exempt(branch));
             let is_visible = branches.iter().any(is_applied);
-            assert!(is_whole || !is_visible, "{xid} is split, or lacks what it has read");
+            let describe_branches = || {
+                let describe =
+                    |branch: &Branch| (branch.store_index, find_record(branch).map(|record| &record.action));
+                format!("{:?} {assessment:?}", Vec::from_iter(branches.iter().map(describe)))
+            };
+            assert!(
+                is_whole || !is_visible,
+                "{xid} is split, or lacks what it has read: {}",
+                describe_branches()
+            );
             match transaction.decision.zip(transaction.report_time) {
                 Some((Decision::Commit, time)) => assert!(is_whole || time >= *start_time, "{xid} is lost"),
                 Some((Decision::Rollback, time)) => {

@@ -245,8 +245,21 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
 
     let commit_rule =
         if description.voters.is_empty() { CommitRule::UnreadLog } else { CommitRule::AllVotes };
-    let verdict =
+    let mut verdict =
         weigh_evidence(commit_rule, &Vec::from_iter(described_answers.iter().map(|(answer, _)| *answer)));
+    // Without a list of participants, a store that shows one branch may have had another.
+    let may_hide_commit = |response: &GetTransactionResponse| {
+        description.participants.is_empty()
+            && (response.is_released || description.may_have_expired(response))
+    };
+    if matches!(verdict, Verdict::PresumedAbort | Verdict::Heuristic(Decision::Rollback))
+        && description.is_in_doubt
+        && let Some((name, _)) = answers.iter().find(|(_, response)| response.is_some_and(may_hide_commit))
+    {
+        described_answers
+            .push((Some(Answer::LOST), format!("{name} may have discarded the outcome of another branch")));
+        verdict = Verdict::Unprovable;
+    }
     let causes = described_answers.iter().filter(|(answer, _)| explains_verdict(*answer, verdict));
     let reason = match verdict {
         Verdict::Implied(Decision::Commit) => {
@@ -365,7 +378,7 @@ mod tests {
             (["prepared", "committed restored", ""], ["commit", "commit", "commit"]),
             (["prepared", "expired", ""], ["", "rollback?", "rollback?"]),
             (["prepared", "expired rolled_back was_unknown", ""], ["", "rollback?", "rollback?"]),
-            (["prepared expired", "prepared expired", ""], ["rollback?", "rollback?", "commit?"]),
+            (["prepared expired", "prepared expired", ""], ["", "rollback?", "commit?"]),
             (["prepared", "below_watermark", ""], ["", "", ""]),
             (["prepared below_watermark", "committed below_watermark", ""], ["commit", "commit", "commit"]),
             (["prepared", "prepared", "below_watermark"], ["", "rollback?", "commit?"]),

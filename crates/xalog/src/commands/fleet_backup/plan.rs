@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{self, Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -149,7 +150,14 @@ fn print_plan(manifest: &FleetManifest, sources: &BTreeMap<String, ArchivedStore
         [escape_bytes(endpoint.as_bytes()), store_id.clone(), last_record.to_string(), size.to_string()]
     });
     print_table(["ENDPOINT", "STORE_ID", "LAST_RECORD", "SIZE"], &Vec::from_iter(rows))?;
-    print_line(format_args!("The plan restores to {}. {}", manifest.cut_time, describe_decisions(manifest)))?;
+    // A wrong time zone shows in the age.
+    let age = humantime::parse_rfc3339(&manifest.cut_time)?.elapsed().unwrap_or_default();
+    let age = humantime::format_duration(Duration::from_secs(age.as_secs()));
+    print_line(format_args!(
+        "The plan restores to {}, {age} ago. {}",
+        manifest.cut_time,
+        describe_decisions(manifest)
+    ))?;
     for InDoubtTransaction { xid, assessment, .. } in &manifest.in_doubt_transactions {
         let warning = match assessment.decision {
             None => format!("a restore needs --commit or --rollback for {xid}: {}", assessment.reason),

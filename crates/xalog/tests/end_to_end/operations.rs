@@ -125,8 +125,9 @@ async fn metrics_count_what_happened_and_match_the_documents() {
     }
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|character: char| character != '_' && !character.is_alphanumeric());
-    // The test of certificate reload checks the TLS metrics.
-    for word in words.filter(|word| word.starts_with("xalog_") && !word.starts_with("xalog_tls_")) {
+    // The tests of their reloads check the metrics that need TLS.
+    let needs_tls = |word: &str| word.starts_with("xalog_tls_") || word.starts_with("xalog_access_rules_");
+    for word in words.filter(|word| word.starts_with("xalog_") && !needs_tls(word)) {
         let is_sample = |line: &str| line.split(['{', ' ']).next() == Some(word);
         assert!(metrics.lines().any(is_sample), "an alert uses the unknown metric {word}");
     }

@@ -1,13 +1,18 @@
 //! Who may join, inspect, decide, fence and release a branch.
 
 use std::{
+    collections::BTreeSet,
     process::{Command, Stdio},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::SystemTime,
 };
 
 use xalog_client::operation;
 use xalog_coordinator::{
-    Branch, Coordinator, CoordinatorOptions, StoreKey,
+    Branch, Coordinator, CoordinatorOptions, StoreKey, TransactionError,
     one_sync::{OrderedId, Voter, encode_marked_context},
 };
 use xalog_harness::process::spawn_dependent_child;
@@ -32,6 +37,27 @@ fn create_release(start_xid: Xid, end_xid: Xid) -> ReleaseOutcomesRequest {
 
 async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitResponse, ClientError> {
     client.commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }).await
+}
+
+impl Deployment {
+    async fn open_coordinator(&self, endpoints: &[String]) -> Coordinator {
+        let options = CoordinatorOptions {
+            tls: Some(self.issue_certificate("billing")),
+            request_timeout: LONG_TIMEOUT,
+            retry_timeout: LONG_TIMEOUT,
+            ..Default::default()
+        };
+        Coordinator::open(&self.directory.path().join("log"), endpoints, options).await.unwrap()
+    }
+}
+
+/// Puts each key on the node with its index.
+async fn run_booking(coordinator: &Coordinator, keys: [&str; 2]) -> Result<(), TransactionError> {
+    let create_branch =
+        |node_index: usize| Branch { node_index, operations: vec![operation::put(keys[node_index], "")] };
+    let booking = coordinator
+        .run_with_retries(|transaction| transaction.execute_and_commit([0, 1].map(create_branch).into()));
+    booking.await.result.map(drop)
 }
 
 /// No refusal may have a state, which a resolver would take for an answer, or name a key.
@@ -201,23 +227,8 @@ async fn coordinator_reports_a_refused_booking_as_rolled_back_and_does_not_retry
     let deployment = Deployment::new();
     let nodes = [(); 2].map(|()| deployment.start_node());
     let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
-    let options = CoordinatorOptions {
-        tls: Some(deployment.issue_certificate("billing")),
-        request_timeout: LONG_TIMEOUT,
-        retry_timeout: LONG_TIMEOUT,
-        ..Default::default()
-    };
-    let coordinator =
-        Coordinator::open(&deployment.directory.path().join("log"), &endpoints, options).await.unwrap();
-    let run_booking = async |keys: [&str; 2]| {
-        let create_branch =
-            |node_index: usize| Branch { node_index, operations: vec![operation::put(keys[node_index], "")] };
-        coordinator
-            .run_with_retries(|transaction| transaction.execute_and_commit([0, 1].map(create_branch).into()))
-            .await
-            .result
-    };
-    run_booking(["billing/1"; 2]).await.unwrap();
+    let coordinator = deployment.open_coordinator(&endpoints).await;
+    run_booking(&coordinator, ["billing/1"; 2]).await.unwrap();
     let [inventory, operator] = deployment.connect_clients(&endpoints[0], ["inventory", "operator"]);
     let owner_id = hex::decode(coordinator.get_id().to_string()).unwrap();
     let session = Some(Session { owner_id, epoch: u64::MAX });
@@ -227,7 +238,7 @@ async fn coordinator_reports_a_refused_booking_as_rolled_back_and_does_not_retry
         if is_revoked {
             deployment.replace_rules(&nodes.each_ref().map(|node| &node.process), "application = []").await;
         }
-        let error = run_booking(["billing/2", "inventory/1"]).await.unwrap_err();
+        let error = run_booking(&coordinator, ["billing/2", "inventory/1"]).await.unwrap_err();
         assert_eq!(error.get_code(), Some(ErrorCode::PermissionDenied), "{error}");
         assert!(error.is_rolled_back() && !error.is_retryable());
         assert_eq!(
@@ -291,4 +302,68 @@ async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
         watcher.kill().and_then(|()| watcher.wait()).unwrap();
     }
     foreign_watcher.kill().and_then(|()| foreign_watcher.wait()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocations_and_a_restart_under_load_split_no_booking_and_leave_no_lock() {
+    // The second node has a file of its own, so that one store refuses what the other accepts.
+    let deployment = Deployment::new();
+    let fixed_rules_path = deployment.directory.path().join("fixed.toml");
+    fs::write(&fixed_rules_path, RULES).unwrap();
+    let mut nodes = [(); 2].map(|()| deployment.start_node());
+    nodes[1].process.serve_arguments.retain(|argument| !argument.starts_with("--access-rules"));
+    nodes[1].process.serve_arguments.push(format!("--access-rules={}", fixed_rules_path.display()));
+    nodes[1].process.restart().unwrap();
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
+    let coordinator = deployment.open_coordinator(&endpoints).await;
+    let (outcomes, is_stopped) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let run_bookings = async |worker_index: usize| {
+        for index in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+            let key = format!("billing/{worker_index}/{index}");
+            let result = run_booking(&coordinator, [&key; 2]).await;
+            outcomes.lock().unwrap().push((key, result));
+        }
+    };
+    let wait_for_outcome = async |expected_code: Option<ErrorCode>| {
+        let start_index = outcomes.lock().unwrap().len();
+        let is_expected = |(_, result): &(_, Result<(), TransactionError>)| match result {
+            Ok(()) => expected_code.is_none(),
+            Err(error) => expected_code.is_some() && error.get_code() == expected_code,
+        };
+        let has_outcome = async || outcomes.lock().unwrap()[start_index..].iter().any(is_expected);
+        wait_until(&format!("a booking ends with {expected_code:?}"), has_outcome).await;
+    };
+    let change_rules = async {
+        for (text, restarts) in
+            [(&*RULES.replace("billing/", "invoices/"), false), ("application = []", true)]
+        {
+            wait_for_outcome(None).await;
+            fs::write(&deployment.rules_path, text).unwrap();
+            if restarts {
+                nodes[0].process.restart().unwrap();
+            }
+            wait_for_outcome(Some(ErrorCode::PermissionDenied)).await;
+            deployment.replace_rules(&[&nodes[0].process], RULES).await;
+        }
+        wait_for_outcome(None).await;
+        is_stopped.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(futures::future::join_all((0..16).map(run_bookings)), change_rules);
+
+    let mut key_sets = Vec::new();
+    for endpoint in &endpoints {
+        let [client] = deployment.connect_clients(endpoint, ["billing"]);
+        wait_until("no branch is in doubt", async || client.recover_all().await.unwrap().branches.is_empty())
+            .await;
+        let snapshot = Snapshot::create(&client, LONG_TIMEOUT).await.unwrap();
+        let scan = Scan { start_key: "billing/".into(), end_key: "billing0".into(), ..Scan::default() };
+        let rows = snapshot.scan(scan).flat_map(|page| futures::stream::iter(page.unwrap().rows));
+        key_sets.push(rows.map(|row| row.key.to_vec()).collect::<BTreeSet<_>>().await);
+    }
+    assert!(key_sets[0] == key_sets[1]);
+    for (key, result) in outcomes.into_inner().unwrap() {
+        if !result.as_ref().is_err_and(TransactionError::is_outcome_unknown) {
+            assert_eq!(key_sets[0].contains(key.as_bytes()), result.is_ok(), "{key}: {result:?}");
+        }
+    }
 }

@@ -240,4 +240,4 @@ pub const WARM_UP_DELAY: Duration = Duration::from_millis(500);
 /// A larger log takes too long to read, and requests would wait behind those reads all the while.
 pub const MAX_WARM_UP_LOG_BYTES: u64 = 4 << 30;
 /// A request that waits for a lock looks up its holder this often at most, to name the one that delays it most.
-pub const MIN_BLOCKER_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+pub const MIN_BLOCKER_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);

@@ -39,7 +39,7 @@ The holder was searched for after the refusal, under a second acquisition of the
 | An increment that depends on undecided ones | The holder is found while the counter is locked |
 | Only reads hold the key | No XID exists. `holder.is_read` says so, and the read's lock owner holds its client's name |
 
-We first assumed that a request which is not granted always finds a holder. It does not: between the release of a range and the grant to its waiter, a key has only that waiter, which is then named. The simulation now checks every conflict for a holder.
+With the late search put back, the tests of the first two kinds fail. We first assumed that a request which is not granted always finds a holder. It does not: between the release of a range and the grant to its waiter, a key has only that waiter, which is then named. The simulation now checks every conflict for a holder.
 
 ## Cost
 
@@ -52,11 +52,11 @@ xalog bench --workload failover.toml --failover --processes 8 --concurrency 256 
 
 | Method | Load | Before | After | Change |
 |---|---|---|---|---|
-| Four alternating runs | Single node, bookings/s | 96,036 to 122,046 | 106,853 to 124,346 | Medians: -3.0% |
+| Four alternating runs | Single node, bookings/s | 96,036 to 122,046 | 106,853 to 124,346 | Medians: -2.9% |
 | | Groups, with 512 in flight on 16 cores | 19,982 to 24,199 | 22,153 to 24,338 | -1.5% |
 | | `hot-keys.toml` at 10,000/s, CPU µs a booking | 819 to 914 | 832 to 866 | +0.8% |
 | Ten runs of both at once, on halves of the machine that were swapped | Single node | 64,626 to 126,278 | 76,962 to 105,525 | Median ratio -1.2%, from -16% to +19% |
-| | Groups | 12,581 to 17,929 | 11,960 to 17,131 | **-4.5%, from -2.2% to -9.3%** |
+| | Groups | 12,581 to 17,929 | 11,960 to 17,131 | **-4.7%, from -2.2% to -9.3%** |
 
 The host drifted by 20% during the alternating runs, so we paired them. All ten pairs of groups were slower, so that is no noise. We did not find the cause. In profiles of both loads, the new functions have about 0.5% of the samples, and no other stands out.
 

@@ -172,6 +172,7 @@ Seeds 0 to 3,106 ran on be0f726b with b2193e06 cherry-picked, and all but one pa
 |---|---|---|
 | A failed backup | If the leader's process has crashed | In seed 545 of 2363ab9e, the leader lost its disk during a backup, and its next process answered "the node is starting". A crash usually cancels the backup first, but is noticed only every 10 ms |
 | `OVERLOADED` for an index repair | On a member whose disk holds, byte for byte, a table that a fault damaged and that a leader had when its repair had failed. At first it was accepted on every member of such a leader | Such a leader sends its tables unverified by design (`choose_checks`). In seed 2867 of 825d9098, its repair failed on a full volume, and a new member received the damage and then led |
+| The same | On a member that has requested the files of a voter with damaged tables, and whose disk holds such a table byte for byte | An election must not fail on derived data, so its winner adopts the tables unverified and repairs them. Seed 2523 of ca609678 showed it, with `may_have_damaged_tables` drawn at probability 1 |
 
 ## Forced removals
 

@@ -215,7 +215,7 @@ impl Group {
     pub fn restart_members(&mut self) -> Result<()> {
         for index in self.list_indexes() {
             let machine = &mut self.machines[index];
-            self.fault_history.record_received_damage(format_address(index), &machine.disk);
+            self.fault_history.record_received_damage(&format_address(index), &machine.disk, &self.network);
             machine.is_isolated ^= machine.is_flapping && self.random.random_bool(0.1);
             match machine
                 .process

@@ -19,6 +19,7 @@ use super::{
     POLL_INTERVAL,
     cluster::{Group, format_address},
     faults::Fault,
+    network::Network,
 };
 use crate::{DATA_DIRECTORY, Process};
 
@@ -80,13 +81,18 @@ impl FaultHistory {
         self.unverified_tables.extend(read_tables(disk).filter(|table| self.damaged_tables.contains(table)));
     }
 
-    /// Notes the member at `address` if its `disk` has received one of the unverified tables.
-    pub fn record_received_damage(&mut self, address: String, disk: &SimulatedDisk) {
-        if !self.unverified_tables.is_empty()
-            && !self.has_table_damage(&address)
-            && read_tables(disk).any(|table| self.unverified_tables.contains(&table))
+    /// Notes the member at `address` if its `disk` has received a damaged table that no receiver verifies. A voter
+    /// cannot repair a table, so the winner of an election adopts it as it is.
+    pub fn record_received_damage(&mut self, address: &str, disk: &SimulatedDisk, network: &Network) {
+        let is_damaged_source =
+            |(sender, source): &(String, String)| sender == address && self.has_table_damage(source);
+        let has_adopted = network.0.lock().snapshot_requests.iter().any(is_damaged_source);
+        let tables = if has_adopted { &self.damaged_tables } else { &self.unverified_tables };
+        if !tables.is_empty()
+            && !self.has_table_damage(address)
+            && read_tables(disk).any(|table| tables.contains(&table))
         {
-            self.table_damage_addresses.insert(address);
+            self.table_damage_addresses.insert(address.into());
         }
     }
 
@@ -154,6 +160,8 @@ pub async fn update_tolerated_codes(
 ) -> Infallible {
     let (mut pending_records, mut timer) = (PendingRecords::default(), interval(POLL_INTERVAL));
     let (mut overload_end_time, mut storage_full_end_time) = (Instant::now(), Instant::now());
+    let network = group.borrow().network.clone();
+    group.borrow_mut().fault_history.record_received_damage(address, &process.disk, &network);
     poll_fn(|context| {
         while timer.poll_tick(context).is_ready() {}
         let (mut group, now) = (group.borrow_mut(), Instant::now());

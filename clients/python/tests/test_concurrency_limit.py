@@ -65,20 +65,32 @@ def test_congestion_of_a_slow_minority_sets_no_limit(limit):
     assert take_free_permits(limit) == MAX_PERMIT_COUNT
 
 
-def test_oldest_work_goes_first(limit):
+def test_only_later_attempts_queue_as_retries(limit, monkeypatch):
+    retry_flags = []
+    monkeypatch.setattr(limit, "acquire_permit", lambda *_, is_retry: retry_flags.append(is_retry))
+
+    def run_attempt():
+        if len(retry_flags) < 3:
+            raise decode_error(proto.Error(code=proto.ERROR_CODE_LOCK_CONFLICT, retryable=True), "node")
+
+    xalog.run_with_retries(run_attempt)
+    assert retry_flags == [False, True, True]
+
+
+def test_oldest_work_goes_first_and_a_retry_counts_as_one_second_younger(limit):
     report_congestion()
     take_free_permits(limit)
     admitted = []
 
     def run_attempt(start_time):
-        limit.acquire_permit(start_time, deadline=3600)
+        limit.acquire_permit(start_time, deadline=3600, is_retry=start_time == 0)
         admitted.append(start_time)
         limit.release_permit(0, is_congested=True)
 
-    with ThreadPoolExecutor(3) as executor:
-        for index, start_time in enumerate([2, 1, 3]):
+    with ThreadPoolExecutor(4) as executor:
+        for index, start_time in enumerate([0.2, 0, 0.1, 2]):
             future = executor.submit(run_attempt, start_time)
             while len(limit._waiters) <= index and not future.done():
                 time.sleep(0.001)
         limit.release_permit(0, is_congested=True)
-    assert admitted == [1, 2, 3]
+    assert admitted == [0.1, 0.2, 0, 2]

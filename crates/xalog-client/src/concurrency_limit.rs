@@ -24,7 +24,7 @@ use crate::{
 #[cfg(test)]
 mod tests;
 
-/// The start of the first attempt, and a unique number. The oldest work goes first.
+/// [`Attempt::get_queue_position`], and a unique number.
 type Ticket = (Instant, u64);
 
 /// The work has waited for half of its remaining time. Nothing was sent.
@@ -162,7 +162,7 @@ impl ConcurrencyLimit {
             }
             state.ticket_count += 1;
             let (ticket, (sender, grant)) =
-                ((attempt.get_start_time(), state.ticket_count), oneshot::channel());
+                ((attempt.get_queue_position(), state.ticket_count), oneshot::channel());
             state.waiters.insert(ticket, sender);
             (ticket, grant)
         };

@@ -7,7 +7,7 @@ use xalog_proto::ExecuteRequest;
 
 use crate::{
     AdmissionTimeout, ClientError, CommitRecord, ConcurrencyLimit,
-    tuning::{MAX_RETRY_BACKOFF, MIN_RETRY_BACKOFF},
+    tuning::{MAX_RETRY_BACKOFF, MIN_RETRY_BACKOFF, RETRY_QUEUE_PENALTY},
 };
 
 /// One attempt at work that is retried until a deadline.
@@ -38,8 +38,10 @@ impl Attempt {
         if self.timeout.is_zero() { Duration::MAX } else { self.get_remaining_time() / 2 }
     }
 
-    pub(crate) fn get_start_time(&self) -> Instant {
-        self.start_time
+    /// The earliest goes first in a [`ConcurrencyLimit`].
+    pub(crate) fn get_queue_position(&self) -> Instant {
+        static P: LazyLock<u32> = LazyLock::new(|| std::env::var("XP").map_or(1, |v| v.parse().unwrap()));
+        self.start_time + RETRY_QUEUE_PENALTY * self.retry_count.min(*P)
     }
 
     /// Tells the node the work's age and its remaining time, and thereby that it may refuse instead of queueing.

@@ -86,3 +86,6 @@ pub const SLOW_ATTEMPT_RATIO: u32 = 4;
 pub const INITIAL_ATTEMPT_TIME: Duration = Duration::from_millis(100);
 /// The limit doubles after each such interval without congestion.
 pub const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(100);
+/// A retry queues as if its work had begun this much later. Most retries have a contended key, so the work that has
+/// none passes them. Without a bound, a lasting backlog of first attempts would make every retry time out.
+pub const RETRY_QUEUE_PENALTY: Duration = Duration::from_secs(1);

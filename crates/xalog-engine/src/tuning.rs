@@ -147,6 +147,8 @@ pub const INITIAL_HOLD_TIME_US: u32 = 2000;
 pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
 /// The longest `retry_after_us` for a stalled holder, and so the longest that its key is idle afterwards.
 pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
+/// A key's turns are forgotten once it has refused nothing for this many. With a backlog, it refuses in most turns.
+pub const SCHEDULE_EXPIRY_TURN_COUNT: u32 = 8;
 /// Keys with equal hashes share a schedule.
 pub const RETRY_SCHEDULE_COUNT: usize = 4096;
 /// A writer of at least this age may wait for readers for half of its age, up to the maximum.

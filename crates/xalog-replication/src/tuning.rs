@@ -135,6 +135,8 @@ pub const DELAY_PERIOD_COUNT: usize = 5;
 /// A member is slow if its delay exceeds this multiple of the others' by the difference.
 pub const SLOW_DELAY_FACTOR: u32 = 3;
 pub const MIN_DELAY_DIFFERENCE: Duration = Duration::from_millis(5);
+/// Sending a catch-up can delay a healthy leader by this much, so no smaller delay moves the leadership meanwhile.
+pub const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(50);
 /// After a heartbeat that took as long as a retransmission, a member sends more of them for a while.
 pub const PROBED_ROUND_TRIP: Duration = Duration::from_millis(190);
 pub const PROBING_DURATION: Duration = Duration::from_secs(1);

@@ -20,12 +20,12 @@ _CONGESTION_THRESHOLD = 2 * _LIMIT_INCREMENT
 _CONGESTION_SAMPLE_COUNT = 64
 _SLOW_ATTEMPT_RATIO = 4
 _DOUBLING_INTERVAL = 0.1
+_RETRY_QUEUE_PENALTY = 1.0
 
 
 @dataclass(eq=False)
 class _Waiter:
-    start_time: float
-    """Of the first attempt."""
+    position: float
     grant: threading.Event = field(default_factory=threading.Event)
 
 
@@ -35,7 +35,7 @@ class ConcurrencyLimit:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._waiters: list[_Waiter] = []
-        """Oldest work first."""
+        """By position."""
         self._limit = math.inf
         self._running_count = 0
         self._congested_ratio = 0.0
@@ -44,15 +44,19 @@ class ConcurrencyLimit:
         self._doubling_time = 0.0
         """When the limit doubles, unless an attempt reports congestion first."""
 
-    def acquire_permit(self, start_time: float, deadline: float) -> None:
-        """Raises OVERLOADED after half of the time until deadline. Otherwise release_permit must follow."""
+    def acquire_permit(self, start_time: float, deadline: float, *, is_retry: bool = False) -> None:
+        """Raises OVERLOADED after half of the time until deadline. Otherwise release_permit must follow.
+
+        start_time is that of the first attempt. The oldest work goes first, but a retry counts as younger,
+        because its key is contended.
+        """
         with self._lock:
             self._admit_waiters()
             if self._running_count < self._limit:
                 self._running_count += 1
                 return
-            waiter = _Waiter(start_time)
-            bisect.insort(self._waiters, waiter, key=lambda other: other.start_time)
+            waiter = _Waiter(start_time + is_retry * _RETRY_QUEUE_PENALTY)
+            bisect.insort(self._waiters, waiter, key=lambda other: other.position)
         try:
             self._wait_for_grant(waiter, (deadline - time.monotonic()) / 2)
         except BaseException:

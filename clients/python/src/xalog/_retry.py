@@ -29,6 +29,7 @@ class RetryState:
         self._timeout_ms = convert_timeout("timeout", timeout)
         self.start_time = time.monotonic()
         self.deadline = self.start_time + timeout
+        self.is_retry = False
         self.commit_xids: set[Xid] = set()
         """The commits that were sent, and are not proven to have failed."""
 
@@ -85,7 +86,7 @@ def _get_concurrency_limit(_process_id: int) -> ConcurrencyLimit:
 
 def _run_with_permit(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
     limit = _get_concurrency_limit(os.getpid())
-    limit.acquire_permit(state.start_time, state.deadline)
+    limit.acquire_permit(state.start_time, state.deadline, is_retry=state.is_retry)
     start_time, is_congested = time.monotonic(), False
     try:
         return run_attempt()
@@ -108,5 +109,6 @@ def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Res
             retry_time = max(now, error.retry_time or now + backoff * random.uniform(0.5, 1))
             if retry_time >= state.deadline:
                 raise
+        state.is_retry = True
         time.sleep(retry_time - now)
         backoff = min(2 * backoff, _MAX_BACKOFF)

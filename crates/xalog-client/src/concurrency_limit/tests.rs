@@ -75,9 +75,25 @@ async fn oldest_work_goes_first_and_the_rest_fails_at_half_of_its_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_attempt_passes_a_retry_unless_that_is_a_second_older() {
+    for (retry_age_ms, is_retry_first) in [(900, false), (1100, true)] {
+        let mut retry = Attempt::new(TIMEOUT);
+        retry.schedule_retry(None).unwrap();
+        sleep(Duration::from_millis(retry_age_ms)).await;
+        let (limit, first_attempt) = (create_congested_limit(), Attempt::new(TIMEOUT));
+        let mut permits = take_free_permits(&limit);
+        let mut waits = [&retry, &first_attempt].map(|attempt| Box::pin(limit.acquire_permit(attempt)));
+        assert!(waits.iter_mut().all(|wait| wait.now_or_never().is_none()));
+        permits.pop();
+        let results = waits.each_mut().map(|wait| wait.now_or_never());
+        assert_eq!(results.each_ref().map(Option::is_some), [is_retry_first, !is_retry_first]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn stalled_attempts_keep_no_other_out() {
     let (limit, attempt) = (create_congested_limit(), Attempt::new(TIMEOUT));
     let permits = join_all((0..32).map(|_| limit.acquire_permit(&attempt))).await;
     assert!(permits.iter().all(Result::is_ok));
-    assert_eq!(attempt.get_start_time().elapsed(), 3 * LIMIT_DOUBLING_INTERVAL);
+    assert_eq!(attempt.get_queue_position().elapsed(), 3 * LIMIT_DOUBLING_INTERVAL);
 }

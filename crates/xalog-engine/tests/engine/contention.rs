@@ -86,6 +86,20 @@ async fn attempts_that_cannot_finish_in_time_take_no_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn turns_from_a_stall_refuse_no_attempt_once_the_key_is_idle() {
+    let node = create_holder().await;
+    sleep(Duration::from_millis(100)).await;
+    let attempts = (0..1000).map(|index| node.execute(build_attempt(&index.to_string(), 0, 10_000)));
+    let delays_us = join_all(attempts).await.into_iter().map(|result| result.unwrap_err().retry_after_us);
+    assert!(delays_us.max().unwrap() > 4_000_000);
+    node.commit("holder").await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    node.execute(build_write("next holder")).await.unwrap();
+    let delay_us = node.execute(build_attempt("late", 0, 4000)).await.unwrap_err().retry_after_us;
+    assert!(delay_us < 100_000, "delay_us is {delay_us}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn queue_is_bounded_by_default_and_unbounded_with_an_explicit_timeout() {
     for (lock_timeout_ms, expected_counts) in [(None, 8..100), (Some(60_000), 200..201)] {
         let node = create_holder().await;
@@ -198,9 +212,7 @@ async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
     }
 }
 
-/// An open bug: see `journal/bugs/k44-hot-key-writers-starve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only refused writer")]
 async fn refused_readers_leave_the_turns_to_the_writers() {
     let node = create_holder().await;
     let reads = (0..1000).map(|index| {

@@ -8,8 +8,9 @@ use super::{
     Delay, HealthSample, Heartbeat, Machine, Successor, delays::DelayMonitor, leader_health::TransferCause,
 };
 use crate::tuning::{
-    CLIENT_MAJORITY_TIMEOUT, DEGRADATION_MEMORY, DELAY_PERIOD_COUNT, DEMOTION_TIMEOUT_TICKS,
-    MIN_DELAY_DIFFERENCE, PRIORITY_SUSPENSION, REPEATED_TRANSFER_DELAY, SLOW_DELAY_FACTOR, extend_timeout,
+    CLIENT_MAJORITY_TIMEOUT, DEGRADATION_MEMORY, DELAY_PERIOD, DELAY_PERIOD_COUNT, DEMOTION_TIMEOUT_TICKS,
+    MAX_CATCH_UP_DELAY, MIN_DELAY_DIFFERENCE, PRIORITY_SUSPENSION, REPEATED_TRANSFER_DELAY,
+    SLOW_DELAY_FACTOR, extend_timeout,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
@@ -44,6 +45,8 @@ pub(super) struct HealthMonitor {
     /// For how long this leader has been slow, and a follower has had more clients.
     slow_time: Duration,
     outnumbered_time: Duration,
+    /// For this long, the measured periods include one in which another member was catching up.
+    remaining_catch_up_time: Duration,
     /// This member's transfers for either cause, each within [`DEGRADATION_MEMORY`] of the one before.
     recent_transfer_count: u32,
     time_since_transfer: Duration,
@@ -72,6 +75,12 @@ impl HealthMonitor {
         self.time_since_transfer = Duration::ZERO;
     }
 
+    /// A successor would have to send the same catch-up, or is compared with work that has ended.
+    fn is_explained_by_catch_up(&self) -> bool {
+        !self.remaining_catch_up_time.is_zero()
+            && self.report.sustained_delay.get_total() < MAX_CATCH_UP_DELAY
+    }
+
     fn get_suspension_time(&self) -> Duration {
         let repeat_count = self.recent_transfer_count.checked_sub(1);
         repeat_count.map_or(Duration::ZERO, |count| extend_timeout(PRIORITY_SUSPENSION, count))
@@ -98,8 +107,14 @@ impl Machine {
         self.health.outnumbered_time =
             advance_time(self.health.outnumbered_time, self.find_more_reachable_successor().is_some())
                 .saturating_sub(sample.tick_lateness);
+        let has_catch_up = self.list_followers().any(|peer| !peer.has_caught_up);
         let health = &mut self.health;
-        health.slow_time = advance_time(health.slow_time, health.report.is_slow);
+        health.remaining_catch_up_time = match has_catch_up {
+            true => DELAY_PERIOD * DELAY_PERIOD_COUNT as u32,
+            false => health.remaining_catch_up_time.saturating_sub(sample.elapsed),
+        };
+        health.slow_time =
+            advance_time(health.slow_time, health.report.is_slow && !health.is_explained_by_catch_up());
         health.time_since_transfer += sample.elapsed;
         if health.time_since_transfer > health.get_suspension_time() + DEGRADATION_MEMORY {
             (health.recent_transfer_count, health.report.leader_delay) = (0, None);

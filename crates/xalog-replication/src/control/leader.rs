@@ -24,6 +24,8 @@ pub struct ReplicationPlan {
     pub membership: Membership,
     /// `SOLE_VOTER_PEERS`
     pub needs_second_voter: bool,
+    /// Catch-ups then take less of the leader's resources.
+    pub is_leader_slow: bool,
     /// Every other member, by address.
     pub followers: BTreeMap<String, FollowerPlan>,
 }
@@ -103,7 +105,7 @@ impl Machine {
         self.change_membership();
     }
 
-    fn create_plan(&self) -> ReplicationPlan {
+    pub(super) fn create_plan(&self) -> ReplicationPlan {
         let (epoch, membership) = (self.stored.promised_epoch, &self.stored.membership);
         let plan_follower = |member: &Member| {
             let follows = |peer: &&Heartbeat| {
@@ -124,6 +126,7 @@ impl Machine {
             leader_id: self.stored.id,
             membership: membership.clone(),
             needs_second_voter: self.needs_second_voter(),
+            is_leader_slow: self.health.report.is_slow,
             followers: self.list_other_members().map(plan_follower).collect(),
         }
     }

@@ -21,6 +21,8 @@ use crate::{
 
 /// Beside commits, a catch-up gains on the log by about this many bytes a second.
 const BASE_RATE: u64 = 128 << 20;
+/// The same while the leader is much slower than its followers, probably because of the catch-up.
+const SLOW_LEADER_BASE_RATE: u64 = BASE_RATE / 8;
 /// The log, the cleaner's output and the index usually grow by less than this multiple of the log's write rate.
 const WRITE_AMPLIFICATION: u64 = 4;
 
@@ -76,7 +78,9 @@ impl Session<'_> {
     /// There is no limit while no commit would gain from one: the log is idle, or waits for this follower.
     fn pace_transfer(&self, transfer: &Transfer, rate_factor: u64) {
         let write_rate = self.replicator.engine.get_log().get_write_rate();
-        let rate = (BASE_RATE + WRITE_AMPLIFICATION * write_rate).saturating_mul(rate_factor);
+        let is_leader_slow = self.replicator.state.lock().plan.is_leader_slow;
+        let base_rate = if is_leader_slow { SLOW_LEADER_BASE_RATE } else { BASE_RATE };
+        let rate = (base_rate + WRITE_AMPLIFICATION * write_rate).saturating_mul(rate_factor);
         transfer.rate_limiter.set_rate((write_rate > 0 && self.can_spare_follower()).then_some(rate));
     }
 

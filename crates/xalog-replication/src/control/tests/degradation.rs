@@ -3,7 +3,10 @@
 use xalog_log::get_epoch_counter;
 
 use super::cluster::{Cluster, Degradation};
-use crate::{control::LogPhase, tuning::PREPARATION_TIMEOUT_TICKS};
+use crate::{
+    control::{LogPhase, MemberPhase},
+    tuning::PREPARATION_TIMEOUT_TICKS,
+};
 
 const TICKS_PER_SECOND: u32 = 20;
 const TICKS_PER_MINUTE: u32 = 60 * TICKS_PER_SECOND;
@@ -77,6 +80,24 @@ fn a_slow_leader_is_replaced_within_five_seconds_and_names_the_cause() {
             assert!(reason.ends_with(source), "seed {seed}: {reason}");
             assert_eq!(count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND), 0);
         }
+    }
+}
+
+#[test]
+fn a_leader_that_is_slow_while_it_sends_a_catch_up_stays_unless_its_delay_is_far_larger() {
+    for (voter_count, sync_ms, expected_epoch_count) in [(3, 10, 0), (5, 10, 0), (5, 100, 1)] {
+        let mut cluster = start_cluster(1, voter_count);
+        cluster.nodes[2].log_phase = Some(LogPhase::Syncing);
+        cluster.wait_until(5 * TICKS_PER_SECOND, |cluster| {
+            cluster.list_members()[2].phase() == MemberPhase::CatchingUp
+        });
+        cluster.nodes[0].degradation = Degradation { sync_ms, ..HEALTHY };
+        let mut epoch_count = count_new_epochs(&mut cluster, 3 * TICKS_PER_SECOND);
+        assert!(epoch_count > 0 || cluster.get_machine(0).create_plan().is_leader_slow);
+        epoch_count += count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND);
+        (cluster.nodes[0].degradation, cluster.nodes[2].log_phase) = (HEALTHY, None);
+        epoch_count += count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND);
+        assert_eq!(epoch_count, expected_epoch_count, "{voter_count} voters, sync_ms {sync_ms}");
     }
 }
 

@@ -58,9 +58,9 @@ public final class Retries {
             return work.call();
         }
         long backoffNanos = FIRST_BACKOFF_NANOS;
-        while (true) {
+        for (boolean isRetry = false; ; isRetry = true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
-            limit.acquirePermit(startNanos, deadlineNanos);
+            limit.acquirePermit(startNanos, isRetry, deadlineNanos);
             try {
                 return callWithPermit(limit, attempt, work);
             } catch (Exception exception) {

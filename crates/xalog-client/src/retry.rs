@@ -40,8 +40,7 @@ impl Attempt {
 
     /// The earliest goes first in a [`ConcurrencyLimit`].
     pub(crate) fn get_queue_position(&self) -> Instant {
-        static P: LazyLock<u32> = LazyLock::new(|| std::env::var("XP").map_or(1, |v| v.parse().unwrap()));
-        self.start_time + RETRY_QUEUE_PENALTY * self.retry_count.min(*P)
+        self.start_time + RETRY_QUEUE_PENALTY * self.retry_count.min(1)
     }
 
     /// Tells the node the work's age and its remaining time, and thereby that it may refuse instead of queueing.

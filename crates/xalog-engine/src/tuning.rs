@@ -147,8 +147,9 @@ pub const INITIAL_HOLD_TIME_US: u32 = 2000;
 pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
 /// The longest `retry_after_us` for a stalled holder, and so the longest that its key is idle afterwards.
 pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
-/// A key's turns are forgotten once it has refused nothing for this many. With a backlog, it refuses in most turns.
-pub const SCHEDULE_EXPIRY_TURN_COUNT: u32 = 8;
+/// A writer for which no turn is early enough still retries if its work is this old, and has this much time left.
+pub const MIN_PASSING_AGE: Duration = Duration::from_millis(200);
+pub const MIN_PASSING_REMAINING_TIME: Duration = Duration::from_secs(1);
 /// Keys with equal hashes share a schedule.
 pub const RETRY_SCHEDULE_COUNT: usize = 4096;
 /// A writer of at least this age may wait for readers for half of its age, up to the maximum.

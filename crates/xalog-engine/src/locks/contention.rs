@@ -21,9 +21,9 @@ use crate::{
         CONFLICT_COST, DEFAULT_LOCK_TIMEOUT_MS, EXTENSION_PERIOD_RATIO, HOLD_SAMPLE_INTERVAL,
         HOT_KEY_REFUSAL_INTERVAL, INITIAL_HOLD_TIME_US, LONG_QUEUE_WAITER_COUNT, LONG_WAIT_HOLD_COUNT,
         LONG_WAIT_TIMEOUT_COST, MAX_EXPECTED_LOCK_WAIT, MAX_EXTENDED_WAIT, MAX_STALL_DELAY,
-        MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT, MIN_STARVING_AGE,
-        OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, SCHEDULE_EXPIRY_TURN_COUNT, STALLED_HOLD_TIME,
-        TURN_LENGTH_PERCENT,
+        MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT, MIN_PASSING_AGE,
+        MIN_PASSING_REMAINING_TIME, MIN_STARVING_AGE, OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT,
+        STALLED_HOLD_TIME, TURN_LENGTH_PERCENT,
     },
 };
 
@@ -65,23 +65,16 @@ impl WaitParameters {
     }
 }
 
-/// Of the keys with one hash. Times are since [`ContentionPolicy::start_time`].
-#[derive(Default)]
-struct KeyRefusals {
-    /// [`ContentionPolicy::refusal_count`] at the last refusal.
-    last_number: AtomicU32,
-    last_time_us: AtomicU64,
-    /// The last time at which a refused writer was told to return.
-    last_turn_us: AtomicU64,
-}
-
 pub struct ContentionPolicy {
     start_time: Instant,
     conflict_budget: ConflictBudget,
     /// A running 20th percentile of the time from a branch's start to its commit.
     hold_time_us: AtomicU32,
+    /// For each key, the last time at which a refused request was told to return, since `start_time`.
+    last_turns_us: Box<[AtomicU64]>,
     refusal_count: AtomicU32,
-    key_refusals: Box<[KeyRefusals]>,
+    /// For each key, `refusal_count` at its last refusal.
+    last_refusal_numbers: Box<[AtomicU32]>,
     /// No [`ExtendedWait`] starts before this.
     next_extension_time: Mutex<Instant>,
 }
@@ -94,7 +87,8 @@ impl Default for ContentionPolicy {
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
             next_extension_time: Instant::now().into(),
             refusal_count: AtomicU32::new(0),
-            key_refusals: (0..RETRY_SCHEDULE_COUNT).map(|_| KeyRefusals::default()).collect(),
+            last_refusal_numbers: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU32::new(0)).collect(),
+            last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 }
@@ -114,29 +108,19 @@ impl Drop for ExtendedWait<'_> {
     }
 }
 
-pub fn x(i: usize, d: u32) -> u32 {
-    static P: std::sync::LazyLock<Vec<Option<u32>>> = std::sync::LazyLock::new(|| {
-        ["XH", "XT", "XR", "XS", "XC", "XD"]
-            .iter()
-            .map(|n| std::env::var(n).ok().map(|v| v.parse().unwrap()))
-            .collect()
-    });
-    P[i].unwrap_or(d)
+fn compute_key_index(key: &[u8]) -> usize {
+    FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT
 }
 
 impl ContentionPolicy {
-    fn get_key_refusals(&self, key: &[u8]) -> &KeyRefusals {
-        &self.key_refusals[FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT]
-    }
-
     /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would not prevent the
     /// conflicts among the writers of a hot key, which has a large share of the refusals, or those of a stalled
     /// holder. They would leave gaps between a hot key's readers. Without a `hold_age`, the holder is a range lock,
     /// which may have stalled.
     pub fn record_refusal(&self, key: &[u8], is_between_writers: bool, hold_age: Option<Duration>) -> bool {
         let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
-        let last_number = self.get_key_refusals(key).last_number.swap(number, Ordering::Relaxed);
-        (!is_between_writers || number.wrapping_sub(last_number) > x(0, HOT_KEY_REFUSAL_INTERVAL))
+        let last_number = self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed);
+        (!is_between_writers || number.wrapping_sub(last_number) > HOT_KEY_REFUSAL_INTERVAL)
             && hold_age
                 .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()))
     }
@@ -221,19 +205,11 @@ impl ContentionPolicy {
         parameters: &WaitParameters,
         hold_age: Duration,
     ) -> Duration {
-        let KeyRefusals { last_time_us, last_turn_us, .. } = self.get_key_refusals(key);
+        let last_turn_us = &self.last_turns_us[compute_key_index(key)];
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
-        let turn_length = (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time))
-            * x(1, TURN_LENGTH_PERCENT)
-            / 100;
+        let turn_length =
+            (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)) * TURN_LENGTH_PERCENT / 100;
         let stall_delay = (hold_age / 2).min(MAX_STALL_DELAY);
-        // A key that has refused nothing for many turns serves its backlog faster than the turns assumed.
-        let now_us = (now - self.start_time).as_micros() as u64;
-        let idle_time =
-            Duration::from_micros(now_us.saturating_sub(last_time_us.swap(now_us, Ordering::Relaxed)));
-        if idle_time > stall_delay + x(3, SCHEDULE_EXPIRY_TURN_COUNT) * turn_length {
-            last_turn_us.store(0, Ordering::Relaxed);
-        }
         // A lost update only gives two requests one turn.
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));
         let turn = last_turn.max(now + stall_delay) + turn_length;
@@ -241,21 +217,20 @@ impl ContentionPolicy {
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;
-        if has_turn && (mode == LockMode::Exclusive || x(2, 0) == 1) {
+        if has_turn && mode == LockMode::Exclusive {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
+        let age = now - start_time;
+        let unscheduled_delay = stall_delay + turn_length + age / 4;
         match mode {
             LockMode::Exclusive if has_turn => turn - now,
-            LockMode::Exclusive
-                if x(4, 0) == 1
-                    && remaining_time > 2 * MAX_STALL_DELAY
-                    && now - start_time < remaining_time =>
-            {
-                remaining_time / 2
+            // Work that has already waited in the backlog passes it, so that only new work is given up.
+            LockMode::Exclusive if age >= MIN_PASSING_AGE && remaining_time > MIN_PASSING_REMAINING_TIME => {
+                unscheduled_delay.min(remaining_time / 2)
             }
             LockMode::Exclusive => remaining_time + turn_length,
-            // Requests that share the key need not return one by one. Their turns keep the writers apart.
-            LockMode::Shared | LockMode::Escrow => stall_delay + turn_length + (now - start_time) / 4,
+            // Requests that share the key need not return one by one.
+            LockMode::Shared | LockMode::Escrow => unscheduled_delay,
         }
     }
 }

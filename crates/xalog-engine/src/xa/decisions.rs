@@ -144,7 +144,7 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let sync_mode = SyncMode::from_flag(request.defers_sync || crate::locks::contention::x(5, 0) > 0);
+        let sync_mode = SyncMode::from_flag(request.defers_sync);
         let decided =
             self.with_branch(&id, permissions, ReadPriority::Decision, |shard, lookup| match lookup {
                 BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
@@ -182,7 +182,7 @@ impl Node {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
                 Ok((
-                    self.decide_prepared(shard, decision, request.heuristic_reason, SyncMode::from_flag(crate::locks::contention::x(5, 0) > 1)),
+                    self.decide_prepared(shard, decision, request.heuristic_reason, SyncMode::Immediate),
                     false,
                 ))
             }

@@ -86,17 +86,19 @@ async fn attempts_that_cannot_finish_in_time_take_no_turn() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn turns_from_a_stall_refuse_no_attempt_once_the_key_is_idle() {
+async fn full_schedule_gives_up_new_work_but_not_work_that_has_waited() {
     let node = create_holder().await;
-    sleep(Duration::from_millis(100)).await;
-    let attempts = (0..1000).map(|index| node.execute(build_attempt(&index.to_string(), 0, 10_000)));
-    let delays_us = join_all(attempts).await.into_iter().map(|result| result.unwrap_err().retry_after_us);
-    assert!(delays_us.max().unwrap() > 4_000_000);
-    node.commit("holder").await.unwrap();
-    sleep(Duration::from_millis(100)).await;
-    node.execute(build_write("next holder")).await.unwrap();
-    let delay_us = node.execute(build_attempt("late", 0, 4000)).await.unwrap_err().retry_after_us;
-    assert!(delay_us < 100_000, "delay_us is {delay_us}");
+    join_all((0..4000).map(|index| node.execute(build_attempt(&index.to_string(), 0, 10_000)))).await;
+    for (age_ms, remaining_time_ms, is_given_up) in [(0, 4000, true), (1500, 2500, false), (3500, 500, true)]
+    {
+        let attempt = build_attempt(&format!("age {age_ms}"), age_ms, remaining_time_ms);
+        let delay_ms = node.execute(attempt).await.unwrap_err().retry_after_us / 1000;
+        assert_eq!(
+            delay_ms > remaining_time_ms / 2,
+            is_given_up,
+            "delay_ms is {delay_ms} at age_ms {age_ms}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

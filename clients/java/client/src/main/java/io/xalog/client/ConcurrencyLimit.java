@@ -26,8 +26,8 @@ final class ConcurrencyLimit {
     private static final long DOUBLING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_QUEUE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Latency alone never limits this many attempts, so their durations show what a lower limit can achieve. */
-    private static final int BASELINE_RUNNING_COUNT = Integer.getInteger("xm", 32);
-    private static final long QUEUEING_RATIO = Long.getLong("xq", 3);
+    private static final int BASELINE_RUNNING_COUNT = 32;
+    private static final long QUEUEING_RATIO = 2;
 
     private record Waiter(long positionNanos, long number, Thread thread, AtomicBoolean isAdmitted) {
     }

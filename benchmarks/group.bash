@@ -3,7 +3,7 @@
 # from FIRST_PORT. Sets `directory`, `addresses` and `endpoint`.
 : "${xalog:?}"
 directory=$(mktemp -d)
-trap 'jobs -p | xargs -r kill; wait; rm -rf "$directory"' EXIT
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 addresses=()
 for index in 0 1 2; do addresses+=("127.0.0.1:$((${FIRST_PORT:-7420} + index))"); done

@@ -237,11 +237,13 @@ impl Fleet {
     fn write_round(&mut self) {
         let (previous, start_time) = (self.rounds.last().cloned().unwrap_or_default().0, self.time);
         let (starts, unix_time_ms, horizons) = (self.read_starts(), self.time, self.read_starts());
-        let is_complete = previous.number > 0 && self.random.random_bool(0.85);
+        let is_complete =
+            previous.number > 0 && self.random.random_bool(if previous.is_complete { 0.85 } else { 0.4 });
         let mut round = Round { number: previous.number + 1, unix_time_ms, is_complete, ..Round::default() };
         for (index, (start, horizon)) in starts.into_iter().zip(horizons).enumerate() {
             let (store_id, previous) = (StoreId([index as u8; 16]), previous.stores.get(index));
-            let lagging_entry = previous.filter(|_| !is_complete && self.random.random_bool(0.5));
+            let lagging_entry =
+                previous.filter(|_| !is_complete && (index == 0 || self.random.random_bool(0.3)));
             let new_base = self.stores[index].new_base.take_if(|_| lagging_entry.is_none());
             round.stores.push(StoreEntry {
                 store_id,

@@ -16,8 +16,6 @@ use xalog_archive::{
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
 use xalog_engine::Environment;
-use xalog_log::metadata_file;
-use xalog_platform::file_system::OsFileSystem;
 
 use super::{
     directory::{ArchiveEntry, BranchEntry, FleetManifest, InDoubtTransaction, StoreEntry},
@@ -200,7 +198,7 @@ pub async fn run_plan(
     // `restore` may run in another directory.
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
     let manifest = build_manifest(url, &round, restore_plan);
-    metadata_file::replace(&OsFileSystem, &path::absolute(plan)?, &manifest.encode()?)?;
+    fs::write(&plan, manifest.encode()?).with_context(|| format!("cannot write {plan:?}"))?;
     print_plan(&manifest, &list_sources(&archive, &round))
 }
 

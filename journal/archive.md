@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a model's trial of production use, a bad deployment overwrote 963 customers, and going back to the last backup discarded 283,000 good bookings. The log had every commit, but the cleaner removes it. The archive keeps it, with what a later restore of a whole fleet needs: a sequence of rounds, each with a linearizable position of every store. That restore is not built. `extract-backup` restores one store.
+In a model's trial of production use, a bad deployment overwrote 963 customers, and going back to the last backup discarded 283,000 good bookings. The log had every commit, but the cleaner removes it. The archive keeps it, with what a later restore of a whole fleet needs: a sequence of rounds, each with a linearizable position of every store. [That restore](restore.md) changed the rounds, and replaced `extract-backup`, which restored one store.
 
 ## Decisions
 
@@ -23,6 +23,7 @@ Only the chosen options were built. The others were rejected by argument, and ha
 - `GetStoreInfo` looks like the call for a position, but is exempt from the read barrier. With it in place of `Recover`, a leader whose followers were both paused still answered, which a test now detects.
 - A feed's position does not suffice as a cursor. It skips the markers between two records, and a physical replay needs those. The cursor has the next batch's location too.
 - With that location removed on purpose, the archiver uploaded invalid chunks without an error, and only `verify` found them. It now parses each chunk before the upload.
+- I expected an idle store to lose the markers after its cursor, and so get a gap. It cannot: a checkpoint is at the last record's batch, and the cleaner takes no segment from there on. A test now keeps that so.
 - Every call was logged as an operator's, twice a second on each leader.
 
 ## Measurements
@@ -38,7 +39,6 @@ One run of the final code, in a debug build on six cores of a busy AMD EPYC, wit
 
 ## Open
 
-- The archive's cost in a store's peak rate is not measured, and neither is Amazon's S3 or HTTPS. The refusal of a server that ignores `If-None-Match` has no test.
+- Amazon's S3 and HTTPS are not tested. The refusal of a server that ignores `If-None-Match` has no test.
 - Bases are full copies, although sealed segments never change, and at most one starts in each round.
-- A store that is idle for longer than its history's retention can lose the markers after its cursor. Its next write then makes a gap and a new base.
 - In a directory, an archiver that is killed during a write leaves `object_store`'s temporary file, whose name has a `#`. Pruning does not see it.

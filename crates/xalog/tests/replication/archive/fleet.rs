@@ -24,7 +24,7 @@ struct History {
     failover_count: usize,
 }
 
-/// Each member's clock is wrong by up to a day. About once a second, a leader is killed or paused. The first store is a
+/// Each member's clock is wrong by up to a day. Every 2 s or so, a leader is killed or paused. The first store is a
 /// single node far from the archiver, so its starts are later than the others', and cuts must advance.
 async fn run_history(duration: Duration, archiver_arguments: &[&str]) -> History {
     let (archive, mut random, mut groups) = (TestArchive::create(), StdRng::seed_from_u64(1), Vec::new());
@@ -129,14 +129,14 @@ async fn restores_to_random_times_pass_the_audit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes 5 minutes"]
+#[ignore = "takes 10 minutes"]
 async fn full_scale_200_restores_to_random_times_pass_the_audit() {
     run_history(Duration::from_secs(60), &["--base-interval=4s"]).await.audit_restores(200).await;
 }
 
 /// Had the site been lost just before a point's round was written, the previous point would be the latest.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes 2 minutes"]
+#[ignore = "takes 5 minutes"]
 async fn full_scale_loss_of_a_site_at_the_default_round_interval() {
     let history = run_history(Duration::from_secs(60), &["--round-interval=1s", "--base-interval=10s"]).await;
     let (points, mut losses_ms) = (history.list_points(), Vec::new());

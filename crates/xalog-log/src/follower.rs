@@ -286,17 +286,22 @@ impl LogDirectory {
     pub fn adopt_manifest(
         &self,
         source: &Manifest,
-        lengths: &BTreeMap<SegmentId, u32>,
+        lengths: BTreeMap<SegmentId, u32>,
     ) -> Result<(), LogError> {
         let mut removed_files = Vec::new();
         self.update_manifest(|manifest| {
-            let is_kept = |segment: &SegmentId| {
-                lengths.contains_key(segment)
-                    || (segment.is_head() && segment.get_number() >= source.next_head_number)
-            };
-            removed_files.extend(manifest.segments.extract_if(.., |segment, _| !is_kept(segment)));
+            let old_lengths = std::mem::replace(&mut manifest.segments, lengths.into());
+            let own_files = Vec::from_iter(
+                old_lengths
+                    .list_difference(&manifest.segments)
+                    .map(|segment| (segment, old_lengths[&segment])),
+            );
+            let later_heads: Vec<_>;
+            (later_heads, removed_files) = own_files.into_iter().partition(|(segment, _)| {
+                segment.is_head() && segment.get_number() >= source.next_head_number
+            });
+            manifest.segments.extend(later_heads);
             self.add_pending_segments(manifest, &removed_files);
-            manifest.segments.extend(lengths);
             manifest.next_sealed_number = manifest.next_sealed_number.max(source.next_sealed_number);
             manifest
                 .incarnations

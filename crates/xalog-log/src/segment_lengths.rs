@@ -49,6 +49,18 @@ impl SegmentLengths {
             .get_or_init(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(&**self).max(1))
     }
 
+    /// The segments that `other` lacks.
+    pub fn list_difference<'a, V>(
+        &'a self,
+        other: &'a BTreeMap<SegmentId, V>,
+    ) -> impl Iterator<Item = SegmentId> {
+        let mut other_segments = other.keys().peekable();
+        self.keys().copied().filter(move |segment| {
+            while other_segments.next_if(|other| *other < segment).is_some() {}
+            other_segments.peek() != Some(&segment)
+        })
+    }
+
     /// Whether one is an unchanged clone of the other.
     pub fn is_same_version(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
@@ -81,7 +93,13 @@ impl Eq for SegmentLengths {}
 
 impl FromIterator<(SegmentId, u32)> for SegmentLengths {
     fn from_iter<T: IntoIterator<Item = (SegmentId, u32)>>(entries: T) -> Self {
-        Self(Arc::new(Version { lengths: BTreeMap::from_iter(entries), aggregates: Aggregates::default() }))
+        BTreeMap::from_iter(entries).into()
+    }
+}
+
+impl From<BTreeMap<SegmentId, u32>> for SegmentLengths {
+    fn from(lengths: BTreeMap<SegmentId, u32>) -> Self {
+        Self(Arc::new(Version { lengths, aggregates: Aggregates::default() }))
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     error::{ReplicationError, Result, fail},
     protocol::{Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
     replicator::LeaderReplicator,
-    snapshot::{Snapshot, StoreFiles},
+    snapshot::{InstalledSegments, Snapshot, StoreFiles},
     state::{ReplicaState, Role},
     tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
 };
@@ -44,9 +44,10 @@ fn describe_pinned_store(
     mut manifest: Manifest,
     tip: LogTip,
     checkpoint: Option<Bytes>,
+    installed: Option<&InstalledSegments>,
 ) -> Result<Snapshot> {
     manifest.raise_active_format(engine.get_log().get_active_format());
-    files.describe_store(engine.get_log().get_identity(), manifest, tip, checkpoint)
+    files.describe_increment(engine.get_log().get_identity(), manifest, tip, checkpoint, installed)
 }
 
 impl OpenStore {
@@ -129,13 +130,24 @@ impl OpenStore {
         Link::new(LocalPeer::create(&self.files.environment, handler), 0)
     }
 
-    pub async fn pin_snapshot(&self, holder: PinHolder) -> Result<(StorePin, Snapshot)> {
+    async fn pin_snapshot(
+        &self,
+        holder: PinHolder,
+        installed: Option<InstalledSegments>,
+    ) -> Result<(StorePin, Snapshot)> {
         loop {
-            let (engine, files) = (self.engine.clone(), self.files.clone());
+            let (engine, files, installed) = (self.engine.clone(), self.files.clone(), installed.clone());
             let job = move || {
                 let Some(pin) = engine.pin_store(holder)? else { return Ok(None) };
                 let (manifest, tip) = (pin.segments.get_manifest().clone(), engine.get_log().get_tip());
-                let snapshot = describe_pinned_store(&engine, &files, manifest, tip, pin.checkpoint.clone())?;
+                let snapshot = describe_pinned_store(
+                    &engine,
+                    &files,
+                    manifest,
+                    tip,
+                    pin.checkpoint.clone(),
+                    installed.as_ref(),
+                )?;
                 Ok(Some((pin, snapshot)))
             };
             match run_blocking(&self.files.environment, job).await? {
@@ -146,8 +158,11 @@ impl OpenStore {
     }
 
     /// A snapshot without an index would make a follower delete its own, including its copy of the lost table.
-    pub async fn pin_snapshot_for_follower(&self) -> Result<(StorePin, Snapshot)> {
-        let (pin, mut snapshot) = self.pin_snapshot(PinHolder::Follower).await?;
+    pub async fn pin_snapshot_for_follower(
+        &self,
+        installed: Option<InstalledSegments>,
+    ) -> Result<(StorePin, Snapshot)> {
+        let (pin, mut snapshot) = self.pin_snapshot(PinHolder::Follower, installed).await?;
         pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
         Ok((pin, snapshot))
     }
@@ -167,7 +182,7 @@ impl OpenStore {
 
     async fn open_lease(self: &Arc<Self>) -> Result<Response> {
         self.sync_committed_records().await?;
-        let (pin, snapshot) = self.pin_snapshot(PinHolder::Backup).await?;
+        let (pin, snapshot) = self.pin_snapshot(PinHolder::Backup, None).await?;
         self.confirm_tip(snapshot.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
@@ -224,7 +239,7 @@ impl OpenStore {
         let (manifest, checkpoint) =
             self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
         let (engine, files) = (self.engine.clone(), self.files.clone());
-        let job = move || describe_pinned_store(&engine, &files, manifest, tip, checkpoint);
+        let job = move || describe_pinned_store(&engine, &files, manifest, tip, checkpoint, None);
         let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
         self.confirm_tip(tip).await?;
         Ok(Response::Cut { snapshot, hold_duration })

@@ -100,6 +100,9 @@ pub enum Request {
         identity: Identity,
         tip: LogTip,
         files: Vec<FileEntry>,
+        /// See [`Snapshot::is_incremental`]. A receiver that needs every entry answers this, or the `Install`, with
+        /// [`ReplicationError::Incomplete`].
+        is_incremental: bool,
     },
     /// Chunks come in order. The last one stages the file.
     WriteFile {
@@ -313,7 +316,8 @@ impl Link {
 
     pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {
         let Snapshot { identity, tip, .. } = *snapshot;
-        let request = Request::ListMissingFiles { identity, tip, files: snapshot.files.clone() };
+        let (files, is_incremental) = (snapshot.files.clone(), snapshot.is_incremental());
+        let request = Request::ListMissingFiles { identity, tip, files, is_incremental };
         expect_response!(self.send(request, Bytes::new()), Response::MissingFiles(files) => files)
     }
 }

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
 use parking_lot::{Mutex, RwLock};
 use xalog_engine::{Standby, ownership::check_store_names_unused};
 use xalog_log::{
@@ -32,7 +33,7 @@ use crate::{
     error::{Result, fail},
     exhaustion::block_while_exhausted,
     protocol::{Link, LocalPeer, Reply, Request, Response},
-    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles, catch_file_damage},
+    snapshot::{FileEntry, MAX_CHUNK_SIZE, SegmentEntry, Snapshot, StoreFiles, catch_file_damage},
     staging::{Installation, Staging},
 };
 
@@ -275,15 +276,19 @@ impl Replica {
                 return Ok((Response::Snapshot { snapshot, lease: 0 }, Bytes::new()));
             }
             Request::ReadFile { name, offset, length } => self.files.read_chunk(&name, offset, length)?,
-            Request::ListMissingFiles { identity, tip, files } => {
+            Request::ListMissingFiles { identity, tip, files, is_incremental } => {
                 let _guard = self.removed_segments.lock();
-                let mut absent_files = self.list_absent_files(identity, tip, &files)?;
+                let (mut absent_files, _) = self.list_absent_files(identity, tip, &files, is_incremental)?;
                 self.staging.create_directories()?;
                 absent_files.extend(self.select_files_for_repair(&files, &absent_files)?);
-                self.staging.delete_staged_except(&absent_files)?;
+                match is_incremental {
+                    true => drop(self.staging.delete_written_except(&absent_files)?),
+                    false => self.staging.delete_staged_except(&absent_files)?,
+                }
                 let mut missing_files = absent_files.clone();
                 missing_files.retain(|file| !self.staging.is_staged(file));
-                let snapshot = SnapshotFiles { tip, all_files: &files, absent_files: &absent_files };
+                let snapshot =
+                    SnapshotFiles { tip, all_files: &files, absent_files: &absent_files, is_incremental };
                 self.ensure_free_space(&snapshot, &missing_files, 0)?;
                 return Ok((Response::MissingFiles(missing_files), Bytes::new()));
             }
@@ -324,29 +329,38 @@ impl Replica {
         own_tip.filter(|own_tip| own_tip.incarnation == tip.incarnation && *own_tip >= tip).map(|_| directory)
     }
 
-    /// Returns those of a snapshot's `files` that are not part of this copy.
+    /// Returns those of a snapshot's `files` that are not part of this copy, and the copy's segments.
     fn list_absent_files(
         &self,
         identity: Identity,
         tip: LogTip,
         files: &[FileEntry],
-    ) -> Result<Vec<FileEntry>> {
+        is_incremental: bool,
+    ) -> Result<(Vec<FileEntry>, Vec<SegmentEntry>)> {
         if let Some(own_id) = self.get_store_id().filter(|own_id| *own_id != identity.store_id) {
             let directory = &self.files.data_directory;
             fail!(Refused, "{directory:?} holds store {own_id}, not store {}", identity.store_id);
         }
         let (own_tip, is_covered) = (self.get_tip(), self.get_covering_log(tip).is_some());
+        let has_damage =
+            || self.repair_requests.lock().get_segment_count() > 0 || !self.damaged_names.lock().is_empty();
+        if is_incremental && (!is_covered || has_damage()) {
+            fail!(Incomplete, "a copy that is damaged or behind needs the entry of each file");
+        }
         let mut own_files = match self.files.read_checkpoint()? {
             Some((_, header)) => self.files.list_tables(&header)?.0,
             None => Vec::new(),
         };
-        if let Some(manifest) = self.get_manifest() {
-            own_files.extend(self.files.list_segments(&manifest, identity.salt, own_tip)?);
-        }
+        let list_segments =
+            |manifest: Arc<Manifest>| self.files.list_segments(&manifest, identity.salt, own_tip);
+        let own_segments = self.get_manifest().map(list_segments).transpose()?.unwrap_or_default();
+        let find_entry =
+            |file: &FileEntry| Some(own_segments[find_segment(&own_segments, file.get_segment()?)?]);
+        own_files.extend(files.iter().filter_map(find_entry).map(FileEntry::from));
         let mut own_files: BTreeMap<String, FileEntry> =
             own_files.into_iter().map(|file| (file.name.clone(), file)).collect();
         if is_covered {
-            self.check_tail_files(tip, own_tip, &own_files)?;
+            self.check_tail_files(tip, own_tip, &own_segments)?;
         }
         if let Some(LogError::Corrupted { path, .. } | LogError::Io { path, .. }) = self.get_damage() {
             own_files.retain(|name, _| !path.ends_with(name));
@@ -356,22 +370,22 @@ impl Replica {
             let is_common_head = is_covered && file.get_segment().is_some_and(SegmentId::is_head);
             own_files.get(&file.name).is_some_and(|own| is_common_head || self.files.has_content(own, file))
         };
-        Ok(files.iter().filter(|file| !is_present(file)).cloned().collect())
+        Ok((files.iter().filter(|file| !is_present(file)).cloned().collect(), own_segments))
     }
 
-    /// A snapshot that ends at `tip` cannot supply the later batches, up to `own_tip`. If `own_files` lacks one of
+    /// A snapshot that ends at `tip` cannot supply the later batches, up to `own_tip`. If `own_segments` lacks one of
     /// their segments, the copy is damaged: it stops confirming, and accepts only a snapshot that has them all.
     fn check_tail_files(
         &self,
         tip: LogTip,
         own_tip: Option<LogTip>,
-        own_files: &BTreeMap<String, FileEntry>,
+        own_segments: &[SegmentEntry],
     ) -> Result<()> {
         let Some((directory, own_tip)) = self.get_covering_log(tip).zip(own_tip) else { return Ok(()) };
         let is_lost = |segment: &SegmentId| {
             (tip.last_batch.segment..=own_tip.last_batch.segment).contains(segment)
                 && segment.is_head()
-                && !own_files.contains_key(&segment.to_string())
+                && find_segment(own_segments, *segment).is_none()
         };
         if let Some(segment) = directory.get_manifest().segments.keys().copied().find(is_lost) {
             let path = directory.get_segment_path(segment);
@@ -385,7 +399,12 @@ impl Replica {
     fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
         let mut removed_segments = self.removed_segments.lock();
         let covering_log = self.get_covering_log(snapshot.tip);
-        let mut staged_files = self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files)?;
+        let is_incremental = snapshot.is_incremental();
+        let (mut staged_files, own_segments) =
+            self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files, is_incremental)?;
+        if is_incremental {
+            check_omitted_segments(&snapshot, &own_segments)?;
+        }
         if let Some(file) = staged_files.iter().find(|file| !self.staging.is_staged(file)) {
             fail!(Refused, "the snapshot's {} has not arrived", file.name);
         }
@@ -396,8 +415,12 @@ impl Replica {
         let interrupts_appends = repairs_head && covering_log.is_some();
         let covering_log = covering_log.filter(|_| !repairs_head);
         staged_files.extend(repaired_files);
-        let files =
-            SnapshotFiles { tip: snapshot.tip, all_files: &snapshot.files, absent_files: &staged_files };
+        let files = SnapshotFiles {
+            tip: snapshot.tip,
+            all_files: &snapshot.files,
+            absent_files: &staged_files,
+            is_incremental,
+        };
         self.ensure_free_space(
             &files,
             &[],
@@ -424,9 +447,8 @@ impl Replica {
                 self.staging.merge_manifest(&installation, &directory)?;
                 self.staging.finish_installation(&installation)
             });
-            let manifest = directory.get_manifest();
             removed_segments
-                .extend(old_manifest.segments.keys().filter(|old| !manifest.segments.contains_key(old)));
+                .extend(old_manifest.segments.list_difference(&directory.get_manifest().segments));
             return result.map_err(convert_to_final_error);
         }
         let mut content = self.content.lock();
@@ -482,6 +504,26 @@ impl Replica {
     }
 }
 
+/// `entries` are in ascending order.
+fn find_segment(entries: &[SegmentEntry], segment: SegmentId) -> Option<usize> {
+    entries.binary_search_by_key(&segment, |entry| entry.segment).ok()
+}
+
+/// Fails unless each segment of the snapshot's manifest is among its files or `own_segments`.
+fn check_omitted_segments(snapshot: &Snapshot, own_segments: &[SegmentEntry]) -> Result<()> {
+    let described_segments = BTreeSet::from_iter(snapshot.files.iter().filter_map(FileEntry::get_segment));
+    let pairs = snapshot
+        .manifest
+        .segments
+        .keys()
+        .merge_join_by(own_segments, |segment, own| (*segment).cmp(&own.segment));
+    let mut absent_segments = pairs.filter(|pair| pair.is_left()).filter_map(EitherOrBoth::left);
+    match absent_segments.find(|segment| !described_segments.contains(segment)) {
+        Some(segment) => fail!(Incomplete, "the snapshot omits {segment}, which this copy lacks"),
+        None => Ok(()),
+    }
+}
+
 /// After its commit, only opening the directory again completes an installation. So even a full
 /// volume must not read as an error without effect.
 fn convert_to_final_error(error: crate::ReplicationError) -> crate::ReplicationError {
@@ -490,44 +532,4 @@ fn convert_to_final_error(error: crate::ReplicationError) -> crate::ReplicationE
 }
 
 #[cfg(test)]
-mod tests {
-    use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
-
-    use super::*;
-    use crate::transfer::{Pace, Transfer, TransferProgress};
-
-    async fn copy_store(source: &Arc<Replica>, destination: &Arc<Replica>) -> Result<()> {
-        let transfer = Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), destination.connect())))?;
-        transfer.copy_snapshot(source.describe_store()?, &TransferProgress::default()).await
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_damaged_copy_accepts_only_a_snapshot_that_reaches_its_former_tip() {
-        let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
-        let environment = SimulatedScheduler::new(1).create_environment(&disk);
-        create_store(&environment, path).unwrap();
-        let mut copies = Vec::new();
-        for copy_path in ["/earlier", "/later"] {
-            let progress = RecoveryProgress::default();
-            Engine::open(environment.clone(), path, EngineOptions::default(), &progress)
-                .unwrap()
-                .close()
-                .await;
-            let copy = Replica::create(&environment, Path::new(copy_path)).unwrap();
-            copy_store(&Replica::open(&environment, path).unwrap(), &copy).await.unwrap();
-            copies.push(copy);
-        }
-        let replica = Replica::open(&environment, path).unwrap();
-        let (directory, tip) = replica.require_log().unwrap();
-        disk.write_file(directory.get_segment_path(tip.last_batch.segment), &[0; 4096]);
-        drop(directory);
-        replica.check_segment(tip.last_batch.segment).unwrap();
-        assert_eq!(replica.get_tip(), None);
-
-        let error = copy_store(&copies[0], &replica).await.unwrap_err();
-        assert!(error.to_string().contains("ahead of the snapshot"), "{error}");
-        copy_store(&copies[1], &replica).await.unwrap();
-        assert_eq!(replica.get_tip(), Some(tip));
-    }
-}
+mod tests;

@@ -1,7 +1,6 @@
 //! A snapshot describes a store at one log tip, as files whose versions identify their content.
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -14,8 +13,8 @@ use xalog_engine::{
     replication::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
-    IDENTITY_FILE_NAME, Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader,
-    StoreId,
+    IDENTITY_FILE_NAME, Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentLengths,
+    SegmentReader, StoreId,
     batch::{BATCH_HEADER_SIZE, BatchHeader},
     metadata_file, retry_failed_read,
 };
@@ -55,6 +54,44 @@ impl FileEntry {
     }
 }
 
+/// A segment's [`FileEntry`] without its name, which is too slow to format for each segment of a large store.
+#[derive(Clone, Copy)]
+pub struct SegmentEntry {
+    pub segment: SegmentId,
+    length: u64,
+    version: (u64, u64),
+}
+
+impl From<SegmentEntry> for FileEntry {
+    fn from(SegmentEntry { segment, length, version }: SegmentEntry) -> Self {
+        Self { name: segment.to_string(), length, version }
+    }
+}
+
+/// The segments of a snapshot that one process of a follower has installed in the current epoch. A leader reuses no
+/// name within its epoch, so its later snapshots for that process may omit their entries.
+#[derive(Clone)]
+pub struct InstalledSegments {
+    segments: SegmentLengths,
+    /// It may have grown since.
+    last_head: SegmentId,
+}
+
+impl InstalledSegments {
+    pub fn from_snapshot(snapshot: &Snapshot) -> Self {
+        Self { segments: snapshot.manifest.segments.clone(), last_head: snapshot.tip.last_batch.segment }
+    }
+
+    /// `entries` are in ascending order.
+    fn remove_from(&self, entries: &mut Vec<SegmentEntry>) {
+        let mut segments = self.segments.keys().filter(|segment| **segment != self.last_head).peekable();
+        entries.retain(|entry| {
+            while segments.next_if(|segment| **segment < entry.segment).is_some() {}
+            segments.peek() != Some(&&entry.segment)
+        });
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub identity: Identity,
@@ -63,6 +100,7 @@ pub struct Snapshot {
     pub manifest: Manifest,
     #[serde(serialize_with = "serialize_checkpoint", deserialize_with = "deserialize_checkpoint")]
     pub checkpoint: Option<Bytes>,
+    /// See [`Self::is_incremental`].
     pub files: Vec<FileEntry>,
 }
 
@@ -104,6 +142,11 @@ pub fn find_readable_header(reader: &mut SegmentReader) -> Result<Option<BatchHe
 }
 
 impl Snapshot {
+    /// Whether `files` omits [`InstalledSegments`], which `manifest` still lists.
+    pub fn is_incremental(&self) -> bool {
+        self.files.iter().filter_map(FileEntry::get_segment).count() < self.manifest.segments.len()
+    }
+
     /// Adds the index of `checkpoint`, if [`StoreFiles::describe_store`] has left it out.
     pub fn add_incomplete_index(&mut self, checkpoint: &Bytes) -> Result<(), LogError> {
         if self.checkpoint.is_none() {
@@ -141,8 +184,8 @@ pub struct StoreFiles {
     pub index_directory: PathBuf,
     /// Set for a member's directory.
     pub history_retention: std::sync::OnceLock<xalog_log::HistoryRetention>,
-    /// For each segment that no longer grows: the incarnation of its first batch, and its length.
-    headers: Mutex<BTreeMap<SegmentId, (u64, u64)>>,
+    /// Each segment that no longer grows, in descending order, with the incarnation of its first batch and its length.
+    headers: Mutex<Vec<(SegmentId, u64, u64)>>,
 }
 
 impl StoreFiles {
@@ -281,18 +324,21 @@ impl StoreFiles {
         manifest: &Manifest,
         salt: u64,
         tip: Option<LogTip>,
-    ) -> Result<Vec<FileEntry>> {
+    ) -> Result<Vec<SegmentEntry>> {
         let mut headers = self.headers.lock();
-        headers.retain(|segment, _| manifest.segments.contains_key(segment));
+        let (mut old_headers, mut new_headers) =
+            (headers.iter().peekable(), Vec::with_capacity(headers.len()));
         let mut later_incarnation = tip.map(|tip| tip.incarnation);
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(manifest.segments.len());
         for (&segment, &listed_length) in manifest.segments.iter().rev() {
             let last_head = tip.filter(|tip| segment.is_head() && segment >= tip.last_batch.segment);
             if last_head.is_some_and(|tip| segment > tip.last_batch.segment) {
                 continue;
             }
-            let (incarnation, mut length) = match headers.get(&segment) {
-                Some(&(incarnation, length)) => (Some(incarnation), length),
+            while old_headers.next_if(|(other, ..)| *other > segment).is_some() {}
+            let old_header = old_headers.next_if(|(other, ..)| *other == segment);
+            let (incarnation, mut length) = match old_header {
+                Some(&(_, incarnation, length)) => (Some(incarnation), length),
                 None => {
                     let path = self.log_directory.join(segment.to_string());
                     match catch_file_damage(self.open_segment(path, segment, salt))? {
@@ -304,8 +350,8 @@ impl StoreFiles {
                     }
                 }
             };
-            if let (Some(incarnation), Some(_), None) = (incarnation, tip, last_head) {
-                headers.insert(segment, (incarnation, length));
+            if old_header.is_some() || (tip.is_some() && last_head.is_none()) {
+                new_headers.extend(incarnation.map(|incarnation| (segment, incarnation, length)));
             }
             let version = match last_head {
                 Some(tip) if tip.next_batch.segment == segment => {
@@ -318,8 +364,9 @@ impl StoreFiles {
             if segment.is_head() {
                 later_incarnation = incarnation.or(later_incarnation);
             }
-            entries.extend(version.map(|version| FileEntry { name: segment.to_string(), length, version }));
+            entries.extend(version.map(|version| SegmentEntry { segment, length, version }));
         }
+        *headers = new_headers;
         entries.reverse();
         Ok(entries)
     }
@@ -358,22 +405,38 @@ impl StoreFiles {
     pub fn describe_store(
         &self,
         identity: Identity,
+        manifest: Manifest,
+        tip: LogTip,
+        checkpoint: Option<Bytes>,
+    ) -> Result<Snapshot> {
+        self.describe_increment(identity, manifest, tip, checkpoint, None)
+    }
+
+    /// [`Self::describe_store`] without the entries of `installed`.
+    pub fn describe_increment(
+        &self,
+        identity: Identity,
         mut manifest: Manifest,
         tip: LogTip,
         checkpoint: Option<Bytes>,
+        installed: Option<&InstalledSegments>,
     ) -> Result<Snapshot> {
         let last_head = tip.last_batch.segment;
         let new_heads = (manifest.next_head_number..=last_head.get_number()).map(SegmentId::from_head_number);
         manifest.segments.extend(new_heads.map(|segment| (segment, 0)));
-        manifest.segments.retain(|segment, _| !segment.is_head() || *segment <= last_head);
+        manifest
+            .segments
+            .extract_if(last_head.get_successor().., |segment, _| segment.is_head())
+            .for_each(drop);
         manifest.next_head_number = last_head.get_number() + 1;
         manifest.synced_sequence = tip.sequence;
-        let mut files = self.list_segments(&manifest, identity.salt, Some(tip))?;
-        let mut listed = files.iter().map(FileEntry::get_segment);
-        if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(Some(**segment)))
-        {
+        let mut entries = self.list_segments(&manifest, identity.salt, Some(tip))?;
+        let mut listed = entries.iter().map(|entry| entry.segment);
+        if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(**segment)) {
             return Err(ReplicationError::DamagedFile(segment.to_string()));
         }
+        installed.inspect(|installed| installed.remove_from(&mut entries));
+        let mut files = Vec::from_iter(entries.into_iter().map(FileEntry::from));
         for file in files.iter_mut().filter(|file| file.version == UNKNOWN_VERSION) {
             file.version = self.identify_damaged_segment(file, identity.salt)?;
         }

@@ -56,6 +56,8 @@ pub struct Staging {
     received_damage: Mutex<BTreeMap<SegmentId, bool>>,
     /// The bytes that this process has written to each unfinished file.
     partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,
+    /// Includes the staged path of each file of which this process has written a part that may remain.
+    written_paths: Mutex<BTreeSet<PathBuf>>,
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
@@ -79,6 +81,7 @@ impl Staging {
             is_adopting: AtomicBool::new(false),
             received_damage: Mutex::default(),
             partial_lengths: Mutex::default(),
+            written_paths: Mutex::default(),
         }
     }
 
@@ -109,8 +112,22 @@ impl Staging {
         self.get_staged_path(file).is_ok_and(|path| self.files.get_length(&path).is_ok())
     }
 
-    /// Each chunk is synced, so that a sync of the log never queues behind a whole file.
     pub fn write_chunk(
+        &self,
+        salt: u64,
+        entry: &FileEntry,
+        offset: u64,
+        bytes: &[u8],
+        checks: &FileChecks,
+    ) -> Result<()> {
+        let result = self.write_and_check_chunk(salt, entry, offset, bytes, checks);
+        // Afterwards, so that no deletion forgets the file before it exists.
+        self.written_paths.lock().insert(self.get_staged_path(entry)?);
+        result
+    }
+
+    /// Each chunk is synced, so that a sync of the log never queues behind a whole file.
+    fn write_and_check_chunk(
         &self,
         salt: u64,
         entry: &FileEntry,
@@ -208,10 +225,23 @@ impl Staging {
 
     /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.
     pub fn delete_staged_except(&self, files: &[FileEntry]) -> Result<()> {
+        let kept_paths = self.delete_written_except(files)?;
+        self.delete_files(|path, name| is_staged_file_name(name) && !kept_paths.contains(path))
+    }
+
+    /// [`Self::delete_staged_except`] for the files that this process has written, which lists no directory. Returns
+    /// the staged paths of `files`.
+    pub fn delete_written_except(&self, files: &[FileEntry]) -> Result<BTreeSet<PathBuf>> {
         let kept_paths =
             files.iter().map(|file| self.get_staged_path(file)).collect::<Result<BTreeSet<_>>>()?;
         self.partial_lengths.lock().clear();
-        self.delete_files(|path, name| is_staged_file_name(name) && !kept_paths.contains(path))
+        let mut written_paths = self.written_paths.lock();
+        let partial_paths = written_paths.iter().map(|path| path.with_extension("partial"));
+        for path in partial_paths.chain(written_paths.difference(&kept_paths).cloned()) {
+            ignore_not_found(self.get_file_system().remove_file(&path)).with_path(IoAction::Delete, &path)?;
+        }
+        written_paths.retain(|path| kept_paths.contains(path));
+        Ok(kept_paths)
     }
 
     pub fn measure_files(&self, is_selected: impl Fn(&str) -> bool) -> Result<u64> {
@@ -228,17 +258,16 @@ impl Staging {
     }
 
     pub fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
-        for directory in self.list_directories() {
-            let mut names =
-                self.get_file_system().list_directory(directory).with_path(IoAction::List, directory)?;
-            names.sort_unstable();
-            for name in names {
-                let path = directory.join(&name);
-                if is_unused(&path, &name) {
-                    ignore_not_found(self.get_file_system().remove_file(&path))
-                        .with_path(IoAction::Delete, &path)?;
-                }
-            }
+        self.list_directories().iter().try_for_each(|directory| self.delete_files_in(directory, &is_unused))
+    }
+
+    fn delete_files_in(&self, directory: &Path, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
+        let mut names =
+            self.get_file_system().list_directory(directory).with_path(IoAction::List, directory)?;
+        names.retain(|name| is_unused(&directory.join(name), name));
+        names.sort_unstable();
+        for path in names.iter().map(|name| directory.join(name)) {
+            ignore_not_found(self.get_file_system().remove_file(&path)).with_path(IoAction::Delete, &path)?;
         }
         Ok(())
     }
@@ -324,8 +353,11 @@ impl Staging {
         let staged: BTreeSet<_> =
             installation.staged_files.iter().filter_map(FileEntry::get_segment).collect();
         let synced_end = installation.snapshot.tip.next_batch;
+        let mut known_lengths = known_lengths.iter().peekable();
         let measure = |(&segment, &source_length): (&SegmentId, &u32)| {
-            let known_length = known_lengths.get(&segment).copied().filter(|_| !staged.contains(&segment));
+            while known_lengths.next_if(|(known, _)| **known < segment).is_some() {}
+            let known_entry = known_lengths.next_if(|(known, _)| **known == segment);
+            let known_length = known_entry.map(|(_, length)| *length).filter(|_| !staged.contains(&segment));
             if let Some(length) = known_length.filter(|length| *length >= source_length) {
                 return Ok((segment, length));
             }
@@ -355,7 +387,7 @@ impl Staging {
         directory: &LogDirectory,
     ) -> Result<(), LogError> {
         let lengths = self.measure_segments(installation, &directory.get_manifest().segments)?;
-        directory.adopt_manifest(&installation.snapshot.manifest, &lengths)
+        directory.adopt_manifest(&installation.snapshot.manifest, lengths)
     }
 
     /// For an installation that replaces the log, which must be closed.
@@ -391,9 +423,11 @@ impl Staging {
     pub fn finish_installation(&self, installation: &Installation) -> Result<()> {
         let incomplete_path = self.get_incomplete_path();
         let names: BTreeSet<&str> = installation.snapshot.files.iter().map(|file| &*file.name).collect();
-        self.delete_files(|path, name| {
-            (is_table_file_name(name) && !names.contains(name)) || path == incomplete_path
+        self.delete_files_in(&self.files.index_directory, |_, name| {
+            is_table_file_name(name) && !names.contains(name)
         })?;
+        ignore_not_found(self.get_file_system().remove_file(&incomplete_path))
+            .with_path(IoAction::Delete, &incomplete_path)?;
         self.sync_directories()?;
         let (path, directory) = (self.get_install_path(), &self.files.log_directory);
         self.get_file_system().remove_file(&path).with_path(IoAction::Delete, &path)?;

@@ -110,9 +110,9 @@ impl Cleaner {
         }
 
         let retired: BTreeSet<SegmentId> = table.retired.iter().copied().collect();
-        for segment in manifest.segments.range(..first_replayed).map(|(segment, _)| *segment) {
+        for segment in Vec::from_iter(manifest.segments.list_difference(&table.segments)) {
             // A head segment that holds only markers has no entry yet.
-            if segment.is_head() && !retired.contains(&segment) && !table.segments.contains_key(&segment) {
+            if segment.is_head() && segment < first_replayed && !retired.contains(&segment) {
                 table.segments.entry(segment).or_default().summary.horizon = start.horizon;
             }
         }

@@ -1,5 +1,6 @@
 //! Divides the bytes of segments into live, dead and pinned ones.
 
+use itertools::Itertools;
 use xalog_log::{Manifest, SegmentId};
 
 use crate::{
@@ -68,8 +69,8 @@ pub fn measure_segments(
     mut visitor: impl FnMut(SegmentId, &SegmentUsage, u64, SpaceUsage),
 ) {
     let min_horizon = get_min_horizon(table);
-    for (segment, usage) in &table.segments {
-        if let Some(length) = manifest.segments.get(segment) {
+    for pair in table.segments.iter().merge_join_by(&manifest.segments, |left, right| left.0.cmp(right.0)) {
+        if let Some(((segment, usage), (_, length))) = pair.both() {
             // The listed length includes a record that extends its segment only once that is synced.
             let length = u64::from(*length).max(usage.live_bytes.clamp(1, u32::MAX.into()) as u64);
             visitor(*segment, usage, length, measure_segment(*segment, usage, length, min_horizon, filter));

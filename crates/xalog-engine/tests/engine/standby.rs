@@ -148,7 +148,7 @@ impl Pair {
                 lengths.insert(segment, length);
             }
         }
-        directory.adopt_manifest(&manifest, &lengths).unwrap();
+        directory.adopt_manifest(&manifest, lengths).unwrap();
         self.standby.report_installation(&self.log);
     }
 

@@ -386,7 +386,7 @@ async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapsh
     }
     let directory = follower.get_directory();
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the append");
-    directory.adopt_manifest(&snapshot_manifest, &snapshot_manifest.segments).unwrap();
+    directory.adopt_manifest(&snapshot_manifest, (*snapshot_manifest.segments).clone()).unwrap();
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the snapshot");
 }
 
@@ -420,6 +420,9 @@ async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
     assert_eq!((read_format(), follower.get_tip()), (FORMAT_VERSION, tip));
     append_next_batch(&source, &mut follower).await.unwrap();
     assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the append");
-    follower.get_directory().adopt_manifest(&snapshot_manifest, &snapshot_manifest.segments).unwrap();
+    follower
+        .get_directory()
+        .adopt_manifest(&snapshot_manifest, (*snapshot_manifest.segments).clone())
+        .unwrap();
     assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the earlier snapshot");
 }

@@ -97,6 +97,8 @@ struct CallMessage {
     lost_offsets: Vec<u32>,
     #[prost(bool, tag = 71)]
     verifies_table: bool,
+    #[prost(bool, tag = 80)]
+    is_incremental: bool,
     #[prost(message, repeated, tag = 42)]
     files: Vec<FileMessage>,
     #[prost(message, optional, boxed, tag = 43)]
@@ -138,13 +140,16 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
         Request::ReadFile { name, offset, length } => {
             CallMessage { name, offset, length, ..create_message(CallKind::ReadFile) }
         }
-        Request::ListMissingFiles { identity: Identity { store_id, salt }, tip, files } => CallMessage {
-            store_id: store_id.0.into(),
-            salt,
-            tip: Some(tip.into()),
-            files: convert_files(files),
-            ..create_message(CallKind::ListMissingFiles)
-        },
+        Request::ListMissingFiles { identity: Identity { store_id, salt }, tip, files, is_incremental } => {
+            CallMessage {
+                is_incremental,
+                store_id: store_id.0.into(),
+                salt,
+                tip: Some(tip.into()),
+                files: convert_files(files),
+                ..create_message(CallKind::ListMissingFiles)
+            }
+        }
         Request::WriteFile { salt, file, offset, checks: FileChecks { lost_offsets, verifies_table } } => {
             CallMessage {
                 salt,
@@ -201,6 +206,7 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
             identity: decode_identity(&message.store_id, salt)?,
             tip: tip?,
             files: convert_files(message.files),
+            is_incremental: message.is_incremental,
         },
         CallKind::WriteFile => {
             let checks =

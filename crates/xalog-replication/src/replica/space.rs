@@ -28,6 +28,8 @@ pub(super) struct SnapshotFiles<'a> {
     pub tip: LogTip,
     pub all_files: &'a [FileEntry],
     pub absent_files: &'a [FileEntry],
+    /// `all_files` omits segments that the replica keeps.
+    pub is_incremental: bool,
 }
 
 impl SnapshotFiles<'_> {
@@ -214,11 +216,16 @@ impl Replica {
         byte_count: u64,
         has_tables: bool,
     ) -> Result<()> {
-        let metadata_bytes =
-            METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * snapshot.all_files.len() as u64;
+        let own_manifest = self.get_manifest().filter(|_| snapshot.is_incremental);
+        let file_count =
+            snapshot.all_files.len() + own_manifest.map_or(0, |manifest| manifest.segments.len());
+        let metadata_bytes = METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * file_count as u64;
         let required_bytes = add_block_map_bytes(byte_count) + metadata_bytes;
         if self.measure_free_bytes(&self.files.log_directory)? >= required_bytes {
             return Ok(());
+        }
+        if snapshot.is_incremental {
+            fail!(Incomplete, "a copy that must free space needs the entry of each file");
         }
         // Some file systems report freed blocks late, so the sums do not measure again.
         let available_bytes = self.measure_available_bytes()?;

@@ -92,7 +92,7 @@ impl Session<'_> {
         progress: &mut Progress,
     ) -> Result<Option<(LogTip, SegmentPin)>> {
         let (log, transfer_progress) = (self.replicator.engine.get_log(), &self.replicator.member.progress);
-        let (pin, mut snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
+        let (pin, mut snapshot) = self.replicator.store.pin_snapshot_for_follower(None).await?;
         if progress.omits_index {
             snapshot.remove_index();
         }

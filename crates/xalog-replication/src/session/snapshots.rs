@@ -10,7 +10,7 @@ use super::Session;
 use crate::{
     error::{ReplicationError, Result, fail},
     protocol::Link,
-    snapshot::FileEntry,
+    snapshot::{FileEntry, InstalledSegments},
     space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
     tuning::{CHECKPOINT_INTERVAL, SESSION_RETRY_DELAY},
@@ -82,7 +82,7 @@ impl Session<'_> {
     /// restarted, repairs a head segment or is to discard its copy.
     pub(super) async fn send_checkpoints(&self, link: &Link) -> Result<Infallible> {
         let (engine, transfer) = (&self.replicator.engine, self.connect_transfer(Pace::BACKGROUND)?);
-        let mut sent_state = None;
+        let (mut sent_state, mut installed) = (None, None);
         loop {
             let request_count = self.replicator.member.get_repair_request_count(self.address);
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest(), request_count));
@@ -94,7 +94,7 @@ impl Session<'_> {
                 let result = tokio::select! {
                     biased;
                     never = self.watch_cleaning_budget(&transfer) => match never {},
-                    result = self.send_checkpoint(link, &transfer) => result,
+                    result = self.send_checkpoint(link, &transfer, &mut installed) => result,
                 };
                 let manifest = engine.get_log().get_manifest();
                 match result {
@@ -190,10 +190,33 @@ impl Session<'_> {
         repeat_periodically(check_budget).await
     }
 
+    /// Only a snapshot that directly follows an installation is incremental.
+    async fn send_checkpoint(
+        &self,
+        link: &Link,
+        transfer: &Transfer,
+        installed: &mut Option<InstalledSegments>,
+    ) -> Result<()> {
+        let is_incremental = installed.is_some();
+        let (segments, next_sealed_number) = match self.install_checkpoint(transfer, installed.take()).await {
+            Err(ReplicationError::Incomplete(_)) if is_incremental => {
+                self.install_checkpoint(transfer, None).await?
+            }
+            result => result?,
+        };
+        *installed = Some(segments);
+        self.renew_cleaning_budget(link, next_sealed_number).await
+    }
+
     /// Continues with a later snapshot whenever an expired pin has lost a file. The follower keeps what it has staged.
-    async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
+    /// Also returns the snapshot's `next_sealed_number`.
+    async fn install_checkpoint(
+        &self,
+        transfer: &Transfer,
+        mut installed: Option<InstalledSegments>,
+    ) -> Result<(InstalledSegments, u64)> {
         loop {
-            let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower().await?;
+            let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower(installed.take()).await?;
             if pin.has_lost_checkpoint {
                 // Without one, the snapshot would make every follower delete its index.
                 self.replicator.engine.write_checkpoint().await?;
@@ -205,11 +228,11 @@ impl Session<'_> {
                 self.stage_files(transfer, files, Some(&pin.segments), &TransferProgress::default()).await
             };
             if self.limit_pin_during(&pin, stage_files).await? {
-                let next_sealed_number = snapshot.manifest.next_sealed_number;
+                let result =
+                    (InstalledSegments::from_snapshot(&snapshot), snapshot.manifest.next_sealed_number);
                 drop(pin);
                 let _guard = self.replicator.installation_lock.read().await;
-                transfer.install_snapshot(snapshot).await?;
-                return self.renew_cleaning_budget(link, next_sealed_number).await;
+                return transfer.install_snapshot(snapshot).await.map(|()| result);
             }
         }
     }

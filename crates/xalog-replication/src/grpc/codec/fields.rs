@@ -1,6 +1,6 @@
 //! The messages that are fields of calls and replies.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use prost::Message;
@@ -63,18 +63,25 @@ pub struct TipMessage {
 
 implement_conversions!(LogTip, TipMessage, incarnation, last_batch, next_batch, sequence);
 
+/// Packed, because a map of a large store's segments takes ten times as long.
 #[derive(Message)]
-struct SegmentLengths(#[prost(btree_map = "uint64, uint32", tag = 1)] BTreeMap<u64, u32>);
+struct SegmentLengths {
+    #[prost(uint64, repeated, tag = 2)]
+    ids: Vec<u64>,
+    #[prost(uint32, repeated, tag = 3)]
+    lengths: Vec<u32>,
+}
 
 impl From<Arc<ReportedSegments>> for SegmentLengths {
     fn from(segments: Arc<ReportedSegments>) -> Self {
-        Self(segments.lengths.iter().map(|(segment, length)| (segment.0, *length)).collect())
+        let (ids, lengths) = segments.lengths.iter().map(|(segment, length)| (segment.0, *length)).unzip();
+        Self { ids, lengths }
     }
 }
 
 impl From<SegmentLengths> for Arc<ReportedSegments> {
-    fn from(lengths: SegmentLengths) -> Self {
-        ReportedSegments::new(lengths.0.into_iter().map(|(id, length)| (SegmentId(id), length)).collect())
+    fn from(SegmentLengths { ids, lengths }: SegmentLengths) -> Self {
+        ReportedSegments::new(ids.into_iter().map(SegmentId).zip(lengths).collect())
     }
 }
 

@@ -37,7 +37,12 @@ fn every_request_keeps_its_fields() {
         Request::OpenSnapshot,
         Request::CloseSnapshot,
         Request::ReadFile { name: "name".into(), offset: 12, length: 13 },
-        Request::ListMissingFiles { identity: IDENTITY, tip: TIP, files: vec![create_file()] },
+        Request::ListMissingFiles {
+            identity: IDENTITY,
+            tip: TIP,
+            files: vec![create_file()],
+            is_incremental: true,
+        },
         Request::WriteFile {
             salt: 12,
             file: create_file(),

@@ -11,7 +11,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use bytes::Bytes;
@@ -55,6 +55,8 @@ pub struct Replica {
     removed_segments: Mutex<BTreeSet<SegmentId>>,
     discard_offer: Mutex<Option<DiscardOffer>>,
     standby: OnceLock<Standby>,
+    /// That of `content`, for readers that must not wait for an append.
+    reported_log: Mutex<Weak<LogDirectory>>,
     /// `None` after [`Self::close`]. Read-locked during every request.
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -105,6 +107,7 @@ impl Replica {
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
             standby: OnceLock::new(),
+            reported_log: Mutex::default(),
             lock: RwLock::new(Some(lock)),
         };
         if let Some(installation) = replica.staging.read_installation()? {

@@ -45,22 +45,11 @@ impl Default for FeedLimits {
     }
 }
 
-pub(crate) async fn list_feed_metrics(node: &ServerState) -> Vec<Metric> {
-    let mut metrics = list_metrics! {
+pub(crate) fn list_feed_metrics(node: &ServerState) -> Vec<Metric> {
+    list_metrics! {
         subscriptions = MAX_SUBSCRIPTION_COUNT - node.feed_limits.subscriptions.available_permits(), "Open streams of the change feed";
-    };
-    let log_directory = node.log_directory.clone();
-    // Not through the member, whose directory is locked during a stalled sync.
-    let measure_files = move || {
-        let entries = std::fs::read_dir(log_directory).ok()?.flatten();
-        let files =
-            entries.filter(|entry| entry.file_name().to_str().is_some_and(xalog_log::is_history_file_name));
-        Some(files.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum::<u64>())
-    };
-    if let Ok(Some(byte_count)) = tokio::task::spawn_blocking(measure_files).await {
-        metrics.extend(list_metrics! { history_bytes = byte_count, "Cleaned segments that are kept for the change feed"; });
+        history_bytes = node.member.get_history_bytes(), "Cleaned segments that are kept for the change feed";
     }
-    metrics
 }
 
 struct Subscription {

@@ -46,7 +46,7 @@ impl Snapshot {
             unsent_response_bytes = node.pools.replies.memory.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
         metrics.extend(crate::group::list_member_metrics(&node.member));
-        metrics.extend(crate::change_feed::list_feed_metrics(node).await);
+        metrics.extend(crate::change_feed::list_feed_metrics(node));
         let mut engine_status = None;
         match phase {
             Phase::Recovering(progress) => metrics.extend(list_metrics! {

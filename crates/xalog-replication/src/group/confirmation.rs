@@ -61,6 +61,15 @@ impl GroupMember {
             .then(|| ConfirmedLog::new(directory, tip, record.sequence))
     }
 
+    /// Does not block, also during a stalled sync.
+    pub fn get_history_bytes(&self) -> u64 {
+        match self.directory.lock().clone() {
+            Directory::Closed => 0,
+            Directory::Following(follower) => follower.replica.get_history_bytes(),
+            Directory::Leading(store) => store.engine.get_log().get_history_bytes(),
+        }
+    }
+
     /// Returns once the record `sequence` is known to be confirmed, or this member's role may have changed.
     pub async fn wait_for_confirmation(&self, sequence: u64) {
         let own_epoch = self.confirmation.lock().own_epoch;

@@ -1,5 +1,7 @@
 //! Keeps the copy of a member that may become the leader replayed in memory.
 
+use std::sync::Arc;
+
 use xalog_engine::{EngineOptions, Promotion, Standby};
 use xalog_platform::Environment;
 
@@ -20,7 +22,14 @@ impl Replica {
             && let Content::Intact(log) = &*self.content.lock()
         {
             standby.report_installation(log);
+            *self.reported_log.lock() = Arc::downgrade(log.get_directory());
         }
+    }
+
+    /// 0 for a copy without a standby. Does not block.
+    pub fn get_history_bytes(&self) -> u64 {
+        let directory = self.reported_log.lock().upgrade();
+        directory.map_or(0, |directory| directory.get_history_bytes())
     }
 
     pub(super) fn close_standby_files(&self) {

@@ -1,4 +1,3 @@
-
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{Completion, ExecuteRequest, Operation, Put, Xid, operation::Kind};

@@ -112,6 +112,19 @@ impl Staging {
         self.get_staged_path(file).is_ok_and(|path| self.files.get_length(&path).is_ok())
     }
 
+    /// Keeps those of `files` for which [`Self::is_staged`] equals `is_staged`, without an attempt to open each.
+    pub fn retain_files(&self, files: &mut Vec<FileEntry>, is_staged: bool) -> Result<()> {
+        let mut staged_names = BTreeSet::new();
+        for directory in self.list_directories() {
+            let names =
+                self.get_file_system().list_directory(directory).with_path(IoAction::List, directory)?;
+            let stems = names.iter().filter_map(|name| name.strip_suffix(".staged")?.rsplit_once('.'));
+            staged_names.extend(stems.map(|(file_name, _version)| file_name.to_owned()));
+        }
+        files.retain(|file| (staged_names.contains(&file.name) && self.is_staged(file)) == is_staged);
+        Ok(())
+    }
+
     pub fn write_chunk(
         &self,
         salt: u64,

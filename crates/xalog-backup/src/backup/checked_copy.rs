@@ -96,7 +96,7 @@ pub async fn find_damaged_files(
     entries.retain(|file| !excluded_names.contains(&*file.name));
     let (job_replica, snapshot) = (replica.clone(), snapshot.clone());
     let job = move || {
-        entries.retain(|file| job_replica.staging.is_staged(file) == (origin != FileOrigin::Installed));
+        job_replica.staging.retain_files(&mut entries, origin != FileOrigin::Installed)?;
         check_files(&job_replica, &snapshot, entries, origin)
     };
     run_blocking(&replica.files.environment, job).await

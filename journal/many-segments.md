@@ -18,10 +18,45 @@ What remains on an idle leader is the cleaner's plan, every 10 s, and the scrub.
 
 After `kill -9` of the leader, a `put` succeeded again in 0.55, 0.58 and 0.55 s, as in a small store. Starting all three members took 0.86 s.
 
+## Checkpoints
+
+Each checkpoint cost every member about 0.4 s of CPU time, and a busy store has one every 1 to 5 s. The leader described every file to each follower twice. The follower built maps of their names, listed its log directory twice, and wrote the description to disk.
+
+| Option | Verdict |
+|---|---|
+| Whole lists, with numbers in place of names | Not built. `Snapshot` is also the encoding of `log/install` and of archives |
+| A delta that the follower applies to its copy of the last list | Not built. Everything after that would still handle 70,000 names |
+| **A snapshot whose `files` omit what this process has installed in this epoch** | Chosen. Its manifest stays whole, so the installation and its recovery are unchanged |
+
+The safety argument has three parts:
+
+- A leader reuses no segment's name within its epoch. It omits only segments of the snapshot that the same session has just installed, and an `Install` names the follower's process. Any failure makes the next snapshot whole.
+- The follower checks that it has each omitted segment, and that its log covers the snapshot's.
+- Repairs and discards need every entry. A follower with damage or too little space answers `Incomplete`, and gets the whole list at once.
+
+The follower also remembers the files that it has staged instead of listing the directory, space reports are packed, and the cleaner's plan merges its two maps instead of looking each segment up. These were not measured apart. The profile showed one more fault: each `xalog status` and each scrape listed the log directory, for `xalog_history_bytes`.
+
+CPU time for one `put` and one `xalog checkpoint`, which asks for the status twice, less the idle time; means of 10 at a load average of 40 to 80:
+
+| | Leader, ms | Follower, ms |
+|---|---|---|
+| Before | 660 | 520 |
+| Incremental snapshots | 510 | 100 |
+| And no listing for the status | 250 | 80 |
+
+## The scrub
+
+It slept for 1 ms after each segment of 16 KiB, so its cost was that of 1,000 wake-ups and opens a second. A file now counts as at least 256 KiB. Segments of the usual size are scrubbed as before.
+
+## Incremental backups
+
+One that copied about 20 KiB took 5.5, 5.6 and 6.2 s. It tried six times to open a staged copy of each file. With a listing instead it takes 3.5, 3.8 and 3.9 s. The rest grows with the bytes, by design: each run reads the whole backup from its device, because nothing else scrubs it. Checking only a part in each run would end that promise, and was not built.
+
 ## What still grows
 
-- Each checkpoint costs every member about 0.4 s of CPU time (12 checkpoints in 20 s took 0.25 cores on the leader and 0.30 on each follower). The leader describes every file to each follower twice, and the follower lists its directory several times and writes that description to disk. A busy store has a checkpoint every 1 to 5 s.
-- An incremental backup that copied 21 KiB took 5.6 s, against 18.5 s for the first.
+The target of no cost that grows is missed for checkpoints. The checkpoint has each segment's live bytes, and 48 MiB of scattered updates change most of them, so no delta would shrink it. Its 1.4 MB and the manifest's 0.4 MB are written whole on every member, and the standby decodes the checkpoint. Of the leader's 250 ms, about 75 are the cleaner's three plans after each checkpoint and 50 the checkpoint itself, both at a low priority. Waking only one of the cleaner's threads would save two plans, and was not tried.
+
+A new leader's first snapshot to each follower is whole, and reads one header of each segment. Commits do not wait for it, unless the follower needs a catch-up. That was measured only on tmpfs.
 
 ## A failed measurement
 

@@ -135,4 +135,4 @@ The last row is the price of keeping a scan out of a full page cache. A commit s
 | Through the page cache, commit 0d520d13 | 245, 273, 201 | 97, 12, 21, 6.8, 66 |
 | **Direct once the cache is full** | 123, 112, 110 | 4.2, 2.4; on the idle machine 2.8 and 3.5 |
 
-In both stalls the node read 400 to 520 MB/s and returned under 60, so its small page cache was probably thrashing. Other work disturbed all five runs. Bookings come first, so the direct reads stay. A bounded cache of pages for scans alone might give both, and was not tried.
+In both stalls the node read 400 to 520 MB/s and returned under 60, so its small page cache was probably thrashing. Other work disturbed all five runs. Bookings come first, so the direct reads stay. Exports now [read in the order of the log](log-order-scans.md).

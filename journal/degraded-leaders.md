@@ -12,7 +12,7 @@ Only a complete stall started an election. At 4,000 bookings/s, a leader with 10
 2. Heartbeats carry the second lowest (*sustained*) and the second highest (*peak*) delay of five periods of 400 ms. A member is slow if its sustained delay exceeds three times the peak delay of most other voters, plus 5 ms. When all slow down together, the peaks rise first.
 3. After a heartbeat that took as long as a TCP retransmission, a member sends one about every 2 ms for 1 s. At 5% loss, 20 heartbeats a second would show one retransmission in that time, as a healthy link sometimes does.
 4. **Clients** already poll the followers while their leader is silent. A follower counts the hosts that have done so for 1 s, and the leader those whose requests have arrived in the last 2 s. It yields to a follower that has had more for 1 s. No client changed.
-5. Against flapping: a former leader announces the delay that it had, until a successor has been far faster for 4 s in a row. While it is itself fast again, a successor with a similar delay stays. A member's further transfers need ever longer faults, and suspend its priority ever longer.
+5. Against flapping: a former leader announces the delay that it had, until a successor has been far faster for 4 s in a row. Time in which it writes no record does not count: in seed 41 of `--feed` on ca609678, each successor had no sync delay for 5 s, and the leadership moved four times in 30 s. While it is itself fast again, a successor with a similar delay stays. A member's further transfers need ever longer faults, and suspend its priority ever longer.
 
 ## Options
 

@@ -52,3 +52,9 @@ The `group-` patches are caught by random schedules, most within 50 seeds. `grou
 | `followers-only-copy-discarded` | Fills the volume of the only follower that answers |
 
 `directed-promise-shown-before-write` was not tried on random schedules. A first patch for that rule, which requested votes before the write, was harmless: a heartbeat shows only the stored promise.
+
+## The first run of every planted bug
+
+All 153 patches of 0990952a were caught, in three parallel shards without the runs of the unpatched source. Six later ones were caught too, after one survivor showed that its test never reached the comparison of incarnations. The runs of the unpatched source followed, with 10,000 schedules each. `--feed` failed in seed 41, which was a real fault: [an idle successor counted as fast](degraded-leaders.md).
+
+About 8,000 new seeds of `--group` then had no violation. Another 8,000 that all permit damaged tables and full volumes had three. In two, the winner of an election had [adopted a damaged table](changed-tests.md#two-faults-that-the-group-simulation-did-not-recognize), as designed. The third is [an open bug](bugs/leader-of-two-keeps-damaged-segment.md).

@@ -52,6 +52,8 @@ pub(super) struct HealthMonitor {
     time_since_transfer: Duration,
     /// The consecutive periods in which another leader has been far below [`HealthReport::leader_delay`].
     faster_period_count: usize,
+    /// Of the leader, at the end of the last period. A period without a new record shows nothing of its speed.
+    leader_sequence: Option<u64>,
     /// Of this process.
     pub slow_transfer_count: u64,
     pub unreachable_transfer_count: u64,
@@ -135,6 +137,9 @@ impl Machine {
         let leader = self.list_responsive_peers().find(|peer| self.is_current_leader(peer));
         let leader_delay = leader.map(|leader: &Heartbeat| leader.health.peak_delay);
 
+        let sequence = leader.and_then(|leader| Some(leader.tip?.sequence));
+        let has_new_record = std::mem::replace(&mut self.health.leader_sequence, sequence) != sequence;
+
         let HealthMonitor { delays, report, faster_period_count, .. } = &mut self.health;
         delays.end_period(&addresses, (membership.voters.write_quorum as usize).saturating_sub(1));
         (report.sustained_delay, report.peak_delay) = delays.compute_range();
@@ -142,7 +147,7 @@ impl Machine {
         report.is_slow = reference.is_some_and(|reference| is_far_above(report.sustained_delay, *reference));
         let is_faster =
             report.leader_delay.zip(leader_delay).is_some_and(|(own, delay)| is_far_above(own, delay));
-        *faster_period_count = if is_faster { *faster_period_count + 1 } else { 0 };
+        *faster_period_count = if is_faster { *faster_period_count + usize::from(has_new_record) } else { 0 };
         // Fewer may be a short drop of the load, or periods in which the successor was a follower.
         if *faster_period_count >= 2 * DELAY_PERIOD_COUNT {
             report.leader_delay = None;

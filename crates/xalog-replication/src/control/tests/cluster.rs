@@ -110,6 +110,8 @@ pub struct Cluster {
     /// Of a lost message, a long delay and a failed write.
     pub fault_probability: f64,
     pub recovery_tick_count: u32,
+    /// No leader writes a further batch.
+    pub is_idle: bool,
     /// For each client host, the nodes that it cannot reach.
     pub client_hosts: Vec<Vec<usize>>,
     /// By sender and recipient. A sender has one call in progress, so it sends nothing until then.
@@ -132,6 +134,7 @@ impl Cluster {
             cut_links: Vec::new(),
             fault_probability: 0.0,
             recovery_tick_count: 0,
+            is_idle: false,
             client_hosts: Vec::new(),
             retransmission_times_ms: BTreeMap::new(),
             upgrade_epoch: None,
@@ -539,7 +542,7 @@ impl Cluster {
             );
             self.acknowledged_log = disk.log[..length].into();
         }
-        if length + 3 > disk.log.len() {
+        if length + 3 > disk.log.len() && !self.is_idle {
             engine.sent_log.push(disk.stored.promised_epoch);
         }
         let (leader, log) = ((index, config.process_id), engine.sent_log.clone());

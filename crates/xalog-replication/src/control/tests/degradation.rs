@@ -162,6 +162,19 @@ fn short_drops_of_a_load_that_makes_every_leader_slow_move_no_leadership() {
 }
 
 #[test]
+fn an_idle_successor_does_not_count_as_faster() {
+    let mut cluster = start_cluster(1, 3);
+    degrade_all(&mut cluster, SLOW_AS_LEADER);
+    assert_eq!(count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND), 1);
+    degrade_all(&mut cluster, Degradation::default());
+    cluster.is_idle = true;
+    cluster.run_ticks(10 * TICKS_PER_SECOND);
+    degrade_all(&mut cluster, SLOW_AS_LEADER);
+    cluster.is_idle = false;
+    assert_eq!(count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND), 0);
+}
+
+#[test]
 fn repeated_bursts_stop_moving_the_leadership() {
     let mut cluster = start_cluster(1, 3);
     let run_burst = |_| {

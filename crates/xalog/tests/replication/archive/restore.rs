@@ -97,7 +97,7 @@ async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
         if result.exit_code == Some(0) {
             let records =
                 run_xalog(&["dump", "--data-directory", copy.path().to_str().unwrap(), "--xid=1:undecided:"]);
-            assert!(records.assert_success().contains("rollback"));
+            assert!(records.assert_success().contains("rolled_back"));
         }
     }
     run_xalog(&["verify", "--data-directory", node.process.data_directory.to_str().unwrap()])

@@ -83,11 +83,7 @@ async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         std::thread::sleep(Duration::from_millis(5).mul_f64(1.2_f64.powi(attempt_number)));
         child.kill().unwrap();
-        let result = CommandResult::from(child.wait_with_output().unwrap());
-        if result.exit_code.is_some() {
-            result.assert_success();
-            break;
-        }
+        let restore_result = CommandResult::from(child.wait_with_output().unwrap());
         // That succeeds only once the restore has made its decisions, and would start another timeline.
         let copy = create_directory();
         if node.process.data_directory.exists() {
@@ -98,6 +94,11 @@ async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
             let records =
                 run_xalog(&["dump", "--data-directory", copy.path().to_str().unwrap(), "--xid=1:undecided:"]);
             assert!(records.assert_success().contains("rolled_back"));
+        }
+        if restore_result.exit_code.is_some() {
+            restore_result.assert_success();
+            result.assert_success();
+            break;
         }
     }
     run_xalog(&["verify", "--data-directory", node.process.data_directory.to_str().unwrap()])

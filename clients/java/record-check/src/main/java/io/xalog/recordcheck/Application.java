@@ -16,9 +16,12 @@ import java.util.Set;
 /** Controls the successive JVMs of one configuration. */
 final class Application implements AutoCloseable {
     final Mode mode;
+    /** Also the common name of its certificate. */
+    final String name;
     final NetworkProxy proxy;
     private final Manager manager;
-    private final String name;
+    /** Null without TLS. */
+    private final String tlsDirectory;
     private final Deployment deployment;
     private final Path directory;
     private final Random random;
@@ -31,12 +34,18 @@ final class Application implements AutoCloseable {
         this.deployment = deployment;
         this.manager = manager;
         this.mode = mode;
-        name = (manager + "-" + mode).toLowerCase(Locale.ROOT);
+        name = getName(manager, mode);
+        tlsDirectory = deployment.certificates == null ? null
+                : deployment.certificates.createApplicationFiles(name).directory().toString();
         directory = deployment.options.directory.resolve(name);
         random = new Random(seed);
         proxy = new NetworkProxy(deployment.stores);
         volume = mode == Mode.PERSISTENT && deployment.options.usesPowerLoss
                 ? new PowerLossVolume(getLogDirectory()) : null;
+    }
+
+    static String getName(Manager manager, Mode mode) {
+        return (manager + "-" + mode).toLowerCase(Locale.ROOT);
     }
 
     private Path getLogDirectory() {
@@ -56,7 +65,7 @@ final class Application implements AutoCloseable {
                 getRunName(), getLogDirectory().toString(),
                 deployment.options.getHistoryDirectory().resolve(getRunName() + ".jsonl").toString(),
                 deployment.listEndpoints(), deployment.stores.stream().map(store -> store.id).toList(),
-                deployment.getJdbcUrl(), deployment.options.threadCount, random.nextLong());
+                deployment.getJdbcUrl(), deployment.options.threadCount, random.nextLong(), tlsDirectory);
         List<String> jvmOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
         jvmOptions.add("-Djdk.net.hosts.file=" + proxy.writeHostsFile(directory));
         process = new ChildProcess(

@@ -6,6 +6,7 @@ import com.google.gson.Gson;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogFleet;
 import io.xalog.recordcheck.JvmSettings.Mode;
+import io.xalog.testing.Certificates;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -50,8 +51,10 @@ final class BookingProcess {
         // The range surrounds a resolver's takeover, so that an owner's rollback races with it.
         Duration requestTimeout = Duration.ofMillis(random.nextInt(1000, 4000));
         boolean usesDeferredLocking = random.nextBoolean();
+        Certificates certificates =
+                settings.tlsDirectory() == null ? null : new Certificates(Path.of(settings.tlsDirectory()));
         for (int index = 0; index < settings.endpoints().size(); index++) {
-            clients.add(XalogClient.newBuilder(settings.endpoints().get(index))
+            clients.add(Store.configureClient(settings.endpoints().get(index), certificates)
                     .setStoreId(settings.storeIds().get(index)).setRequestTimeout(requestTimeout)
                     .setLockTimeout(Duration.ofMillis(100)).setDeferredLocking(usesDeferredLocking).build());
         }

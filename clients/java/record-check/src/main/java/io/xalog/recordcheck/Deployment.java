@@ -4,10 +4,12 @@ import static io.xalog.testing.Polling.waitUntil;
 
 import com.google.common.io.Closer;
 import io.xalog.client.XalogException;
+import io.xalog.testing.Certificates;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -24,6 +26,8 @@ final class Deployment implements AutoCloseable {
     final Options options;
     final List<Store> stores = new ArrayList<>();
     final List<Application> applications = new ArrayList<>();
+    /** Null without --access-rules. */
+    Certificates certificates;
     private final Closer closer = Closer.create();
     private PostgresServer postgres;
 
@@ -35,9 +39,13 @@ final class Deployment implements AutoCloseable {
         postgres = new PostgresServer(options.directory.resolve("postgres"), "fsync=off");
         closer.register(postgres::close);
         runSql("CREATE TABLE attempts (id text PRIMARY KEY)");
+        if (options.usesAccessRules) {
+            certificates = Certificates.createFiles(Files.createDirectory(options.directory.resolve("tls")));
+        }
         while (stores.size() < options.storeCount) {
             int index = stores.size();
-            Store store = new Store(index, options.directory.resolve("store-" + index), options.serveOptions);
+            Store store =
+                    new Store(index, options.directory.resolve("store-" + index), options.serveOptions, certificates);
             closer.register(store::close);
             stores.add(store);
             if (options.usesPowerLoss) {
@@ -59,8 +67,12 @@ final class Deployment implements AutoCloseable {
 
     /** Its standard output goes to the log too, because a full pipe would block it. */
     ChildProcess startWatcher() throws IOException {
-        return new ChildProcess(List.of("sh", "-c", "exec \"$0\" resolve --watch --endpoints \"$1\" >&2",
-                XalogNode.getBinary(), String.join(",", listEndpoints())), options.directory.resolve("resolve.log"));
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "exec \"$0\" resolve --watch \"$@\" >&2",
+                XalogNode.getBinary(), "--endpoints=" + String.join(",", listEndpoints())));
+        if (certificates != null) {
+            command.addAll(certificates.listXalogOptions());
+        }
+        return new ChildProcess(command, options.directory.resolve("resolve.log"));
     }
 
     List<String> listEndpoints() {

@@ -15,6 +15,8 @@ enum Fault {
     PAUSE_JVM,
     /** A JVM's requests to some stores, or their responses, are delayed for seconds or lost. */
     PARTITION_JVM,
+    /** A PARTITION_JVM during which some stores revoke the JVM's certificate. They accept it again seconds later. */
+    REVOKE_JVM,
     KILL_LEADER,
     PAUSE_LEADER,
     LEADER_POWER_LOSS,

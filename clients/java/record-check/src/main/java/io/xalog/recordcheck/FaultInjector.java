@@ -40,7 +40,8 @@ final class FaultInjector {
     int injectFaults(Random random) throws Exception {
         Options options = deployment.options;
         List<Fault> faults = new ArrayList<>(options.faults);
-        faults.removeIf(fault -> fault.isPowerLoss() && !options.usesPowerLoss);
+        faults.removeIf(fault -> fault.isPowerLoss() && !options.usesPowerLoss
+                || fault == Fault.REVOKE_JVM && !options.usesAccessRules);
         ExecutorService threads = Executors.newFixedThreadPool(options.concurrentFaultCount);
         CompletionService<Void> results = new ExecutorCompletionService<>(threads);
         try {
@@ -156,10 +157,21 @@ final class FaultInjector {
             application.sendSignal("CONT");
         } else if (fault == Fault.PARTITION_JVM) {
             Thread.sleep(random.nextInt(1000, 8000));
+        } else if (fault == Fault.REVOKE_JVM) {
+            for (Store store : deployment.stores) {
+                store.rules.setRevoked(application.name, random.nextInt(4) > 0);
+            }
+            Thread.sleep(random.nextInt(500, 4000));
         } else {
             replaceJvm(fault, application);
         }
         unblockLinks(application.proxy, blockedLinks, random);
+        if (fault == Fault.REVOKE_JVM) {
+            for (Store store : deployment.stores) {
+                Thread.sleep(random.nextInt(1500));
+                store.rules.setRevoked(application.name, false);
+            }
+        }
     }
 
     /** Unless they are lost, the delayed requests arrive now, often after a resolver has decided their transactions. */

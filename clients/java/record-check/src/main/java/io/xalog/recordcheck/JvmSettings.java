@@ -6,9 +6,11 @@ import java.util.List;
  * The argument of {@link BookingProcess}.
  *
  * @param runName is unique to the process, and starts the IDs of its attempts
+ * @param tlsDirectory is null without TLS
  */
 record JvmSettings(Manager manager, Mode mode, String managerName, String runName, String logDirectory,
-        String historyFile, List<String> endpoints, List<String> storeIds, String jdbcUrl, int threadCount, long seed) {
+        String historyFile, List<String> endpoints, List<String> storeIds, String jdbcUrl, int threadCount, long seed,
+        String tlsDirectory) {
     enum Mode {
         /** One resource, with neither a name nor a directory. */
         DISKLESS,

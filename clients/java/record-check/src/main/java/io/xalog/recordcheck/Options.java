@@ -22,6 +22,9 @@ final class Options {
     @Option(names = "--power-loss", description = "Put members and decision logs on loop devices. Needs root, xfs_io.")
     boolean usesPowerLoss;
 
+    @Option(names = "--access-rules", description = "Use mutual TLS and access rules, which REVOKE_JVM needs.")
+    boolean usesAccessRules;
+
     @Option(names = "--watch", description = "Run `xalog resolve --watch` throughout, not only in KILL_ALL_JVMS.")
     boolean usesWatcher;
 

@@ -6,10 +6,12 @@ import static io.xalog.recordcheck.Keys.encodeText;
 import io.xalog.client.KeyValueReader.Row;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
+import io.xalog.testing.Certificates;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,30 @@ final class Store implements AutoCloseable {
     final int index;
     final XalogGroup group;
     final String id;
+    /** Null without --access-rules. */
+    final AccessRules rules;
     private final XalogClient client;
     private final Map<XalogNode, PowerLossVolume> volumes = new HashMap<>();
 
-    Store(int index, Path directory, List<String> serveOptions) throws Exception {
+    /** With certificates, the members use TLS and access rules. */
+    Store(int index, Path directory, List<String> serveOptions, Certificates certificates) throws Exception {
         this.index = index;
-        group = new XalogGroup(directory, serveOptions, NetworkProxy.MEMBER_HOST);
-        client = XalogClient.newBuilder(group.getEndpoint()).build();
+        List<String> options = new ArrayList<>(serveOptions);
+        rules = certificates == null ? null : new AccessRules(directory.resolve("rules.toml"));
+        if (rules != null) {
+            options.addAll(certificates.listXalogOptions());
+            options.add(rules.getServeOption());
+        }
+        group = new XalogGroup(directory, options, NetworkProxy.MEMBER_HOST);
+        client = configureClient(group.getEndpoint(), certificates).build();
         id = client.getStoreId();
+    }
+
+    /** certificates is null without TLS. */
+    static XalogClient.Builder configureClient(String endpoint, Certificates certificates) throws IOException {
+        XalogClient.Builder builder = XalogClient.newBuilder(endpoint);
+        return certificates == null ? builder : builder.setTls(
+                certificates.getCertificateFile(), certificates.getKeyFile(), certificates.getCaFile());
     }
 
     void moveToVolumes() throws Exception {

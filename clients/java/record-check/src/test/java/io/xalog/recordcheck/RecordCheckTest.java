@@ -11,7 +11,8 @@ class RecordCheckTest {
     /** The run also fails unless every JVM commits before and after the faults. */
     @Test
     void historyUnderEveryFaultHasNoViolation(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertEquals(0, RecordCheck.runCommand("--stores=2", "--concurrent-faults=3", directory.toString()),
+        assertEquals(0,
+                RecordCheck.runCommand("--stores=2", "--concurrent-faults=3", "--access-rules", directory.toString()),
                 "the test's output lists the violations, and the history is in " + directory);
     }
 }

@@ -63,3 +63,22 @@ def test_a_position_of_another_store_is_refused(client, start_node, connect):
         connect(start_node().endpoint).subscribe(snapshot.position)
     with pytest.raises(xalog.XalogError, match="INVALID_ARGUMENT"):
         client.subscribe("yesterday")
+
+
+def test_a_feed_omits_the_branch_in_doubt_that_its_fleet_snapshot_shows(start_node, connect, xid):
+    other, client = clients = [connect(start_node().endpoint) for _ in range(2)]
+    for store in clients:
+        branch = store.start_branch(xid)
+        branch.increment(b"n", 10)
+        branch.prepare()
+    other.commit(xid)
+    with xalog.FleetSnapshot(clients) as snapshot:
+        assert snapshot[client].get(b"n") == (10).to_bytes(8, "big")
+        position = snapshot[client].position
+    increment_counter(client)
+    client.commit(xid)
+    increment_counter(client)
+    for expected_total in (11, 12):
+        with client.subscribe(position) as feed:
+            assert next(feed).changes == [RowChange(b"n", expected_total.to_bytes(8, "big"))]
+            position = feed.position

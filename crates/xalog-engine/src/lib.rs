@@ -47,6 +47,7 @@ pub use recovery::{
 };
 pub use reply::Reply;
 pub use request_origin::RequestOrigin;
+pub use snapshots::position::{FeedPosition, IncludedBranches, Inclusion};
 pub use space::{FollowerReserve, RESERVED_INODE_COUNT, SpaceDemand, use_reserve};
 pub use state::stream_presence::StreamPresence;
 pub use status::{

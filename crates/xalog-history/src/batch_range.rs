@@ -3,9 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use tokio::sync::Semaphore;
-use xalog_log::{
-    Batch, ConfirmedLog, HistoryError, HistoryPosition, Location, batch::padding::remove_padding,
-};
+use xalog_log::{Batch, ConfirmedLog, HistoryPosition, Location, batch::padding::remove_padding};
 use xalog_platform::Environment;
 
 use crate::{BatchDecoder, BatchStream, HistorySource, StreamError};
@@ -44,7 +42,7 @@ impl BatchDecoder for BatchCopier {
         batch: &Batch<'_>,
         _: u64,
         output: &mut CopiedBatches,
-    ) -> Result<ControlFlow<u64>, HistoryError> {
+    ) -> Result<ControlFlow<u64>, StreamError> {
         let bytes = remove_padding(batch.bytes).ok_or_else(|| batch.to_damage_error())?;
         let tip = batch.compute_tip();
         self.unpadded_byte_count += bytes.len();

@@ -9,21 +9,43 @@ use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryError, HistoryPosition};
+use xalog_engine::BranchId;
+use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryPosition};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
 
 use crate::{HistorySource, StreamError};
 
 /// A page ends with the batch that reaches this many bytes of the log.
-const PAGE_LOG_BYTES: usize = 2 << 20;
+pub(crate) const PAGE_LOG_BYTES: usize = 2 << 20;
 /// Between the pages of a stream that has caught up, so that its cost does not grow with the number of batches.
 const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 /// An idle stream yields an empty page this often.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// A stream fails after about 5 s of [`Readiness::AwaitsDecision`].
+const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_DECISION_POLL_COUNT: u32 = 500;
+
+/// Until its decoder is ready, a stream yields empty pages at its first position.
+pub enum Readiness {
+    Ready,
+    Loading,
+    /// The member's log has no decision of this branch yet.
+    AwaitsDecision(BranchId),
+}
 
 pub trait BatchDecoder: Send + 'static {
     type Output: Default + Send;
+
+    /// Precedes the batches of a page that starts after record `_sequence`. May block.
+    fn start_page(
+        &mut self,
+        _log: &ConfirmedLog,
+        _sequence: u64,
+        _output: &mut Self::Output,
+    ) -> Result<Readiness, StreamError> {
+        Ok(Readiness::Ready)
+    }
 
     /// Adds the records of `batch` after `sequence` to `output`, and breaks with the last of them if that is full. An
     /// error leaves `output` unchanged. May block.
@@ -33,7 +55,7 @@ pub trait BatchDecoder: Send + 'static {
         batch: &Batch<'_>,
         sequence: u64,
         output: &mut Self::Output,
-    ) -> Result<ControlFlow<u64>, HistoryError>;
+    ) -> Result<ControlFlow<u64>, StreamError>;
 }
 
 pub struct Page<T> {
@@ -52,8 +74,10 @@ pub struct BatchStream<D> {
     has_caught_up: bool,
     /// The first page of a stream without a position is empty, so that it tells the consumer its start.
     skips_read: bool,
+    /// The consecutive pages whose decoder has awaited a decision.
+    decision_poll_count: u32,
     /// Has ended the last page.
-    error: Option<HistoryError>,
+    error: Option<StreamError>,
 }
 
 /// Returns the last committed record if `source` leads. Fails if its store is stale, or it has been deposed.
@@ -103,6 +127,7 @@ impl<D: BatchDecoder> BatchStream<D> {
             decoder,
             skips_read: position.is_none(),
             has_caught_up: false,
+            decision_poll_count: 0,
             error: None,
         })
     }
@@ -117,7 +142,9 @@ impl<D: BatchDecoder> BatchStream<D> {
         mut self,
         read_permits: &Semaphore,
     ) -> Result<(Page<D::Output>, Self), StreamError> {
-        if self.has_caught_up {
+        if self.decision_poll_count > 0 {
+            sleep(DECISION_POLL_INTERVAL).await;
+        } else if self.has_caught_up {
             sleep(PAGE_INTERVAL).await;
             let _ = timeout(IDLE_INTERVAL, self.source.wait_for_confirmation(self.cursor.get_sequence() + 1))
                 .await;
@@ -135,6 +162,19 @@ impl<D: BatchDecoder> BatchStream<D> {
         }
         let (start_sequence, mut output, mut byte_count) =
             (self.cursor.get_sequence(), D::Output::default(), 0);
+        let poll_count = std::mem::take(&mut self.decision_poll_count);
+        match self.decoder.start_page(&log, start_sequence, &mut output)? {
+            Readiness::AwaitsDecision(id) if poll_count >= MAX_DECISION_POLL_COUNT => {
+                return Err(StreamError::Undecided(id));
+            }
+            Readiness::Ready => {}
+            readiness => {
+                let has_caught_up = matches!(readiness, Readiness::AwaitsDecision(_));
+                self.decision_poll_count = if has_caught_up { poll_count + 1 } else { 0 };
+                let position = log.directory.get_manifest().get_history_position(start_sequence);
+                return Ok(Page { output, position, has_caught_up });
+            }
+        }
         let result = self.cursor.read_batches(&log, |batch| {
             byte_count += batch.bytes.len();
             let flow = self.decoder.decode_batch(&log, batch, start_sequence, &mut output)?;

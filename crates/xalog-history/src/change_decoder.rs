@@ -1,17 +1,22 @@
 //! Turns records into committed branches. A commit record has only its counters, and names the prepare record with its
 //! other writes.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
-use xalog_engine::records::{
-    Access, LockedKey, LogRecord, ROW_SPACE, decode_record, get_payload_location, get_stored_value,
-    list_writes, split_stored_value,
+use xalog_engine::{
+    Environment, FeedPosition,
+    records::{
+        Access, LockedKey, LogRecord, ROW_SPACE, decode_record, get_payload_location, get_stored_value,
+        list_writes, split_stored_value,
+    },
 };
 use xalog_index::Value;
-use xalog_log::{Batch, ConfirmedLog, HistoryError, LogError, Record, RecordFinder};
+use xalog_log::{Batch, ConfirmedLog, LogError, Record, RecordFinder};
 use xalog_proto::{CommittedBranch, RowChange};
 
-use crate::BatchDecoder;
+use crate::{
+    BatchDecoder, BatchStream, HistorySource, Page, Readiness, StreamError, snapshot_overlay::SnapshotOverlay,
+};
 
 /// Beyond this, the oldest prepared writes are dropped, and read again at their commit.
 const MAX_CACHED_BYTES: usize = 4 << 20;
@@ -20,6 +25,11 @@ const PAGE_BYTES: usize = 1 << 20;
 fn measure_changes(changes: &[RowChange]) -> usize {
     let measure = |change: &RowChange| size_of::<RowChange>() + change.key.len() + change.value().len();
     size_of::<CommittedBranch>() + changes.iter().map(measure).sum::<usize>()
+}
+
+/// The user's key, if `key` is that of a row under `key_prefix`.
+pub(crate) fn strip_row_space<'a>(key: &'a [u8], key_prefix: &[u8]) -> Option<&'a [u8]> {
+    key.strip_prefix(&[ROW_SPACE]).filter(|key| key.starts_with(key_prefix))
 }
 
 /// The writes of `record` to rows under `key_prefix`. `keys` are those of its metadata.
@@ -31,7 +41,7 @@ fn list_changes(
     let written_keys = keys.iter().filter(|locked| locked.access.get_stored_row().is_some());
     let mut changes = Vec::new();
     for (write, locked) in list_writes(keys, get_payload_location(record)).zip(written_keys) {
-        let Some(key) = write.key.strip_prefix(&[ROW_SPACE]).filter(|key| key.starts_with(key_prefix)) else {
+        let Some(key) = strip_row_space(write.key, key_prefix) else {
             continue;
         };
         let is_value_damaged = matches!(locked.access, Access::DamagedCounter { .. });
@@ -56,6 +66,15 @@ pub struct Commits {
     pub commits: Vec<CommittedBranch>,
     /// Their memory.
     pub byte_count: usize,
+    /// The text of the [`FeedPosition::branches`] after the page.
+    included_branches: String,
+}
+
+impl Page<Commits> {
+    /// The text of the [`FeedPosition`] after this page.
+    pub fn format_feed_position(&self) -> String {
+        format!("{}{}", self.position, self.output.included_branches)
+    }
 }
 
 #[derive(Default)]
@@ -65,11 +84,21 @@ pub struct ChangeDecoder {
     prepared_changes: BTreeMap<u64, Vec<RowChange>>,
     cached_bytes: usize,
     finder: RecordFinder,
+    overlay: SnapshotOverlay,
 }
 
 impl ChangeDecoder {
-    pub fn new(key_prefix: Vec<u8>) -> Self {
-        Self { key_prefix, ..Self::default() }
+    /// Opens the feed of the rows under `key_prefix`, after `position` or else at the present.
+    pub async fn open_stream(
+        environment: Environment,
+        source: Arc<dyn HistorySource>,
+        position: Option<FeedPosition>,
+        key_prefix: Vec<u8>,
+    ) -> Result<BatchStream<Self>, StreamError> {
+        let (position, branches) = position.map(|position| (position.history, position.branches)).unzip();
+        let overlay = SnapshotOverlay::new(branches.unwrap_or_default());
+        BatchStream::open(environment, source, position, Self { key_prefix, overlay, ..Self::default() })
+            .await
     }
 
     fn cache_changes(&mut self, sequence: u64, changes: Vec<RowChange>) {
@@ -87,7 +116,7 @@ impl ChangeDecoder {
         &mut self,
         log: &ConfirmedLog,
         record: &Record<'_>,
-    ) -> Result<Option<CommittedBranch>, HistoryError> {
+    ) -> Result<Option<CommittedBranch>, StreamError> {
         let (decision, writes) = match decode_record(record)? {
             LogRecord::Update { decision: Some(decision), writes } => (decision, writes),
             // A larger one would evict all others.
@@ -100,6 +129,9 @@ impl ChangeDecoder {
         let cached_changes =
             decision.prepare_sequence.and_then(|sequence| self.prepared_changes.remove(&sequence));
         self.cached_bytes -= cached_changes.as_deref().map_or(0, measure_changes);
+        if self.overlay.remove_branch(&decision)? {
+            return Ok(None);
+        }
         if !decision.outcome.is_committed() {
             return Ok(None);
         }
@@ -115,7 +147,9 @@ impl ChangeDecoder {
             }
             (changes, _) => changes.unwrap_or_default(),
         };
-        changes.extend(list_changes(record, &writes, &self.key_prefix)?);
+        let mut own_changes = list_changes(record, &writes, &self.key_prefix)?;
+        self.overlay.adjust_counters(&mut own_changes);
+        changes.extend(own_changes);
         Ok((!changes.is_empty()).then(|| CommittedBranch {
             position: String::new(),
             xid: Some(decision.id.to_xid()),
@@ -128,23 +162,35 @@ impl ChangeDecoder {
 impl BatchDecoder for ChangeDecoder {
     type Output = Commits;
 
+    fn start_page(
+        &mut self,
+        log: &ConfirmedLog,
+        sequence: u64,
+        output: &mut Commits,
+    ) -> Result<Readiness, StreamError> {
+        let readiness = self.overlay.load_branches(log, sequence, &mut self.finder, &self.key_prefix)?;
+        output.included_branches = self.overlay.branches.to_string();
+        Ok(readiness)
+    }
+
     fn decode_batch(
         &mut self,
         log: &ConfirmedLog,
         batch: &Batch<'_>,
         sequence: u64,
         output: &mut Commits,
-    ) -> Result<ControlFlow<u64>, HistoryError> {
+    ) -> Result<ControlFlow<u64>, StreamError> {
         let (manifest, mut commits, mut byte_count) =
             (log.directory.get_manifest(), Vec::new(), output.byte_count);
-        let mut flow = ControlFlow::Continue(());
+        let (mut flow, branch_count) = (ControlFlow::Continue(()), self.overlay.branches.0.len());
         for record in batch.parse_records() {
             let record = record?;
             if record.sequence > sequence
                 && let Some(commit) = self.decode_commit(log, &record)?
             {
-                byte_count += measure_changes(&commit.changes);
-                let position = manifest.get_history_position(record.sequence).to_string();
+                let position =
+                    format!("{}{}", manifest.get_history_position(record.sequence), self.overlay.branches);
+                byte_count += measure_changes(&commit.changes) + position.len();
                 commits.push(CommittedBranch { position, ..commit });
                 // The commits of one small batch may have gigabytes of prepared writes.
                 if byte_count >= PAGE_BYTES {
@@ -155,6 +201,9 @@ impl BatchDecoder for ChangeDecoder {
         }
         output.commits.append(&mut commits);
         output.byte_count = byte_count;
+        if self.overlay.branches.0.len() < branch_count {
+            output.included_branches = self.overlay.branches.to_string();
+        }
         Ok(flow)
     }
 }

@@ -1,3 +1,4 @@
+use xalog_engine::BranchId;
 use xalog_log::{HistoryError, HistoryPosition, LogError};
 use xalog_proto::{Error, ErrorCode};
 
@@ -10,6 +11,16 @@ pub enum StreamError {
          own position is {own}"
     )]
     Diverged { requested: HistoryPosition, own: HistoryPosition },
+    #[error(
+        "the position's snapshot shows branch {0}, which was rolled back although its transaction has committed"
+    )]
+    ShownBranchRolledBack(BranchId),
+    #[error(
+        "the position's snapshot shows the increments of branch {0} only if that commits, and this member has no decision of it; decide it, and read again"
+    )]
+    Undecided(BranchId),
+    #[error("cannot continue from the position: {0}")]
+    InvalidPosition(String),
     #[error("this member has not reached position {0} yet")]
     NotReached(HistoryPosition),
     #[error("this member neither leads nor has the log of a leader that it hears")]
@@ -18,13 +29,23 @@ pub enum StreamError {
     Refused(Box<Error>),
 }
 
+impl From<LogError> for StreamError {
+    fn from(error: LogError) -> Self {
+        Self::History(error.into())
+    }
+}
+
 impl From<StreamError> for Error {
     fn from(error: StreamError) -> Self {
         let code = match error {
             StreamError::Refused(error) => return *error,
             StreamError::History(HistoryError::Expired(_)) => ErrorCode::HistoryExpired,
             StreamError::History(HistoryError::Log(LogError::Corrupted { .. })) => ErrorCode::DataCorrupted,
-            StreamError::Diverged { .. } => ErrorCode::HistoryDiverged,
+            StreamError::Diverged { .. } | StreamError::ShownBranchRolledBack(_) => {
+                ErrorCode::HistoryDiverged
+            }
+            StreamError::Undecided(_) => ErrorCode::LockConflict,
+            StreamError::InvalidPosition(_) => ErrorCode::InvalidArgument,
             StreamError::History(_) | StreamError::NotReached(_) | StreamError::NoLeader => {
                 ErrorCode::Unavailable
             }

@@ -7,10 +7,11 @@ mod batch_range;
 mod batch_stream;
 mod change_decoder;
 mod error;
+mod snapshot_overlay;
 mod source;
 
 pub use batch_range::{BatchRange, read_batch_range};
-pub use batch_stream::{BatchDecoder, BatchStream, Page};
+pub use batch_stream::{BatchDecoder, BatchStream, Page, Readiness};
 pub use change_decoder::{ChangeDecoder, Commits};
 pub use error::StreamError;
 pub use source::HistorySource;

@@ -7,9 +7,11 @@ use crate::protocol::{ControlRequest, Request};
 /// The roles of which the sender of `request` needs one.
 pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
     match request {
-        Request::Control(ControlRequest::Heartbeat(_) | ControlRequest::ReportLostRecords(())) => {
-            &[Role::Peer]
-        }
+        Request::Control(
+            ControlRequest::Heartbeat(_)
+            | ControlRequest::ReportLostRecords(())
+            | ControlRequest::WaitForConfirmation(_),
+        ) => &[Role::Peer],
         Request::Control(_) | Request::HoldCommits { .. } | Request::CheckTable { .. } | Request::TakeCut => {
             &[Role::Operator]
         }

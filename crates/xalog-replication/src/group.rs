@@ -74,6 +74,8 @@ pub struct GroupMember {
     voter_addresses: watch::Sender<Vec<String>>,
     directory: Watched<Directory>,
     confirmation: Watched<confirmation::Confirmation>,
+    /// The leader's address and a link to it. Its holder requests a confirmation for all subscriptions.
+    confirmation_link: tokio::sync::Mutex<Option<(String, crate::protocol::Link)>>,
     /// The actions that no task has taken yet.
     directory_action: Watched<Option<Action>>,
     next_plan: Watched<Option<ReplicationPlan>>,
@@ -115,6 +117,7 @@ impl GroupMember {
             voter_addresses: watch::Sender::default(),
             directory: Watched::new(Directory::Closed),
             confirmation: Watched::new(Default::default()),
+            confirmation_link: Default::default(),
             directory_action: Watched::new(None),
             next_plan: Watched::new(None),
             next_heartbeats: Mutex::default(),
@@ -274,14 +277,19 @@ impl GroupMember {
     }
 
     async fn handle_call(self: &Arc<Self>, call: Call) -> Reply {
-        if let Request::Control(ControlRequest::Heartbeat(heartbeat)) = &call.request {
-            self.record_confirmation(heartbeat);
+        if let Request::Control(ControlRequest::Heartbeat(heartbeat)) = &call.request
+            && let Some(record) = heartbeat.confirmed_record
+        {
+            self.record_confirmation(record);
         }
         let response = match call.request {
             Request::Control(ControlRequest::Heartbeat(heartbeat)) => self.machine.modify(|machine| {
                 self.run_step(machine, Event::HeartbeatReceived(*heartbeat))?;
                 Result::<_>::Ok(ControlResponse::Heartbeat(machine.create_heartbeat().into()))
             })?,
+            Request::Control(ControlRequest::WaitForConfirmation(sequence)) => {
+                ControlResponse::ConfirmedRecord(self.answer_confirmation_request(sequence).await?)
+            }
             Request::Control(request) => ControlResponse::Members(self.run_command(request).await?),
             _ => return self.call_directory(call).await,
         };

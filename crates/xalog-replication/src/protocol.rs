@@ -10,7 +10,7 @@ use xalog_log::{Identity, Location, LogError, LogTip};
 use xalog_platform::Environment;
 
 use crate::{
-    control::{Heartbeat, MemberList},
+    control::{Heartbeat, MemberList, RecordId},
     error::{ReplicationError, Result},
 };
 pub use crate::{
@@ -26,7 +26,7 @@ pub struct Replacement {
     pub new_address: String,
 }
 
-/// Each string is an address. The response to all but the first is [`ControlResponse::Members`].
+/// Each string is an address. The response to all but the first and the last is [`ControlResponse::Members`].
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum ControlRequest {
     #[prost(message, tag = 1)]
@@ -53,6 +53,9 @@ pub enum ControlRequest {
     ForceAdmission(()),
     #[prost(message, tag = 15)]
     FinalizeUpgrade(()),
+    /// For the change feed. A leader answers once the record with this sequence number is on a write quorum, or earlier.
+    #[prost(uint64, tag = 50)]
+    WaitForConfirmation(u64),
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -61,6 +64,9 @@ pub enum ControlResponse {
     Heartbeat(Box<Heartbeat>),
     #[prost(message, tag = 2)]
     Members(MemberList),
+    /// See [`Heartbeat::confirmed_record`].
+    #[prost(message, tag = 50)]
+    ConfirmedRecord(RecordId),
 }
 
 /// What the receiver of a file requires of it, beyond the default: intact batches, and any table.
@@ -297,6 +303,11 @@ impl Link {
     pub async fn exchange_heartbeats(&self, heartbeat: Box<Heartbeat>) -> Result<Heartbeat> {
         let reply = self.send(Request::Control(ControlRequest::Heartbeat(heartbeat)), Bytes::new());
         expect_response!(reply, Response::Control(ControlResponse::Heartbeat(heartbeat)) => *heartbeat)
+    }
+
+    pub(crate) async fn wait_for_confirmation(&self, sequence: u64) -> Result<RecordId> {
+        let reply = self.send(Request::Control(ControlRequest::WaitForConfirmation(sequence)), Bytes::new());
+        expect_response!(reply, Response::Control(ControlResponse::ConfirmedRecord(record)) => record)
     }
 
     pub async fn reserve_space(&self, reserve: ReserveTarget, segments_digest: u64) -> Result<SpaceReport> {

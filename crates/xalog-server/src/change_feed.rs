@@ -8,9 +8,8 @@ use futures::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
-use xalog_engine::Environment;
+use xalog_engine::{Environment, FeedPosition};
 use xalog_history::{BatchStream, ChangeDecoder};
-use xalog_log::HistoryPosition;
 use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_server::ChangeFeed};
 
 use crate::{
@@ -74,7 +73,7 @@ impl Subscription {
     ) -> Result<(Self, ChangeStream), Error> {
         let SubscribeRequest { position, key_prefix, prefers_leader } = request;
         authorizer.authorize_feed(&key_prefix)?;
-        let position = (!position.is_empty()).then(|| position.parse::<HistoryPosition>()).transpose();
+        let position = (!position.is_empty()).then(|| position.parse::<FeedPosition>()).transpose();
         let position =
             position.map_err(|error| create_error(ErrorCode::InvalidArgument, error.to_string()))?;
         let _permit = node.feed_limits.subscriptions.clone().try_acquire_owned().map_err(|_| {
@@ -83,9 +82,13 @@ impl Subscription {
                 format!("this member has its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"),
             )
         })?;
-        let decoder = ChangeDecoder::new(key_prefix.clone());
-        let stream =
-            BatchStream::open(Environment::from_os(), node.member.clone(), position, decoder).await?;
+        let stream = ChangeDecoder::open_stream(
+            Environment::from_os(),
+            node.member.clone(),
+            position,
+            key_prefix.clone(),
+        )
+        .await?;
         let member_addresses = node.member.list_voter_addresses();
         Ok((
             Self {
@@ -130,7 +133,7 @@ impl Subscription {
         }
         self.has_caught_up = page.has_caught_up;
         let (position, member_addresses) =
-            (page.position.to_string(), std::mem::take(&mut self.member_addresses));
+            (page.format_feed_position(), std::mem::take(&mut self.member_addresses));
         Ok((SubscribeResponse { commits: page.output.commits, position, member_addresses }, stream))
     }
 }

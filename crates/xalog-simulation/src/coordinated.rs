@@ -7,6 +7,7 @@
 //! In half of the runs the owner issues ordered IDs, and renames some bookings for a transaction manager. Their
 //! outcomes may expire within a second, and then a branch may stay in doubt if a sibling answers that it has expired.
 
+mod change_feed;
 mod manager;
 mod network;
 mod owner;
@@ -23,6 +24,7 @@ use rand::Rng;
 use snapshots::SnapshotReader;
 use tokio::time::{sleep, timeout};
 use xalog_coordinator::{Decision, StoreKey, one_sync::MarkedTransaction, resolver::run_resolver};
+use xalog_log::HistoryRetention;
 use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::{ErrorCode, ForgetRequest, Request, Response, Xid};
 
@@ -57,6 +59,9 @@ impl World {
                 let mut options = self.options.clone();
                 if self.random.random_bool(0.7) {
                     options.ordered_id_retention = self.random.random_range(ORDERED_ID_RETENTIONS);
+                }
+                if self.reads_snapshots {
+                    options.history_retention = HistoryRetention { max_age: Duration::MAX, max_bytes: u64::MAX };
                 }
                 let manager = self.random.random_bool(0.5).then(Manager::default);
                 let cluster = Cluster::start(self.random.random(), options, self.delays, self.is_traced)?;
@@ -100,11 +105,17 @@ async fn restart_resolver(link: &Link) {
 impl Run {
     async fn check_schedule(&self) -> Result<()> {
         let (bookings, heuristic_branches) = (&self.owner.bookings, &self.heuristic_branches);
-        let reader = SnapshotReader { link: Link::new(&self.cluster), bookings, heuristic_branches };
+        let reader = SnapshotReader {
+            link: Link::new(&self.cluster),
+            bookings,
+            heuristic_branches,
+            loaded_copy: RefCell::default(),
+        };
         tokio::select! {
             biased;
             result = self.inject_faults() => result?,
             result = reader.check_snapshots(), if self.owner.counts_bookings => match result? {},
+            result = reader.check_feeds(), if self.owner.counts_bookings => match result? {},
             () = self.restart_owner() => {}
         }
         *self.cluster.fault_probability.lock() = 0.0;

@@ -3,17 +3,46 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, ensure};
-use xalog_engine::Engine;
-use xalog_log::HistoryPosition;
+use futures::future::BoxFuture;
+use xalog_engine::{Engine, FeedPosition};
+use xalog_history::{BatchStream, ChangeDecoder, HistorySource, StreamError};
+use xalog_log::ConfirmedLog;
 use xalog_proto::{
     CommittedBranch, Operation, ReleaseSnapshotRequest, Request, Response, RowChange, Scan, operation::Kind,
 };
 
 use crate::requests::build_read;
 
+struct SingleNode(Engine);
+
+impl HistorySource for SingleNode {
+    fn get_confirmed_log(&self) -> Option<ConfirmedLog> {
+        self.0.get_log().get_confirmed_log()
+    }
+
+    fn get_leading_engine(&self) -> Option<Engine> {
+        Some(self.0.clone())
+    }
+
+    fn wait_for_confirmation(&self, _sequence: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
+/// The feed of a store without a group.
+pub async fn open_feed(
+    engine: &Engine,
+    position: FeedPosition,
+    key_prefix: &str,
+) -> Result<BatchStream<ChangeDecoder>, StreamError> {
+    let source = Arc::new(SingleNode(engine.clone()));
+    ChangeDecoder::open_stream(engine.get_environment().clone(), source, Some(position), key_prefix.into())
+        .await
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct RowCopy {
-    pub position: HistoryPosition,
+    pub position: FeedPosition,
     pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -42,9 +71,9 @@ impl RowCopy {
     }
 
     pub fn apply_commit(&mut self, commit: CommittedBranch) -> Result<()> {
-        let position: HistoryPosition = commit.position.parse()?;
+        let position: FeedPosition = commit.position.parse()?;
         ensure!(
-            position.sequence > self.position.sequence,
+            position.history.sequence > self.position.history.sequence,
             "commit {position} follows position {}",
             self.position
         );

@@ -34,6 +34,7 @@ use crate::{
         cut::Cut,
         evidence::{Evidence, Question, choose_visibility},
         hold_budget::BudgetedHold,
+        position::FeedPosition,
         rows::Snapshot,
     },
     state::values::ReadFailure,
@@ -227,20 +228,25 @@ impl Node {
         }
     }
 
-    /// Returns the encoded message, and the position of the cut.
+    /// Returns the encoded message, and the position of a complete snapshot.
     fn finish_step(
         &self,
         snapshot_id: u64,
         stage: Stage,
         content: Option<Content>,
     ) -> Result<(Vec<u8>, String), RequestError> {
-        let position =
-            stage.get_cut().map(|cut| self.log.get_manifest().get_history_position(cut.sequence).to_string());
+        let position = match &stage {
+            Stage::Ready(snapshot) => {
+                let history = self.log.get_manifest().get_history_position(snapshot.cut.sequence);
+                FeedPosition { history, branches: snapshot.list_included_branches() }.to_string()
+            }
+            _ => String::new(),
+        };
         self.with_stage(snapshot_id, |current_stage| *current_stage = stage)?;
         let message =
             content.map(|content| Message { store_id: self.log.get_store_id(), snapshot_id, content });
         let message = message.map(|message| postcard::to_stdvec(&message).expect("encoding cannot fail"));
-        Ok((message.unwrap_or_default(), position.unwrap_or_default()))
+        Ok((message.unwrap_or_default(), position))
     }
 
     /// Their managers may have acknowledged them already, so the snapshot would have to flag their keys.

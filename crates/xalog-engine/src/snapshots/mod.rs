@@ -8,6 +8,7 @@ mod cut;
 mod evidence;
 mod hold_budget;
 pub mod marks;
+pub mod position;
 pub mod rows;
 
 use std::{

@@ -11,7 +11,11 @@ use crate::{
         records::{Reservation, list_writes},
     },
     request_error::RequestError,
-    snapshots::{cut::Cut, evidence::Visibility},
+    snapshots::{
+        cut::Cut,
+        evidence::Visibility,
+        position::{IncludedBranches, Inclusion},
+    },
     state::branches::DecisionSignal,
     trace,
 };
@@ -79,6 +83,18 @@ impl Snapshot {
             }
         }
         Self { cut, visibilities, changes }
+    }
+
+    /// A change feed from this snapshot must not repeat their writes.
+    pub(super) fn list_included_branches(&self) -> IncludedBranches {
+        let branches = self.cut.branches.iter().zip(&self.visibilities).filter_map(|(branch, visibility)| {
+            match visibility {
+                Visibility::Shown => Some((branch.sequence, Inclusion::Always)),
+                Visibility::FollowsDecision => Some((branch.sequence, Inclusion::IfCommitted)),
+                Visibility::Refused | Visibility::Flagged | Visibility::Hidden => None,
+            }
+        });
+        IncludedBranches(branches.collect())
     }
 
     pub fn list_changed_keys(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &Key> {

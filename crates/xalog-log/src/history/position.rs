@@ -26,7 +26,7 @@ impl fmt::Display for HistoryPosition {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the position does not have the form TIMELINE-INCARNATION-SEQUENCE")]
+#[error("the position is not one that a store has returned")]
 pub struct ParsePositionError;
 
 impl FromStr for HistoryPosition {

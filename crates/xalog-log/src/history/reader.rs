@@ -172,18 +172,19 @@ impl HistoryCursor {
 
     /// Calls `visitor` with each further batch, markers included, up to that of `log.sequence` or until it breaks
     /// with the last record that it has read. The next call then starts at the batch of the following record. Blocks.
-    pub fn read_batches(
+    pub fn read_batches<E: From<HistoryError>>(
         &mut self,
         log: &ConfirmedLog,
-        mut visitor: impl FnMut(&Batch<'_>) -> Result<ControlFlow<u64>, HistoryError>,
-    ) -> Result<(), HistoryError> {
+        mut visitor: impl FnMut(&Batch<'_>) -> Result<ControlFlow<u64>, E>,
+    ) -> Result<(), E> {
         while self.sequence < log.sequence {
             let mut location = match self.next_batch {
                 Some(location) => location,
                 None => log.visit_batch_of(self.sequence + 1, |batch| Ok(batch.location))?,
             };
             let segment = location.segment;
-            let mut reader = log.open_head(segment)?.ok_or(HistoryError::Expired(self.sequence + 1))?;
+            let reader = log.open_head(segment).map_err(HistoryError::from)?;
+            let mut reader = reader.ok_or(HistoryError::Expired(self.sequence + 1))?;
             while self.sequence < log.sequence && location.segment == segment {
                 let (batch, tip) = log.read_batch(&mut reader, location, self.sequence + 1)?;
                 let flow = visitor(&batch)?;

@@ -33,7 +33,9 @@ impl GroupMember {
     pub(super) async fn run_command(self: &Arc<Self>, request: ControlRequest) -> Result<MemberList> {
         let is_learner = matches!(request, ControlRequest::AddLearner(_));
         let event = match request {
-            ControlRequest::Heartbeat(_) | ControlRequest::ListMembers(()) => {
+            ControlRequest::Heartbeat(_)
+            | ControlRequest::WaitForConfirmation(_)
+            | ControlRequest::ListMembers(()) => {
                 let mut list = self.list_members();
                 list.is_from_leader &= !self.machine.lock().may_be_cut_off();
                 return Ok(list);

@@ -1,22 +1,27 @@
 //! The part of this member's log that is durable on a write quorum, which no failover can take back.
 //!
-//! A leader knows it from its log. Every other member learns it from the leader's heartbeats, so appends carry nothing.
+//! A leader knows it from its log. Every other member learns it from the leader's heartbeats, and requests it sooner
+//! while a subscription waits. Appends carry nothing, so a group without such a subscription pays nothing.
 
-use tokio::time::Instant;
+use std::convert::Infallible;
+
+use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::Engine;
 use xalog_log::ConfirmedLog;
 
 use super::{Directory, GroupMember};
 use crate::{
-    control::{Heartbeat, RecordId},
-    tuning::MEMBER_HEARTBEAT_TIMEOUT,
+    control::RecordId,
+    error::{ReplicationError, Result},
+    protocol::Link,
+    tuning::{MEMBER_HEARTBEAT_TIMEOUT, TICK_INTERVAL},
 };
 
 #[derive(Default)]
 pub(super) struct Confirmation {
     /// The last epoch of this member of which a write quorum has a batch. Before that, its adopted log is not final.
     own_epoch: u64,
-    /// The highest one in a leader's heartbeat, and the arrival of that leader's latest heartbeat.
+    /// The highest one that a leader has reported, and the arrival of that leader's latest report.
     leader_record: Option<(RecordId, Instant)>,
 }
 
@@ -25,10 +30,8 @@ impl GroupMember {
         self.confirmation.modify(|confirmation| confirmation.own_epoch = epoch);
     }
 
-    pub(super) fn record_confirmation(&self, heartbeat: &Heartbeat) {
-        if let Some(record) = heartbeat.confirmed_record
-            && record.epoch == self.get_report().promised_epoch
-        {
+    pub(super) fn record_confirmation(&self, record: RecordId) {
+        if record.epoch == self.get_report().promised_epoch {
             self.confirmation.modify(|Confirmation { leader_record, .. }| {
                 *leader_record =
                     Some((leader_record.map_or(record, |(known, _)| known.max(record)), Instant::now()))
@@ -80,6 +83,38 @@ impl GroupMember {
             confirmation.own_epoch != own_epoch
                 || confirmation.leader_record.is_some_and(|(record, _)| record.sequence >= sequence)
         };
-        self.confirmation.wait_until(is_reached).await;
+        tokio::select! {
+            biased;
+            () = self.confirmation.wait_until(is_reached) => {}
+            never = self.request_confirmations(sequence) => match never {},
+        }
+    }
+
+    /// A failure costs only time, because heartbeats carry the same record.
+    async fn request_confirmations(&self, sequence: u64) -> Infallible {
+        let mut link = self.confirmation_link.lock().await;
+        loop {
+            if let Some(leader) = self.get_report().leader
+                && link.as_ref().is_none_or(|(address, _)| *address != leader.address)
+            {
+                // Not on the thread of the appends, which blocks during each sync.
+                let peer = self.transport.connect_for_files(&leader.address);
+                *link = peer.ok().map(|peer| (leader.address, Link::new(peer, 0)));
+            }
+            if let Some((_, link)) = &*link
+                && let Ok(record) = link.wait_for_confirmation(sequence).await
+            {
+                self.record_confirmation(record);
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn answer_confirmation_request(&self, sequence: u64) -> Result<RecordId> {
+        if let Some(engine) = self.get_leading_engine() {
+            let _ =
+                timeout(MEMBER_HEARTBEAT_TIMEOUT, engine.get_log().watch_durable_sequence(sequence)).await;
+        }
+        self.get_confirmed_record().ok_or_else(|| ReplicationError::Unreachable("it does not lead".into()))
     }
 }

@@ -136,14 +136,24 @@ impl Cluster {
         }
     }
 
-    /// Bypasses the network. Returns `None` if the node is down, or goes down before it answers.
-    pub async fn call_node(&self, store: StoreKey, request: Request) -> Option<Response> {
+    /// Returns `None` if the node is down, or goes down before `action` ends.
+    pub async fn run_on_node<F: Future>(
+        &self,
+        store: StoreKey,
+        action: impl FnOnce(Engine) -> F,
+    ) -> Option<F::Output> {
         let node = self.nodes.iter().find(|node| node.store == store)?;
         let (engine, crash_count) = (node.engine.lock().clone()?, node.disk.get_crash_count());
-        let response =
-            timeout(REQUEST_TIMEOUT, engine.handle_durably(request.clone(), &"simulation".into())).await;
-        let response =
-            response.ok().and_then(Result::ok).filter(|_| node.disk.get_crash_count() == crash_count);
+        let result = timeout(REQUEST_TIMEOUT, action(engine)).await;
+        result.ok().filter(|_| node.disk.get_crash_count() == crash_count)
+    }
+
+    /// Bypasses the network. Returns `None` if the node is down, or goes down before it answers.
+    pub async fn call_node(&self, store: StoreKey, request: Request) -> Option<Response> {
+        let sent_request = request.clone();
+        let send_request =
+            |engine: Engine| async move { engine.handle_durably(sent_request, &"simulation".into()).await };
+        let response = self.run_on_node(store, send_request).await.and_then(Result::ok);
         self.print_trace(|| format!("{store}: {request:?}: {response:?}"));
         response
     }

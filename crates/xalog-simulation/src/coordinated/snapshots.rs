@@ -15,7 +15,7 @@ use super::{
     network::{Link, NODE_COUNT},
     owner::{BOOKING_COUNT_KEY, Booking},
 };
-use crate::requests::build_read;
+use crate::{feed_consumer::RowCopy, requests::build_read};
 
 const MAX_DELAY: Duration = Duration::from_millis(30);
 /// Earlier bookings are checked only through the counter.
@@ -25,6 +25,8 @@ pub struct SnapshotReader<'a> {
     pub link: Link,
     pub bookings: &'a RefCell<Vec<Booking>>,
     pub heuristic_branches: &'a RefCell<Vec<(StoreKey, Xid)>>,
+    /// A store's part of a snapshot, which [`Self::check_feeds`] continues next.
+    pub loaded_copy: RefCell<Option<(StoreKey, RowCopy)>>,
 }
 
 impl SnapshotReader<'_> {
@@ -40,15 +42,14 @@ impl SnapshotReader<'_> {
             let request = CreateSnapshotRequest { store_count: stores.len() as u32, ..Default::default() };
             let send_request = |index: usize, request| self.link.call_store(stores[index], request);
             let Ok(snapshot_ids) = create_snapshot_ids(request, send_request).await else { continue };
-            let parts = Vec::from_iter(
-                stores.into_iter().zip(snapshot_ids.into_iter().map(|(snapshot_id, _)| snapshot_id)),
-            );
+            let (snapshot_ids, positions): (Vec<_>, Vec<_>) = snapshot_ids.into_iter().unzip();
+            let parts = Vec::from_iter(stores.into_iter().zip(snapshot_ids));
             for _ in 0..2 {
                 self.check_bookings(&parts, &reported_decisions).await?;
                 sleep(cluster.choose_duration(2 * MAX_DELAY)).await;
             }
-            for (store, snapshot_id) in parts {
-                self.check_counter(store, snapshot_id).await?;
+            for ((store, snapshot_id), position) in parts.into_iter().zip(positions) {
+                self.load_rows(store, snapshot_id, &position).await?;
                 cluster
                     .call_node(store, Request::ReleaseSnapshot(ReleaseSnapshotRequest { snapshot_id }))
                     .await;
@@ -107,25 +108,33 @@ impl SnapshotReader<'_> {
         Ok(())
     }
 
-    /// Each booking adds one row, and 1 to the counter.
-    async fn check_counter(&self, store: StoreKey, snapshot_id: u64) -> Result<()> {
-        let (mut start_key, mut row_count, mut counter) = (Some(Vec::new()), 0, 0);
+    async fn load_rows(&self, store: StoreKey, snapshot_id: u64, position: &str) -> Result<()> {
+        let (mut start_key, mut copy) =
+            (Some(Vec::new()), RowCopy { position: position.parse()?, rows: Default::default() });
         while let Some(key) = start_key {
             let scan = Scan { start_key: key, snapshot_id, ..Scan::default() };
             let Some(page) = self.try_read(store, Kind::Scan(scan)).await? else { return Ok(()) };
-            for row in page.rows {
-                match row.key == BOOKING_COUNT_KEY {
-                    true => counter = i64::from_be_bytes(row.value[..].try_into()?),
-                    false => row_count += 1,
-                }
-            }
+            copy.rows.extend(page.rows.into_iter().map(|row| (row.key.into(), row.value.into())));
             start_key = page.resume_key;
         }
         self.link.cluster.count_event("a snapshot's counter is checked");
-        ensure!(
-            counter == row_count,
-            "a snapshot of store {store} has {row_count} bookings, but counts {counter}"
-        );
+        check_counter(store, &copy)?;
+        let mut loaded_copy = self.loaded_copy.borrow_mut();
+        if loaded_copy.is_none() || !copy.position.branches.0.is_empty() {
+            *loaded_copy = Some((store, copy));
+        }
         Ok(())
     }
+}
+
+/// Each booking adds one row, and 1 to the counter.
+pub fn check_counter(store: StoreKey, RowCopy { position, rows }: &RowCopy) -> Result<()> {
+    let counter =
+        rows.get(BOOKING_COUNT_KEY).map(|value| value[..].try_into().map(i64::from_be_bytes)).transpose()?;
+    let row_count = rows.len() as i64 - i64::from(counter.is_some());
+    ensure!(
+        counter.unwrap_or(0) == row_count,
+        "store {store} at {position} has {row_count} bookings, but counts {counter:?}"
+    );
+    Ok(())
 }

@@ -9,8 +9,9 @@ use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use xalog_history::{BatchStream, ChangeDecoder, StreamError};
-use xalog_log::{HistoryError, HistoryPosition, HistoryRetention};
+use xalog_engine::FeedPosition;
+use xalog_history::{ChangeDecoder, StreamError};
+use xalog_log::{HistoryError, HistoryRetention};
 use xalog_proto::CommittedBranch;
 
 use super::cluster::Group;
@@ -33,7 +34,7 @@ impl World {
 #[derive(Default)]
 struct Consumer {
     /// Of the last page. `None` until a snapshot is loaded.
-    position: Option<HistoryPosition>,
+    position: Option<FeedPosition>,
     /// As of the last snapshot that was compared.
     copy: Option<RowCopy>,
     commits: VecDeque<CommittedBranch>,
@@ -43,16 +44,16 @@ struct Consumer {
 impl Consumer {
     /// Returns the number of snapshots that the feed has passed.
     fn compare_snapshots(&mut self) -> Result<u64> {
-        let (Some(position), Some(copy)) = (self.position, &mut self.copy) else { return Ok(0) };
+        let (Some(position), Some(copy)) = (&self.position, &mut self.copy) else { return Ok(0) };
         let mut count = 0;
         while let Some(snapshot) =
-            self.snapshots.pop_front_if(|next| next.position.sequence <= position.sequence)
+            self.snapshots.pop_front_if(|next| next.position.history.sequence <= position.history.sequence)
         {
             let is_included = |commit: &mut CommittedBranch| {
                 commit
                     .position
                     .parse()
-                    .is_ok_and(|own: HistoryPosition| own.sequence <= snapshot.position.sequence)
+                    .is_ok_and(|own: FeedPosition| own.history.sequence <= snapshot.position.history.sequence)
             };
             while let Some(commit) = self.commits.pop_front_if(is_included) {
                 copy.apply_commit(commit)?;
@@ -72,7 +73,7 @@ async fn take_snapshots(group: &RefCell<Group>, consumer: &RefCell<Consumer>) ->
             && let Ok(Some(snapshot)) = timeout(CALL_TIMEOUT, RowCopy::load_snapshot(&engine)).await
         {
             let consumer = &mut *consumer.borrow_mut();
-            consumer.position.get_or_insert(snapshot.position);
+            consumer.position.get_or_insert_with(|| snapshot.position.clone());
             consumer.copy.get_or_insert_with(|| snapshot.clone());
             consumer.snapshots.push_back(snapshot);
         }
@@ -91,12 +92,13 @@ async fn read_pages(
         let chosen = (group.borrow().machines.iter().filter_map(|machine| machine.process.as_ref()))
             .choose(random)
             .map(|process| (process.host.environment.clone(), process.member.clone()));
-        let (Some((environment, member)), position @ Some(_)) = (chosen, consumer.borrow().position) else {
+        let (Some((environment, member)), position @ Some(_)) = (chosen, consumer.borrow().position.clone())
+        else {
             continue;
         };
         let read_from_member = async {
             let mut stream =
-                BatchStream::open(environment, member.clone(), position, ChangeDecoder::default()).await?;
+                ChangeDecoder::open_stream(environment, member.clone(), position.clone(), Vec::new()).await?;
             for _ in 0..random.random_range(1..20) {
                 let page;
                 (page, stream) = stream.read_page(&permits).await?;
@@ -104,8 +106,8 @@ async fn read_pages(
                     if member.get_leading_engine().is_some() { "from a leader" } else { "from a follower" };
                 add_count(name, page.output.commits.len() as u64);
                 let consumer = &mut *consumer.borrow_mut();
+                consumer.position = Some(page.format_feed_position().parse().expect("a page has a position"));
                 consumer.commits.extend(page.output.commits);
-                consumer.position = Some(page.position);
             }
             Ok(())
         };

@@ -2,18 +2,20 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use futures::future::BoxFuture;
 use tokio::{sync::Semaphore, time::sleep};
 use xalog_client::operation::{delete, increment, put};
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_history::{BatchStream, ChangeDecoder, HistorySource, StreamError};
-use xalog_log::{ConfirmedLog, HistoryError, HistoryPosition, HistoryRetention, is_history_file_name};
+use xalog_engine::{Engine, EngineOptions, FeedPosition, RecoveryProgress, create_store};
+use xalog_history::StreamError;
+use xalog_log::{HistoryError, HistoryPosition, HistoryRetention, is_history_file_name};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{
-    CommitRequest, CommittedBranch, Completion, ExecuteRequest, Operation, Request, Response,
-    RollbackRequest, Xid,
+    COORDINATOR_FORMAT_ID, CommitRequest, CommittedBranch, Completion, ExecuteRequest, Operation, Request,
+    Response, RollbackRequest, StoreKey, Voter, Xid, encode_marked_context,
 };
-use xalog_simulation::{DATA_DIRECTORY, Topology, feed_consumer::RowCopy};
+use xalog_simulation::{
+    DATA_DIRECTORY, Topology,
+    feed_consumer::{RowCopy, open_feed},
+};
 
 use crate::group::run_campaign;
 
@@ -31,22 +33,6 @@ fn a_consumer_has_the_rows_of_each_snapshot_while_members_fail() {
         "starts again from a snapshot",
     ] {
         assert!(coverage.get_count("feed", name) > 0, "no run has {name:?}\n{coverage}");
-    }
-}
-
-struct SingleNode(Engine);
-
-impl HistorySource for SingleNode {
-    fn get_confirmed_log(&self) -> Option<ConfirmedLog> {
-        self.0.get_log().get_confirmed_log()
-    }
-
-    fn get_leading_engine(&self) -> Option<Engine> {
-        Some(self.0.clone())
-    }
-
-    fn wait_for_confirmation(&self, _sequence: u64) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
     }
 }
 
@@ -98,6 +84,46 @@ impl Store {
         self.run_request(Request::Execute(request)).await;
     }
 
+    /// Prepares a branch that a snapshot shows, because its sibling has committed.
+    async fn prepare_shown_branch(&self, name: &str, operations: Vec<Operation>) {
+        self.execute(name, operations, Completion::Prepare).await;
+        let xid = build_xid(name).map(|xid| Xid { branch_qualifier: "sibling".into(), ..xid });
+        let (operations, completion) = (vec![put(format!("sibling-{name}"), "")], Completion::Commit.into());
+        self.run_request(Request::Execute(ExecuteRequest {
+            xid,
+            operations,
+            completion,
+            ..Default::default()
+        }))
+        .await;
+    }
+
+    /// Prepares the only vote of a one-sync transaction, which a snapshot shows if it commits.
+    async fn prepare_marked_branch(&self, name: &str, operations: Vec<Operation>) -> Option<Xid> {
+        let log = self.engine.get_log();
+        let voter = Voter {
+            store: StoreKey::from_store_id(&log.get_store_id().0),
+            incarnation: log.get_incarnation(),
+            synced_position: log.get_committed_sequence(),
+        };
+        let xid = build_xid(name).map(|xid| Xid { format_id: COORDINATOR_FORMAT_ID, ..xid });
+        let (coordinator_context, completion) =
+            (encode_marked_context([voter].into_iter()), Completion::Prepare.into());
+        self.run_request(Request::Execute(ExecuteRequest {
+            xid: xid.clone(),
+            operations,
+            completion,
+            coordinator_context,
+            ..Default::default()
+        }))
+        .await;
+        xid
+    }
+
+    async fn roll_back(&self, xid: Option<Xid>) {
+        self.run_request(Request::Rollback(RollbackRequest { xid, ..Default::default() })).await;
+    }
+
     async fn commit(&self, name: &str) {
         self.run_request(Request::Commit(CommitRequest { xid: build_xid(name), ..Default::default() })).await;
     }
@@ -121,11 +147,8 @@ impl Store {
     }
 
     /// Returns the commits of each page.
-    async fn read_pages(&self, position: HistoryPosition) -> Result<Vec<Vec<CommittedBranch>>, StreamError> {
-        let (environment, source) =
-            (self.engine.get_environment().clone(), Arc::new(SingleNode(self.engine.clone())));
-        let mut stream =
-            BatchStream::open(environment, source, Some(position), ChangeDecoder::default()).await?;
+    async fn read_pages(&self, position: FeedPosition) -> Result<Vec<Vec<CommittedBranch>>, StreamError> {
+        let mut stream = open_feed(&self.engine, position, "").await?;
         let mut pages = Vec::new();
         loop {
             let page;
@@ -139,13 +162,13 @@ impl Store {
 
     /// Requires that the feed turns `copy` into the current rows, and returns its commits.
     async fn check_feed(&self, mut copy: RowCopy) -> Vec<CommittedBranch> {
-        let commits = self.read_pages(copy.position).await.unwrap().concat();
+        let commits = self.read_pages(copy.position.clone()).await.unwrap().concat();
         commits.iter().for_each(|commit| copy.apply_commit(commit.clone()).unwrap());
         copy.check_rows(&self.load_snapshot().await).unwrap();
         commits
     }
 
-    async fn assert_expired(&self, position: HistoryPosition) {
+    async fn assert_expired(&self, position: FeedPosition) {
         let result = self.read_pages(position).await.map(drop);
         assert!(matches!(result, Err(StreamError::History(HistoryError::Expired(_)))), "{result:?}");
     }
@@ -194,12 +217,7 @@ async fn a_branch_that_outlasts_the_retention_holds_no_history_and_appears_whole
 
         let copy = store.load_snapshot().await;
         store.commit("stalled").await;
-        store
-            .run_request(Request::Rollback(RollbackRequest {
-                xid: build_xid("abandoned"),
-                ..Default::default()
-            }))
-            .await;
+        store.roll_back(build_xid("abandoned")).await;
         let commits = store.check_feed(copy.clone()).await;
         assert_eq!(Vec::from_iter(commits.iter().map(|commit| commit.changes.len())), [3]);
 
@@ -213,6 +231,86 @@ async fn a_branch_that_outlasts_the_retention_holds_no_history_and_appears_whole
 }
 
 #[tokio::test(start_paused = true)]
+async fn branches_that_a_snapshot_shows_are_not_repeated_six_hours_later() {
+    let mut store = Store::create(HistoryRetention { max_age: Duration::from_secs(3_600), ..UNLIMITED }, 0);
+    // More than one page loads.
+    let names = Vec::from_iter((0..300).map(|index| format!("shown-{index}")));
+    for name in &names {
+        store
+            .prepare_shown_branch(name, vec![put(name.as_str(), ""), increment("total", 1_000, None, None)])
+            .await;
+    }
+    store.execute("hidden", vec![increment("total", 1 << 40, None, None)], Completion::Prepare).await;
+    let mut copy = store.load_snapshot().await;
+    let start_position = copy.position.clone();
+    for _ in 0..12 {
+        sleep(Duration::from_secs(1_800)).await;
+        store.write_and_clean().await;
+        let commits = store.check_feed(copy.clone()).await;
+        assert_eq!(commits.len(), 24);
+        commits.into_iter().for_each(|commit| copy.apply_commit(commit).unwrap());
+    }
+    store.assert_expired(start_position).await;
+    store.lose_power();
+    for name in &names {
+        store.commit(name).await;
+    }
+    store.commit("hidden").await;
+    let [commit] = &store.check_feed(copy).await[..] else { panic!("only one branch was hidden") };
+    assert_eq!(commit.xid, build_xid("hidden"));
+    assert!(commit.position.parse::<FeedPosition>().unwrap().branches.0.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rollback_of_a_shown_branch_ends_only_the_feeds_that_have_its_writes() {
+    let store = Store::create(UNLIMITED, 0);
+    store.prepare_shown_branch("shown", vec![put("row", "")]).await;
+    let position = store.load_snapshot().await.position;
+    store.roll_back(build_xid("shown")).await;
+    let result = store.read_pages(position.clone()).await;
+    assert!(matches!(result, Err(StreamError::ShownBranchRolledBack(_))), "{result:?}");
+    let stream = open_feed(&store.engine, position, "other").await.unwrap();
+    assert!(stream.read_page(&Semaphore::new(1)).await.unwrap().0.has_caught_up);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_needs_the_decision_of_a_one_sync_branch_only_for_its_counters() {
+    for is_committed in [false, true] {
+        let store = Store::create(UNLIMITED, 0);
+        let xid = store
+            .prepare_marked_branch("marked", vec![put("row/1", ""), increment("total", 10, None, None)])
+            .await;
+        let position = store.load_snapshot().await.position;
+        store
+            .execute("later", vec![put("row/2", ""), increment("total", 1, None, None)], Completion::Commit)
+            .await;
+        let read_first_commit = async |key_prefix| {
+            let mut stream = open_feed(&store.engine, position.clone(), key_prefix).await?;
+            loop {
+                let page;
+                (page, stream) = stream.read_page(&Semaphore::new(1)).await?;
+                if let Some(commit) = page.output.commits.into_iter().next() {
+                    return Ok(commit);
+                }
+            }
+        };
+        assert_eq!(read_first_commit("row/").await.unwrap().xid, build_xid("later"));
+        assert!(matches!(read_first_commit("total").await, Err(StreamError::Undecided(_))));
+
+        let decide_branch = async {
+            sleep(Duration::from_secs(1)).await;
+            match is_committed {
+                true => store.run_request(Request::Commit(CommitRequest { xid, ..Default::default() })).await,
+                false => store.roll_back(xid).await,
+            }
+        };
+        let (commit, ()) = tokio::join!(read_first_commit("total"), decide_branch);
+        assert_eq!(commit.unwrap().changes[0].value(), (if is_committed { 11_i64 } else { 1 }).to_be_bytes());
+        assert_eq!(store.read_pages(position).await.unwrap().concat().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_commits_of_one_batch_are_split_into_pages_of_bounded_size() {
     let (store, names) =
         (Store::create(UNLIMITED, 0), Vec::from_iter((0..20).map(|index| format!("large-{index}"))));
@@ -221,7 +319,7 @@ async fn the_commits_of_one_batch_are_split_into_pages_of_bounded_size() {
         store.execute(name, vec![put(name.as_str(), vec![7; 600 << 10])], Completion::Prepare).await;
     }
     futures::future::join_all(names.iter().map(|name| store.commit(name))).await;
-    assert!(store.read_pages(start.position).await.unwrap().iter().all(|commits| commits.len() <= 2));
+    assert!(store.read_pages(start.position.clone()).await.unwrap().iter().all(|commits| commits.len() <= 2));
     assert_eq!(store.check_feed(start).await.len(), names.len());
 }
 
@@ -273,17 +371,17 @@ async fn a_missing_or_damaged_history_file_gives_an_error_and_no_gap() {
 async fn a_position_of_another_timeline_or_of_a_lost_record_has_diverged() {
     let mut store = Store::create(UNLIMITED, 0);
     store.write_and_clean().await;
-    let (old_disk, old_position) = (store.disk.fork(1), store.load_snapshot().await.position);
+    let (old_disk, old_position) = (store.disk.fork(1), store.load_snapshot().await.position.history);
     store.write_and_clean().await;
-    let lost_position = store.load_snapshot().await.position;
+    let lost_position = store.load_snapshot().await.position.history;
     store.disk = old_disk;
     store.lose_power();
     // The log is first shorter than the lost position, and then longer.
     for _ in 0..3 {
         for position in [lost_position, HistoryPosition { timeline_id: 7, ..old_position }] {
-            assert!(matches!(store.read_pages(position).await, Err(StreamError::Diverged { .. })));
+            assert!(matches!(store.read_pages(position.into()).await, Err(StreamError::Diverged { .. })));
         }
-        store.read_pages(old_position).await.unwrap();
+        store.read_pages(old_position.into()).await.unwrap();
         store.write_and_clean().await;
     }
 }

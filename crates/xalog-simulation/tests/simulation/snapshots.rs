@@ -20,6 +20,7 @@ fn snapshots_show_one_instant_and_whole_transactions() {
         ("coordination", "a snapshot flags a key"),
         ("coordination", "a snapshot refuses a key"),
         ("coordination", "a snapshot's counter is checked"),
+        ("coordination", "a commit precedes that of a branch which the snapshot shows"),
         ("coordination", "a restart ends a snapshot"),
     ] {
         assert!(coverage.get_count(category, name) > 0, "no run has {name:?}\n{coverage}");

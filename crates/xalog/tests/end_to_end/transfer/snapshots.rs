@@ -105,6 +105,33 @@ async fn fleet_export_has_whole_transactions_and_omits_an_undecided_one_only_on_
 }
 
 #[tokio::test]
+async fn changes_continues_a_fleet_export_without_the_branch_in_doubt_that_it_shows() {
+    let nodes = [TestNode::start(), TestNode::start()];
+    let clients = nodes.each_ref().map(TestNode::create_client);
+    let add_to_total = |delta| vec![operation::increment("total", delta, None, None)];
+    for client in &clients {
+        prepare_branch(client, "half", add_to_total(10)).await;
+    }
+    clients[0].commit(create_commit("half")).await.unwrap();
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint()).join(",");
+    let summary = run_xalog(&["export", "--endpoints", &endpoints, "--json", &get_path(&nodes[0], "rows")])
+        .parse_json();
+    for name in ["before", "after"] {
+        prepare_branch(&clients[1], name, add_to_total(1)).await;
+    }
+    for name in ["before", "half", "after"] {
+        clients[1].commit(create_commit(name)).await.unwrap();
+    }
+    let mut position = summary["positions"][nodes[1].process.read_store_id().unwrap().to_string()].clone();
+    for expected_total in [11_i64, 12] {
+        let arguments = ["changes", "--from", position.as_str().unwrap(), "--limit=1", "--json"];
+        let commit = nodes[1].run_command(&arguments).parse_json();
+        assert_eq!(commit["changes"][0]["value"].as_str().unwrap().as_bytes(), expected_total.to_be_bytes());
+        position = commit["position"].clone();
+    }
+}
+
+#[tokio::test]
 async fn get_and_scan_print_the_last_committed_rows_with_a_warning() {
     let node = TestNode::start();
     try_put(&node.create_client(), "key", "old").await.unwrap();

@@ -9,8 +9,10 @@ import io.xalog.testing.XalogGroup;
 import io.xalog.v1.CommittedBranch;
 import io.xalog.v1.ErrorCode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
 
 class ChangeFeedTest extends NodeFixture {
@@ -57,6 +59,25 @@ class ChangeFeedTest extends NodeFixture {
         assertEquals(3, getCounter(closeAfterTest(client.subscribe(feed.getPosition(), KEY)).next()));
         client.close();
         assertFalse(feed.hasNext());
+    }
+
+    @Test
+    void feedOmitsTheBranchInDoubtThatItsFleetSnapshotShows() throws Exception {
+        XalogClient other = createClient(startNode("second"));
+        XalogSession otherSession = other.createSession();
+        otherSession.getXAResource().start(xid, XAResource.TMNOFLAGS);
+        otherSession.put(KEY, VALUE);
+        otherSession.getXAResource().end(xid, XAResource.TMSUCCESS);
+        otherSession.getXAResource().commit(xid, true);
+        runBranch(xid, branch -> branch.increment(KEY, 10));
+        resource.prepare(xid);
+        String position = closeAfterTest(FleetSnapshot.create(List.of(client, other))).getSnapshot(client).getPosition();
+        incrementCounters();
+        resource.commit(xid, false);
+        incrementCounters();
+        ChangeFeed feed = closeAfterTest(client.subscribe(position, KEY));
+        assertEquals(11, getCounter(feed.next()));
+        assertEquals(12, getCounter(closeAfterTest(client.subscribe(feed.getPosition(), KEY)).next()));
     }
 
     @Test

@@ -1,0 +1,180 @@
+//! The branches in doubt whose writes a consumer has loaded with its snapshot.
+//!
+//! The feed continues as if their commits preceded the snapshot's position. It omits those commits, and until each adds
+//! that branch's increments to the counters that other commits log. Its puts and deletes need nothing, because it locks
+//! their keys. Every position lists the branches that remain, so a consumer can resume anywhere.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use xalog_engine::{
+    BranchId, IncludedBranches, Inclusion,
+    records::{Decision, LogRecord, decode_record},
+};
+use xalog_log::{ConfirmedLog, HistoryCursor, HistoryError, RecordFinder};
+use xalog_proto::RowChange;
+
+use crate::{
+    StreamError,
+    batch_stream::{PAGE_LOG_BYTES, Readiness},
+    change_decoder::strip_row_space,
+};
+
+/// The prepare records that one page reads.
+const PAGE_BRANCH_COUNT: usize = 256;
+const MAX_MEMORY_BYTES: usize = 16 << 20;
+/// Of a branch or an increment, without its keys.
+const ENTRY_OVERHEAD: usize = 128;
+
+/// One that writes under the feed's prefix.
+struct WritingBranch {
+    id: BranchId,
+    deltas: Vec<(Vec<u8>, i64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct SnapshotOverlay {
+    pub branches: IncludedBranches,
+    /// The prepare records up to this one have been read.
+    loaded_sequence: u64,
+    writing_branches: BTreeMap<u64, WritingBranch>,
+    memory_bytes: usize,
+    /// By key, of the branches that are always included. They wrap, because only a counter's value must fit 64 bits.
+    delta_sums: BTreeMap<Vec<u8>, i64>,
+    /// The branches whose increments the snapshot shows only if they commit. Each later value of those counters
+    /// depends on that, so `lookahead` finds their decisions before the feed starts.
+    awaited_branches: BTreeMap<u64, WritingBranch>,
+    lookahead: Option<HistoryCursor>,
+}
+
+impl SnapshotOverlay {
+    pub fn new(branches: IncludedBranches) -> Self {
+        Self { branches, ..Self::default() }
+    }
+
+    /// Does one page's share of the work that precedes the first commit after record `start_sequence`. Blocks.
+    pub fn load_branches(
+        &mut self,
+        log: &ConfirmedLog,
+        start_sequence: u64,
+        finder: &mut RecordFinder,
+        key_prefix: &[u8],
+    ) -> Result<Readiness, StreamError> {
+        for _ in 0..PAGE_BRANCH_COUNT {
+            let Some((&sequence, &inclusion)) = self.branches.0.range(self.loaded_sequence + 1..).next()
+            else {
+                return self.find_awaited_decisions(log, start_sequence);
+            };
+            self.loaded_sequence = sequence;
+            let Some(branch) = read_branch(log, sequence, finder, key_prefix)? else { continue };
+            self.memory_bytes +=
+                branch.deltas.iter().map(|(key, _)| 2 * (ENTRY_OVERHEAD + key.len())).sum::<usize>()
+                    + ENTRY_OVERHEAD;
+            if self.memory_bytes > MAX_MEMORY_BYTES {
+                return Err(StreamError::InvalidPosition(format!(
+                    "its {} branches in doubt need more than {MAX_MEMORY_BYTES} bytes of memory; decide them, and start \
+                     again from a snapshot",
+                    self.branches.0.len()
+                )));
+            }
+            match inclusion {
+                Inclusion::Always => self.include_branch(sequence, branch),
+                Inclusion::IfCommitted if branch.deltas.is_empty() => {}
+                Inclusion::IfCommitted => _ = self.awaited_branches.insert(sequence, branch),
+            }
+        }
+        Ok(Readiness::Loading)
+    }
+
+    fn include_branch(&mut self, sequence: u64, branch: WritingBranch) {
+        self.add_to_sums(&branch, 1);
+        self.branches.0.insert(sequence, Inclusion::Always);
+        self.writing_branches.insert(sequence, branch);
+    }
+
+    fn add_to_sums(&mut self, branch: &WritingBranch, sign: i64) {
+        for (key, delta) in &branch.deltas {
+            let sum = self.delta_sums.entry(key.clone()).or_default();
+            *sum = sum.wrapping_add(delta.wrapping_mul(sign));
+            if *sum == 0 {
+                self.delta_sums.remove(key);
+            }
+        }
+    }
+
+    fn find_awaited_decisions(
+        &mut self,
+        log: &ConfirmedLog,
+        start_sequence: u64,
+    ) -> Result<Readiness, StreamError> {
+        if self.awaited_branches.is_empty() {
+            return Ok(Readiness::Ready);
+        }
+        let mut cursor = self.lookahead.unwrap_or(HistoryCursor::after_record(start_sequence));
+        let mut byte_count = 0;
+        cursor.read_batches(log, |batch| {
+            for record in batch.parse_records() {
+                if let LogRecord::Update { decision: Some(decision), .. } = decode_record(&record?)?
+                    && let Some(sequence) = decision.prepare_sequence
+                    && let Some(branch) = self.awaited_branches.remove(&sequence)
+                {
+                    match decision.outcome.is_committed() {
+                        true => self.include_branch(sequence, branch),
+                        false => _ = self.branches.0.remove(&sequence),
+                    }
+                }
+            }
+            byte_count += batch.bytes.len();
+            Ok::<_, HistoryError>(match byte_count >= PAGE_LOG_BYTES || self.awaited_branches.is_empty() {
+                true => ControlFlow::Break(batch.compute_tip().sequence),
+                false => ControlFlow::Continue(()),
+            })
+        })?;
+        self.lookahead = Some(cursor);
+        Ok(match self.awaited_branches.values().next() {
+            None => Readiness::Ready,
+            Some(_) if cursor.get_sequence() < log.sequence => Readiness::Loading,
+            Some(branch) => Readiness::AwaitsDecision(branch.id.clone()),
+        })
+    }
+
+    /// Returns whether the branch of `decision` was included, so that the feed omits it.
+    pub fn remove_branch(&mut self, decision: &Decision) -> Result<bool, StreamError> {
+        let Some(sequence) = decision.prepare_sequence else { return Ok(false) };
+        if let Some(branch) = self.writing_branches.remove(&sequence) {
+            if !decision.outcome.is_committed() {
+                return Err(StreamError::ShownBranchRolledBack(branch.id));
+            }
+            self.add_to_sums(&branch, -1);
+        }
+        Ok(self.branches.0.remove(&sequence).is_some())
+    }
+
+    /// For the writes of a commit record.
+    pub fn adjust_counters(&self, changes: &mut [RowChange]) {
+        for RowChange { key, value, .. } in changes {
+            if let Some(sum) = self.delta_sums.get(key)
+                && let Some(Ok(bytes)) = value.as_deref_mut().map(<&mut [u8; 8]>::try_from)
+            {
+                *bytes = i64::from_be_bytes(*bytes).wrapping_add(*sum).to_be_bytes();
+            }
+        }
+    }
+}
+
+/// `None` if the branch of the prepare record `sequence` writes no row under `key_prefix`.
+fn read_branch(
+    log: &ConfirmedLog,
+    sequence: u64,
+    finder: &mut RecordFinder,
+    key_prefix: &[u8],
+) -> Result<Option<WritingBranch>, StreamError> {
+    let LogRecord::Prepare(vote) = finder.visit_record(log, sequence, decode_record)? else {
+        return Err(StreamError::InvalidPosition(format!("record {sequence} is not a vote")));
+    };
+    let deltas = vote.list_increments().filter_map(|(key, increment)| {
+        Some((strip_row_space(key, key_prefix)?.to_vec(), increment.reservation.delta as i64))
+    });
+    let mut written_keys = vote.keys.iter().filter(|locked| locked.access.is_write());
+    let has_write = written_keys.any(|locked| strip_row_space(&locked.key, key_prefix).is_some());
+    Ok(has_write.then(|| WritingBranch { id: vote.id.clone(), deltas: deltas.collect() }))
+}

@@ -280,7 +280,10 @@ async fn a_feed_needs_the_decision_of_a_one_sync_branch_only_for_its_counters() 
         let xid = store
             .prepare_marked_branch("marked", vec![put("row/1", ""), increment("total", 10, None, None)])
             .await;
-        let position = store.load_snapshot().await.position;
+        let response =
+            store.engine.handle_durably(Request::CreateSnapshot(Default::default()), &Arc::default()).await;
+        let Ok(Response::CreateSnapshot(snapshot)) = response else { panic!("{response:?}") };
+        let position: FeedPosition = snapshot.position.parse().unwrap();
         store
             .execute("later", vec![put("row/2", ""), increment("total", 1, None, None)], Completion::Commit)
             .await;

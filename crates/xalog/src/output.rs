@@ -1,8 +1,8 @@
 //! Tables for people and JSON for scripts. Bytes from users are always escaped.
 
 use std::{
-    fmt::Write as _,
     io::{self, Write},
+    sync::LazyLock,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -13,15 +13,52 @@ use xalog_proto::BranchState;
 
 /// Printable UTF-8 as it is; a backslash, control characters and other bytes as Rust escapes.
 pub fn escape_bytes(bytes: &[u8]) -> String {
-    let mut text = String::with_capacity(bytes.len());
-    for chunk in bytes.utf8_chunks() {
-        for piece in chunk.valid().split_inclusive(['"', '\'']) {
-            let unquoted = piece.trim_end_matches(['"', '\'']);
-            let _ = write!(text, "{}{}", unquoted.escape_debug(), &piece[unquoted.len()..]);
+    let mut output = Vec::new();
+    append_escaped_bytes(&mut output, bytes);
+    String::from_utf8(output).expect("invalid bytes are escaped")
+}
+
+/// For each byte that is no part of a multi-byte character, its zero-padded text and that text's length.
+static BYTE_ESCAPES: LazyLock<[([u8; 8], usize); 256]> = LazyLock::new(|| {
+    std::array::from_fn(|index| {
+        let text = match index as u8 {
+            byte @ (b'"' | b'\'') => char::from(byte).to_string(),
+            byte @ ..0x80 => char::from(byte).escape_debug().to_string(),
+            byte => byte.escape_ascii().to_string(),
+        };
+        (std::array::from_fn(|index| text.as_bytes().get(index).copied().unwrap_or(0)), text.len())
+    })
+});
+
+/// Appends the text of [`escape_bytes`]. The table saves a mispredicted branch for each byte of a binary value.
+pub fn append_escaped_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    let (escapes, mut index, mut character_end) = (&*BYTE_ESCAPES, 0, 0);
+    while let Some(&byte) = bytes.get(index) {
+        let next_byte = bytes.get(index + 1).copied().unwrap_or(0);
+        if u16::from_be_bytes([byte, next_byte]) & 0xc0c0 == 0xc080
+            && let Some(Ok(character)) =
+                bytes[index..].get(..byte.leading_ones() as usize).map(str::from_utf8)
+        {
+            // A combining character stays as it is only after one that it may combine with.
+            let follows_text =
+                index > 0 && (index == character_end || !matches!(bytes[index - 1], b'"' | b'\'' | 0x80..));
+            let mut buffer = [b' '; 5];
+            buffer[1..=character.len()].copy_from_slice(character.as_bytes());
+            let text =
+                str::from_utf8(&buffer[usize::from(!follows_text)..=character.len()]).expect("it is UTF-8");
+            for escaped in text.escape_debug().skip(follows_text.into()) {
+                output.extend(escaped.encode_utf8(&mut [0; 4]).bytes());
+            }
+            index += character.len();
+            character_end = index;
+        } else {
+            let (text, length) = &escapes[usize::from(byte)];
+            let end = output.len() + length;
+            output.extend_from_slice(text);
+            output.truncate(end);
+            index += 1;
         }
-        let _ = write!(text, "{}", chunk.invalid().escape_ascii());
     }
-    text
 }
 
 /// Sets `name` to `bytes` if they are UTF-8, and otherwise `name_hex` to their hexadecimal form.
@@ -95,6 +132,8 @@ pub fn print_table<const N: usize>(header: [&str; N], rows: &[[String; N]]) -> i
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     #[test]
@@ -102,5 +141,28 @@ mod tests {
         assert_eq!(escape_bytes("Hämeenlinna's \"dock\" 7".as_bytes()), "Hämeenlinna's \"dock\" 7");
         assert_eq!(escape_bytes(b"\x1b[2J\t\n\0\xff\\"), r"\u{1b}[2J\t\n\0\xff\\");
         assert_eq!(escape_bytes("\u{202e}\u{9b}".as_bytes()), r"\u{202e}\u{9b}");
+    }
+
+    #[test]
+    fn escaping_equals_that_of_the_standard_library() {
+        let parts =
+            ["a", "'", "\"", "\x1b", "ä", "\u{301}", "\u{202e}", "漢", "\u{1f600}"].map(str::as_bytes);
+        let random = &mut rand::rngs::SmallRng::seed_from_u64(0);
+        for _ in 0..20_000 {
+            let (mut bytes, mut expected_text) = (Vec::new(), String::new());
+            for _ in 0..8 {
+                bytes.extend_from_slice(
+                    parts.get(random.random_range(0..2 * parts.len())).unwrap_or(&&[random.random()][..]),
+                );
+            }
+            for chunk in bytes.utf8_chunks() {
+                for piece in chunk.valid().split_inclusive(['"', '\'']) {
+                    let unquoted = piece.trim_end_matches(['"', '\'']);
+                    expected_text += &format!("{}{}", unquoted.escape_debug(), &piece[unquoted.len()..]);
+                }
+                expected_text += &chunk.invalid().escape_ascii().to_string();
+            }
+            assert_eq!(escape_bytes(&bytes), expected_text, "{bytes:x?}");
+        }
     }
 }

@@ -12,7 +12,7 @@ use xalog_proto::CommittedBranch;
 
 use crate::{
     arguments::ConnectionArguments,
-    output::{append_json_bytes, escape_bytes},
+    output::{append_escaped_bytes, append_json_bytes},
 };
 
 /// Print a store's commits in order, until interrupted
@@ -61,12 +61,17 @@ fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Res
     let CommittedBranch { position, xid, changes, .. } = commit;
     let xid = xid.unwrap_or_default().to_string();
     changes.iter().try_for_each(|change| {
-        let key = escape_bytes(&change.key);
-        match &change.value {
-            _ if change.is_value_damaged => writeln!(output, "{position}\t{xid}\tdamaged\t{key}"),
-            Some(value) => writeln!(output, "{position}\t{xid}\tput\t{key}\t{}", escape_bytes(value)),
-            None => writeln!(output, "{position}\t{xid}\tdelete\t{key}"),
+        let (kind, value) = match &change.value {
+            _ if change.is_value_damaged => ("damaged", None),
+            Some(value) => ("put", Some(value)),
+            None => ("delete", None),
+        };
+        write!(output, "{position}\t{xid}\t{kind}")?;
+        for bytes in [&change.key].into_iter().chain(value) {
+            output.push(b'\t');
+            append_escaped_bytes(output, bytes);
         }
+        writeln!(output)
     })
 }
 

@@ -54,7 +54,7 @@ pub enum ControlRequest {
     #[prost(message, tag = 15)]
     FinalizeUpgrade(()),
     /// For the change feed. A leader answers once the record with this sequence number is on a write quorum, or earlier.
-    #[prost(uint64, tag = 50)]
+    #[prost(uint64, tag = 16)]
     WaitForConfirmation(u64),
 }
 
@@ -65,7 +65,7 @@ pub enum ControlResponse {
     #[prost(message, tag = 2)]
     Members(MemberList),
     /// See [`Heartbeat::confirmed_record`].
-    #[prost(message, tag = 50)]
+    #[prost(message, tag = 3)]
     ConfirmedRecord(RecordId),
 }
 

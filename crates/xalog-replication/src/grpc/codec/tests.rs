@@ -30,6 +30,7 @@ fn create_snapshot(checkpoint: Option<&'static str>) -> Box<Snapshot> {
 fn every_request_keeps_its_fields() {
     for request in [
         Request::Control(ControlRequest::ListMembers(())),
+        Request::Control(ControlRequest::WaitForConfirmation(12)),
         Request::GetStatus,
         Request::Append { previous: TIP, segment_size: 12 },
         Request::ReadAfter { tip: TIP },
@@ -80,6 +81,10 @@ fn every_response_and_error_keeps_its_fields() {
     };
     let responses = [
         Response::Control(ControlResponse::Members(Default::default())),
+        Response::Control(ControlResponse::ConfirmedRecord(crate::control::RecordId {
+            epoch: 12,
+            sequence: 13,
+        })),
         Response::Done,
         Response::Status(ReplicaStatus { process_id: 12, tip: None, reached_tip: Some(TIP) }),
         Response::Status(ReplicaStatus { process_id: 12, tip: Some(TIP), reached_tip: None }),

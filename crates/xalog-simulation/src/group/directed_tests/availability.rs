@@ -97,3 +97,20 @@ fn leadership_returns_to_the_voter_with_the_highest_priority() {
         }
     });
 }
+
+#[test]
+fn a_follower_with_a_subscription_learns_of_a_confirmation_without_a_heartbeat() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(1)).await;
+        fixture.network.0.lock().is_call_lost = |address, request| {
+            address == format_address(REMOVED_INDEX)
+                && matches!(request, Request::Control(ControlRequest::Heartbeat(_)))
+        };
+        sleep(Duration::from_millis(50)).await;
+        commit_value(&fixture.leader_engine, "row", 1).await;
+        let confirmation = fixture.processes[REMOVED_INDEX]
+            .member
+            .wait_for_confirmation(fixture.leader_engine.get_durable_sequence());
+        timeout(Duration::from_secs(1), confirmation).await.expect("the follower does not ask its leader");
+    });
+}

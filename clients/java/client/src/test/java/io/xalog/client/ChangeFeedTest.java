@@ -71,7 +71,8 @@ class ChangeFeedTest extends NodeFixture {
         otherSession.getXAResource().commit(xid, true);
         runBranch(xid, branch -> branch.increment(KEY, 10));
         resource.prepare(xid);
-        String position = closeAfterTest(FleetSnapshot.create(List.of(client, other))).getSnapshot(client).getPosition();
+        FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(List.of(client, other)));
+        String position = snapshot.getSnapshot(client).getPosition();
         incrementCounters();
         resource.commit(xid, false);
         incrementCounters();

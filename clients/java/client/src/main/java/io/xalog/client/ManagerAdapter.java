@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -60,10 +60,14 @@ public abstract class ManagerAdapter {
 
     /** This thread's transactions, at most one of each manager. */
     static List<ManagedTransaction> listCurrentTransactions() {
-        return INSTALLED.values().stream()
-                .map(ManagerAdapter::findManagedTransaction)
-                .filter(Objects::nonNull)
-                .toList();
+        List<ManagedTransaction> transactions = new ArrayList<>(0);
+        for (ManagerAdapter adapter : INSTALLED.values()) {
+            ManagedTransaction transaction = adapter.findManagedTransaction();
+            if (transaction != null) {
+                transactions.add(transaction);
+            }
+        }
+        return transactions;
     }
 
     /**

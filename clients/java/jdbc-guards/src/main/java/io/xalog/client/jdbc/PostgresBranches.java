@@ -19,7 +19,7 @@ public final class PostgresBranches {
      * transaction's last statement and before its first prepare.
      */
     public static void checkNotAborted(XAResource resource) {
-        if (listConnections(resource).anyMatch(
+        if (!ManagerAdapter.isXalogResource(resource) && listConnections(resource).anyMatch(
                 connection -> callMethod(connection, "getTransactionState").toString().equals("FAILED"))) {
             throw new IllegalStateException("an SQL error has aborted the transaction's PostgreSQL branch; to"
                     + " continue after an error, roll back to a savepoint or set autosave=always in the JDBC URL");

@@ -61,6 +61,7 @@ impl Acceptor {
                 reply_budget: ReplyBudget::new(&self.reply_pool, close_signal.clone(), &tasks),
                 close_signal: close_signal.clone(),
                 socket_read_count: Arc::default(),
+                ping_timer: Default::default(),
                 tasks,
             };
             Ok(Some(Connection {

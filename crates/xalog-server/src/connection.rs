@@ -36,6 +36,7 @@ pub(crate) struct ConnectionInfo {
     pub close_signal: Arc<CloseSignal>,
     /// Increases while the client sends anything, answers to pings included.
     pub socket_read_count: Arc<AtomicU64>,
+    pub ping_timer: crate::ping_timer::PingTimer,
     /// They run on the thread that reads and writes the socket.
     pub tasks: TaskGroup,
 }

@@ -21,6 +21,7 @@ mod metrics;
 mod multiplex;
 mod node;
 mod old_votes;
+mod ping_timer;
 mod pools;
 mod presence;
 mod prometheus;

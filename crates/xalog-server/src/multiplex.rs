@@ -176,11 +176,7 @@ impl MultiplexStream {
     ) -> Self {
         let presence = StreamPresence::default();
         Self {
-            presence_monitor: PresenceMonitor::new(
-                presence.clone(),
-                connection.socket_read_count,
-                connection.tasks.clone(),
-            ),
+            presence_monitor: PresenceMonitor::new(presence.clone(), &connection),
             requests: Some(requests),
             member: node.member.clone(),
             host_recorder: HostRecorder::new(connection.host),

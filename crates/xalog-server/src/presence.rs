@@ -3,6 +3,8 @@
 //! The node pings a quiet connection, and every HTTP/2 implementation answers, even while flow control stalls
 //! its streams. So a live client needs no heartbeat of its own. Silence closes nothing, because a paused
 //! client would lose the responses to its prepares and commits.
+//!
+//! The checks and the frequent pings run only while a branch is bound, so that idle clients are no load.
 
 use std::sync::{
     Arc,
@@ -14,26 +16,36 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use xalog_engine::StreamPresence;
 use xalog_platform::task_group::TaskGroup;
 
-use crate::tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
+use crate::{
+    connection::ConnectionInfo,
+    ping_timer::PingTimer,
+    tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL},
+};
 
 /// Reports the client as absent when dropped.
 pub(crate) struct PresenceMonitor {
     presence: StreamPresence,
     socket_read_count: Arc<AtomicU64>,
+    ping_timer: PingTimer,
     tasks: TaskGroup,
     check_guard: Option<DropGuard>,
 }
 
 impl PresenceMonitor {
-    pub fn new(presence: StreamPresence, socket_read_count: Arc<AtomicU64>, tasks: TaskGroup) -> Self {
-        Self { presence, socket_read_count, tasks, check_guard: None }
+    pub fn new(presence: StreamPresence, connection: &ConnectionInfo) -> Self {
+        let ConnectionInfo { socket_read_count, ping_timer, tasks, .. } = connection.clone();
+        Self { presence, socket_read_count, ping_timer, tasks, check_guard: None }
     }
 
     /// Idempotent. The checks run on the thread that reads the socket, so that a stall of one stalls the other.
     pub fn start_checks(&mut self) {
         self.check_guard.get_or_insert_with(|| {
             let (stop_token, presence) = (CancellationToken::new(), self.presence.clone());
-            let checks = detect_unresponsive_client(presence.clone(), self.socket_read_count.clone());
+            let checks = detect_unresponsive_client(
+                presence.clone(),
+                self.socket_read_count.clone(),
+                self.ping_timer.clone(),
+            );
             let checks = stop_token.clone().run_until_cancelled_owned(checks);
             // During a move, the last check can run on another thread than the drop, and after it.
             self.tasks.spawn(checks.map(move |_| presence.set_absent(true)));
@@ -48,10 +60,20 @@ impl Drop for PresenceMonitor {
     }
 }
 
-async fn detect_unresponsive_client(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) {
+async fn detect_unresponsive_client(
+    presence: StreamPresence,
+    socket_read_count: Arc<AtomicU64>,
+    ping_timer: PingTimer,
+) {
     let mut unresponsive_check_count = 0;
     loop {
+        if !presence.has_branches() {
+            unresponsive_check_count = 0;
+            presence.set_absent(false);
+            presence.wait_for_branch().await;
+        }
         let previous_read_count = socket_read_count.load(Relaxed);
+        ping_timer.request_ping();
         tokio::time::sleep(PRESENCE_CHECK_INTERVAL).await;
         let is_unresponsive = socket_read_count.load(Relaxed) == previous_read_count;
         unresponsive_check_count = if is_unresponsive { unresponsive_check_count + 1 } else { 0 };

@@ -7,7 +7,7 @@ use std::{convert::Infallible, io, num::NonZeroUsize, pin::pin, sync::Arc, time:
 
 use axum::http::{HeaderMap, Request};
 use hyper::{body::Incoming, server::conn::http2, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use tokio::{net::TcpListener, runtime::Handle, time::timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::{Status, TimeoutExpired, body::Body};
@@ -69,7 +69,7 @@ async fn serve_connection(connection: Connection, routes: AuthorizedRoutes, drai
     let info = connection.info.clone();
     let mut builder = http2::Builder::new(GroupExecutor(info.tasks.clone()));
     builder
-        .timer(TokioTimer::new())
+        .timer(info.ping_timer.clone())
         .initial_stream_window_size(STREAM_WINDOW_SIZE)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
         .max_frame_size(MAX_FRAME_SIZE)

@@ -31,7 +31,7 @@ use crate::{
     request_error::RequestError,
     state::{
         segments::UsageChanges,
-        stream_presence::StreamPresence,
+        stream_presence::StreamBinding,
         workspace::{HeldIncrement, Workspace},
     },
     tuning::BRANCH_SHARD_COUNT,
@@ -46,13 +46,13 @@ pub struct ActiveBranch {
     pub start_time: Instant,
     pub deadline: Instant,
     /// Of the stream to which the branch is bound.
-    pub presence: Option<StreamPresence>,
+    pub presence: Option<StreamBinding>,
     pub workspace: Mutex<Workspace>,
 }
 
 impl ActiveBranch {
     pub fn is_expired(&self, now: Instant) -> bool {
-        self.deadline <= now || self.presence.as_ref().is_some_and(StreamPresence::is_absent)
+        self.deadline <= now || self.presence.as_ref().is_some_and(StreamBinding::is_absent)
     }
 }
 

@@ -2,19 +2,55 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
+
+use tokio::sync::Notify;
+
+#[derive(Default)]
+struct State {
+    is_absent: AtomicBool,
+    branch_count: AtomicUsize,
+    first_branch: Notify,
+}
 
 /// Whether a stream's client is absent. While it is, its bound branches count as timed out. Clones share it.
 #[derive(Clone, Default)]
-pub struct StreamPresence(Arc<AtomicBool>);
+pub struct StreamPresence(Arc<State>);
+
+/// Lasts as long as an active branch.
+pub struct StreamBinding(Arc<State>);
 
 impl StreamPresence {
     pub fn set_absent(&self, is_absent: bool) {
-        self.0.store(is_absent, Relaxed);
+        self.0.is_absent.store(is_absent, Relaxed);
     }
 
+    pub(crate) fn bind_branch(&self) -> StreamBinding {
+        if self.0.branch_count.fetch_add(1, Relaxed) == 0 {
+            self.0.first_branch.notify_one();
+        }
+        StreamBinding(self.0.clone())
+    }
+
+    pub fn has_branches(&self) -> bool {
+        self.0.branch_count.load(Relaxed) > 0
+    }
+
+    /// For one task. Also returns for a branch that has ended since the previous call.
+    pub async fn wait_for_branch(&self) {
+        self.0.first_branch.notified().await;
+    }
+}
+
+impl StreamBinding {
     pub fn is_absent(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_absent.load(Relaxed)
+    }
+}
+
+impl Drop for StreamBinding {
+    fn drop(&mut self) {
+        self.0.branch_count.fetch_sub(1, Relaxed);
     }
 }

@@ -244,7 +244,7 @@ impl Node {
             owner: origin.permissions.cloned(),
             start_time,
             deadline,
-            presence: origin.presence.filter(|_| request.bind_to_stream).cloned(),
+            presence: origin.presence.filter(|_| request.bind_to_stream).map(|stream| stream.bind_branch()),
             workspace: Mutex::default(),
         });
         shard.active.insert(id.clone(), branch.clone());

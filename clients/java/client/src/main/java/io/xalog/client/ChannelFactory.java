@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 final class ChannelFactory {
     /** To size the window itself, gRPC would send a ping in almost every round trip. */
     private static final int RECEIVE_WINDOW_SIZE = 8 << 20;
+    static final boolean DIRECT = !Boolean.getBoolean("xalog.grpc");
     private static final int MAX_PORT = 65_535;
     private static final int MAX_HOST_COUNT = 100;
     private static final Pattern ENDPOINT_PATTERN =
@@ -53,9 +54,18 @@ final class ChannelFactory {
         return HostAndPort.fromString(endpoint);
     }
 
+    ManagedChannel createChannel(String endpoint) {
+        if (!DIRECT) {
+            return createGrpcChannel(endpoint);
+        }
+        HostAndPort address = parseEndpoint(endpoint);
+        return new DirectChannel(address, lookups.getUnchecked(address.getHost()).getAddresses(),
+                tlsFiles == null ? null : tlsFiles.getLatestContext(), getEventLoops().next());
+    }
+
     // The replacement of nameResolverFactory is a registry that all of a JVM's gRPC users share.
     @SuppressWarnings("deprecation")
-    ManagedChannel createChannel(String endpoint) {
+    ManagedChannel createGrpcChannel(String endpoint) {
         HostAndPort address = parseEndpoint(endpoint);
         // The listener only completes futures, so it runs on the network thread.
         NettyChannelBuilder builder = NettyChannelBuilder.forTarget(EndpointResolver.TARGET)

@@ -62,6 +62,8 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         // close() sets closeStatus before it visits pendingRequests, so one of the two fails this request.
         if (isClosed()) {
             failPendingRequests();
+        } else if (ChannelFactory.DIRECT) {
+            call.sendMessage(request);
         } else {
             sender.execute(() -> call.sendMessage(request));
         }

@@ -1,7 +1,7 @@
 //! Replies for which no caller waits, which travel with their stream's next reply.
 //!
 //! In a large fleet a stream carries a request every few milliseconds, so each reply would otherwise cost a write
-//! here, and a wake-up on both sides. See `journal/java-client-cpu.md`.
+//! here, and a wake-up on both sides. See `journal/java-transport.md`.
 
 use std::{collections::VecDeque, pin::Pin, task::Context, time::Duration};
 
@@ -40,5 +40,28 @@ impl<T> DeferredReplies<T> {
 
     pub fn poll_timeout(&mut self, context: &mut Context<'_>) -> bool {
         self.timer.as_mut().is_some_and(|timer| timer.poll_unpin(context).is_ready())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, task::Poll};
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reply_waits_for_its_commit_and_later_ones_do_not_extend_its_timeout() {
+        let (mut replies, start_time) = (DeferredReplies::new(), Instant::now());
+        replies.add_reply(1, "first");
+        replies.add_reply(2, "second");
+        sleep(MAX_DELAY / 2).await;
+        replies.add_reply(3, "third");
+        assert_eq!([replies.take_reply(1), replies.take_reply(1)], [Some("first"), None]);
+        poll_fn(|context| if replies.poll_timeout(context) { Poll::Ready(()) } else { Poll::Pending }).await;
+        assert_eq!(start_time.elapsed(), MAX_DELAY);
+        while replies.take_reply(u64::MAX).is_some() {}
+        assert!(!poll_fn(|context| Poll::Ready(replies.poll_timeout(context))).await);
     }
 }

@@ -119,7 +119,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         }
         if (subscription == null) {
             subscription =
-                    new Subscription(channelFactory.createGrpcChannel(address), client.getKnownStoreId(), request.build());
+                    new Subscription(channelFactory.createChannel(address), client.getKnownStoreId(), request.build());
         }
         return subscription;
     }

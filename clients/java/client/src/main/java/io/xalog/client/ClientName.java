@@ -2,9 +2,7 @@ package io.xalog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.grpc.ClientInterceptor;
 import io.grpc.Metadata;
-import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -22,7 +20,7 @@ final class ClientName {
     }
 
     /** A null applicationName selects the main class or the JAR file. */
-    static ClientInterceptor createInterceptor(String applicationName) {
+    static Metadata createMetadata(String applicationName) {
         String name = ProcessHandle.current().pid() + "@" + readHostName() + "/"
                 + (applicationName == null ? parseProgramName(System.getProperty("sun.java.command", "java"))
                         : applicationName);
@@ -31,7 +29,7 @@ final class ClientName {
         UTF_8.newEncoder().encode(CharBuffer.wrap(name), bytes, true);
         Metadata metadata = new Metadata();
         metadata.put(METADATA_KEY, Arrays.copyOf(bytes.array(), bytes.position()));
-        return MetadataUtils.newAttachHeadersInterceptor(metadata);
+        return metadata;
     }
 
     /** Omits the arguments of the command, which may be secret. */

@@ -1,6 +1,5 @@
 package io.xalog.client;
 
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.MultiplexRequest;
@@ -97,11 +96,11 @@ final class FailureDetector {
 
     private void searchForSuccessor(long responseCount) {
         try (LeaderSearch search = opener.startSearch()) {
-            ManagedChannel successor = search.findLeader(
+            NodeChannel successor = search.findLeader(
                     point -> Long.compareUnsigned(point.getIncarnation(), incarnation) > 0,
                     () -> stream.getResponseCount() == responseCount && !stream.isClosed());
             stream.close(Status.UNAVAILABLE.withDescription(successor.authority() + " now leads"));
-            successor.shutdownNow();
+            successor.close();
         } catch (XalogException | InterruptedException exception) {
             LOGGER.log(Level.DEBUG, "an unresponsive leader has no successor", exception);
         }

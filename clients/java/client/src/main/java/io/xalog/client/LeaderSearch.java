@@ -1,7 +1,6 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
@@ -37,14 +36,14 @@ final class LeaderSearch implements AutoCloseable {
     /** The requests to one member. They have no known point, so they affect nothing. */
     private final class Probe {
         private final String address;
-        private ManagedChannel channel;
+        private NodeChannel channel;
         /** The probe on channel has no result yet. */
         private boolean isPending;
         /**
          * Null, or the channel of the oldest probe that has timed out. It stays open, because the delay may be this
          * JVM's or a name server's, and would then end each of its successors too.
          */
-        private ManagedChannel slowChannel;
+        private NodeChannel slowChannel;
         private long nextSendMillis;
         private long firstResultMillis = Long.MAX_VALUE;
         // The latest result sets one of these two.
@@ -79,7 +78,7 @@ final class LeaderSearch implements AutoCloseable {
             }
         }
 
-        private void receiveResult(ManagedChannel source, GetStoreInfoResponse newResponse, Error newError) {
+        private void receiveResult(NodeChannel source, GetStoreInfoResponse newResponse, Error newError) {
             if (source == slowChannel) {
                 slowChannel = isPending ? channel : null;
                 if (!isPending) {
@@ -99,7 +98,7 @@ final class LeaderSearch implements AutoCloseable {
             long elapsedMillis = getElapsedMillis();
             firstResultMillis = Math.min(firstResultMillis, elapsedMillis);
             nextSendMillis = elapsedMillis + Math.max(MIN_POLL_INTERVAL_MILLIS, elapsedMillis / POLL_INTERVAL_DIVISOR);
-            // A channel that has failed would wait for gRPC's reconnection backoff.
+            // A channel never reconnects.
             if (error != null && !members.recordLeaderHint(error)) {
                 closeChannel();
             }
@@ -127,7 +126,7 @@ final class LeaderSearch implements AutoCloseable {
 
         private void closeChannel() {
             if (channel != null) {
-                channel.shutdownNow();
+                channel.close();
                 channel = null;
             }
         }
@@ -135,18 +134,18 @@ final class LeaderSearch implements AutoCloseable {
         private void closeChannels() {
             closeChannel();
             if (slowChannel != null) {
-                slowChannel.shutdownNow();
+                slowChannel.close();
             }
         }
 
         /** Passes the channel of the latest result to the caller, who must close it. */
-        private ManagedChannel takeChannel() {
-            ManagedChannel result = channel;
+        private NodeChannel takeChannel() {
+            NodeChannel result = channel;
             channel = null;
             return result;
         }
 
-        private StreamObserver<GetStoreInfoResponse> createObserver(ManagedChannel source) {
+        private StreamObserver<GetStoreInfoResponse> createObserver(NodeChannel source) {
             return new StreamObserver<>() {
                 @Override
                 public void onNext(GetStoreInfoResponse message) {
@@ -191,7 +190,7 @@ final class LeaderSearch implements AutoCloseable {
      *
      * @throws XalogException after the search timeout, or once shouldContinue returns false
      */
-    ManagedChannel findLeader(Predicate<HistoryPoint> isAcceptable, BooleanSupplier shouldContinue)
+    NodeChannel findLeader(Predicate<HistoryPoint> isAcceptable, BooleanSupplier shouldContinue)
             throws InterruptedException {
         sendDueProbes();
         while (!hasTimedOut() && shouldContinue.getAsBoolean()) {

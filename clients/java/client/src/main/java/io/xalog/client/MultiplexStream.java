@@ -2,10 +2,8 @@ package io.xalog.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.SynchronizationContext;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
@@ -17,17 +15,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * One Multiplex call on a channel of its own, shared by all threads. It is never reopened: a new channel for
- * each stream means that gRPC's reconnection backoff cannot delay the first request after a node's restart.
+ * One Multiplex call on a channel of its own, shared by all threads. It is never reopened.
  */
 final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private static final int MAX_REQUEST_SIZE = 72 << 20;
 
-    private final ManagedChannel channel;
-    private final ClientCall<MultiplexRequest, MultiplexResponse> call;
-    /** Serializes the sends without blocking: a thread that finds it busy leaves its request to the busy one. */
-    private final SynchronizationContext sender =
-            new SynchronizationContext((thread, failure) -> close(Status.INTERNAL.withCause(failure)));
+    private final NodeChannel channel;
+    private final NodeCall<MultiplexRequest, MultiplexResponse> call;
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
@@ -35,14 +29,14 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     /** Null until the members change. */
     private List<String> updatedAddresses;
     private volatile Status closeStatus;
-    // Written only by the listener methods, which gRPC never calls concurrently.
+    // Written only by the listener methods, which run on one event loop.
     private volatile long syncedPosition;
     private volatile long responseCount;
     private volatile boolean isDeposed;
     private volatile boolean mayHaveOldVotes = true;
     private volatile Metadata closeTrailers;
 
-    MultiplexStream(ManagedChannel channel) {
+    MultiplexStream(NodeChannel channel) {
         this.channel = channel;
         call = channel.newCall(ResourceManagerGrpc.getMultiplexMethod(), CallOptions.DEFAULT);
         call.start(this, new Metadata());
@@ -62,10 +56,8 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         // close() sets closeStatus before it visits pendingRequests, so one of the two fails this request.
         if (isClosed()) {
             failPendingRequests();
-        } else if (ChannelFactory.DIRECT) {
-            call.sendMessage(request);
         } else {
-            sender.execute(() -> call.sendMessage(request));
+            call.sendMessage(request);
         }
         return response;
     }
@@ -114,7 +106,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
             }
             closeStatus = status;
         }
-        channel.shutdownNow();
+        channel.close();
         failPendingRequests();
     }
 
@@ -144,7 +136,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         } else if (message.hasGetStoreInfo()) {
             updateMembers(message.getGetStoreInfo().getMemberAddressesList());
         }
-        // gRPC delivers only as many messages as were requested.
+        // The call delivers only as many messages as were requested.
         if (responseCount % Integer.MAX_VALUE == 0) {
             call.request(Integer.MAX_VALUE);
         }

@@ -1,7 +1,6 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.Error;
@@ -143,7 +142,7 @@ final class StreamOpener {
      * A deposed leader may answer before it knows, and would lack the known point. If no later one is found, the
      * store may be an old copy, and the next search leaves that to the handshake.
      */
-    private ManagedChannel findLeader(Duration firstResultTimeout) throws InterruptedException {
+    private NodeChannel findLeader(Duration firstResultTimeout) throws InterruptedException {
         List<HistoryPoint> knownPoints = hasSearchFailed ? List.of() : listKnownPoints();
         hasSearchFailed = true;
         StoreMemory currentMemory = memory;
@@ -162,10 +161,10 @@ final class StreamOpener {
         return runSearch(storeId, knownPoints, firstResultTimeout);
     }
 
-    private ManagedChannel runSearch(ByteString expectedId, List<HistoryPoint> knownPoints, Duration firstResultTimeout)
+    private NodeChannel runSearch(ByteString expectedId, List<HistoryPoint> knownPoints, Duration firstResultTimeout)
             throws InterruptedException {
         try (LeaderSearch search = new LeaderSearch(members, channelFactory, expectedId, firstResultTimeout)) {
-            ManagedChannel channel = search.findLeader(
+            NodeChannel channel = search.findLeader(
                     point -> knownPoints.stream().noneMatch(known -> isSuperseded(point, known)), () -> !isClosed);
             hasSearchFailed = false;
             return channel;

@@ -2,7 +2,6 @@ package io.xalog.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.xalog.v1.ChangeFeedGrpc;
@@ -19,13 +18,13 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
     private static final Metadata.Key<String> STORE_ID_KEY =
             Metadata.Key.of("xalog-store-id", Metadata.ASCII_STRING_MARSHALLER);
 
-    private final ManagedChannel channel;
+    private final NodeChannel channel;
     private final ClientCall<SubscribeRequest, SubscribeResponse> call;
     /** Each is a SubscribeResponse, or the Error that ends the call. */
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
     /** Any store is accepted if storeId is null. */
-    Subscription(ManagedChannel channel, String storeId, SubscribeRequest request) {
+    Subscription(NodeChannel channel, String storeId, SubscribeRequest request) {
         this.channel = channel;
         Metadata metadata = new Metadata();
         if (storeId != null) {
@@ -65,6 +64,6 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
     }
 
     void close() {
-        channel.shutdownNow();
+        channel.close();
     }
 }

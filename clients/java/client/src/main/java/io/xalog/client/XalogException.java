@@ -35,17 +35,15 @@ public sealed class XalogException extends RuntimeException
     static String describeFailure(Throwable failure) {
         Status status = Status.fromThrowable(failure);
         String reason = status.getDescription() == null ? status.getCode().name() : status.getDescription();
-        // Netty appends a line with its pipeline, and wraps the cause of a failed TLS handshake.
-        reason = reason.split("\n", 2)[0];
         Throwable cause = status.getCause();
         if (cause == null) {
             return reason;
         }
+        // Netty wraps the cause of a failed TLS handshake.
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        reason += ": " + cause.getMessage();
-        return reason.contains("First received frame was not SETTINGS") ? reason + "; does it require TLS?" : reason;
+        return reason + ": " + cause.getMessage();
     }
 
     static XalogException createUnavailable(String message, boolean wasSent, Throwable cause) {

@@ -1,0 +1,139 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.xalog.v1.ChangeFeedGrpc;
+import io.xalog.v1.GetStoreInfoRequest;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.ResourceManagerGrpc;
+import io.xalog.v1.SubscribeRequest;
+import io.xalog.v1.SubscribeResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The peer is grpc-java, which shares no code with a node, and enforces flow control. */
+class NodeChannelTest {
+    private static final String FAILURE_MESSAGE = "100% + caf\u00e9";
+
+    /** The server has only the second address. */
+    private final ChannelFactory factory = new ChannelFactory(null,
+            name -> new InetAddress[] {InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.1")});
+    private Server server;
+
+    /** Returns each expected_store_id, and fails the stream at any other request. */
+    private static final class EchoService extends ResourceManagerGrpc.ResourceManagerImplBase {
+        @Override
+        public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
+            return new StreamObserver<>() {
+                @Override
+                public void onNext(MultiplexRequest request) {
+                    MultiplexResponse.Builder response = MultiplexResponse.newBuilder();
+                    response.getGetStoreInfoBuilder().getPointBuilder()
+                            .setStoreId(request.getGetStoreInfo().getExpectedStoreId());
+                    if (request.hasGetStoreInfo()) {
+                        responses.onNext(response.setRequestId(request.getRequestId()).build());
+                    } else {
+                        responses.onError(Status.ABORTED.withDescription(FAILURE_MESSAGE).asException());
+                    }
+                }
+
+                @Override
+                public void onError(Throwable failure) {
+                }
+
+                @Override
+                public void onCompleted() {
+                }
+            };
+        }
+    }
+
+    private NodeChannel connectToService(BindableService service, int windowSize) throws IOException {
+        server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(service)
+                .flowControlWindow(windowSize).maxInboundMessageSize(Integer.MAX_VALUE).build().start();
+        return factory.createChannel("node:" + server.getPort());
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.shutdownNow();
+        factory.close();
+    }
+
+    private static boolean isEchoed(MultiplexStream stream, int size) {
+        byte[] bytes = new byte[size];
+        new Random(size).nextBytes(bytes);
+        ByteString value = ByteString.copyFrom(bytes);
+        return stream.sendRequest(MultiplexRequest.newBuilder()
+                        .setGetStoreInfo(GetStoreInfoRequest.newBuilder().setExpectedStoreId(value)))
+                .orTimeout(2, TimeUnit.MINUTES).join().getGetStoreInfo().getPoint().getStoreId().equals(value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 4 << 20})
+    void concurrentMessagesOfAnySizeCrossFramesAndWindows(int windowSize) throws Exception {
+        MultiplexStream stream = new MultiplexStream(connectToService(new EchoService(), windowSize));
+        IntStream sizes = IntStream.concat(IntStream.of(0, 1, 12 << 20), IntStream.range(16_350, 16_400));
+        assertTrue(sizes.parallel().allMatch(size -> isEchoed(stream, size)));
+    }
+
+    @Test
+    void statusOfTheServerFailsTheRequest() throws Exception {
+        MultiplexStream stream = new MultiplexStream(connectToService(new EchoService(), 1 << 20));
+        CompletableFuture<?> response = stream.sendRequest(MultiplexRequest.newBuilder());
+        Status status = Status.fromThrowable(assertThrows(ExecutionException.class, response::get));
+        assertEquals(List.of(Status.Code.ABORTED, FAILURE_MESSAGE), List.of(status.getCode(), status.getDescription()));
+    }
+
+    @Test
+    void subscriberThatDoesNotReadStopsTheServerUntilItReads() throws Exception {
+        int responseCount = 400;
+        AtomicInteger sentCount = new AtomicInteger();
+        SubscribeResponse response = SubscribeResponse.newBuilder().setUnknownFields(UnknownFieldSet.newBuilder()
+                .mergeLengthDelimitedField(1000, ByteString.copyFrom(new byte[100_000])).build()).build();
+        NodeChannel channel = connectToService(new ChangeFeedGrpc.ChangeFeedImplBase() {
+            @Override
+            public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
+                ServerCallStreamObserver<?> call = (ServerCallStreamObserver<?>) observer;
+                call.setOnReadyHandler(() -> {
+                    while (call.isReady() && sentCount.get() < responseCount) {
+                        sentCount.incrementAndGet();
+                        observer.onNext(response);
+                    }
+                });
+            }
+        }, 1 << 20);
+        Subscription subscription = new Subscription(channel, null, SubscribeRequest.getDefaultInstance());
+        waitUntil("the window is full", () -> sentCount.get() >= 80);
+        TimeUnit.MILLISECONDS.sleep(500);
+        assertTrue(sentCount.get() <= 100, sentCount + " responses were sent");
+        for (int index = 0; index < responseCount; index++) {
+            assertEquals(response, subscription.readResponse(Duration.ofMinutes(1)));
+        }
+    }
+}

@@ -11,7 +11,6 @@ mod budget;
 mod change_feed;
 mod client_name;
 mod connection;
-mod deferred_replies;
 mod diagnostics;
 mod eviction;
 mod framing;

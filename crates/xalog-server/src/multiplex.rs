@@ -35,7 +35,6 @@ use crate::{
     budget::Reservation,
     client_name::ClientIdentity,
     connection::ConnectionInfo,
-    deferred_replies::DeferredReplies,
     diagnostics::DiagnosticsRecorder,
     framing::encode_stream,
     group::{HostRecorder, add_member_addresses, watch_members},
@@ -154,8 +153,6 @@ struct MultiplexStream {
     held_replies: VecDeque<HeldReply>,
     /// These join `held_replies` once their epoch round is confirmed.
     unconfirmed_replies: UnconfirmedReplies<HeldReply>,
-    /// These join `held_replies` when another reply is sent.
-    deferred_replies: DeferredReplies<HeldReply>,
     committed_sequence: u64,
     /// Waits for the first of `held_replies`.
     durable_waiter: Option<DurableWaiter>,
@@ -192,7 +189,6 @@ impl MultiplexStream {
             held_replies: VecDeque::new(),
             committed_sequence: engine.get_log().get_committed_sequence(),
             unconfirmed_replies: UnconfirmedReplies::new(),
-            deferred_replies: DeferredReplies::new(),
             durable_waiter: None,
             spare_future: None,
             recorder: node.request_metrics.create_recorder(),
@@ -281,19 +277,6 @@ impl MultiplexStream {
         if !self.session.engine.is_epoch_confirmed(held.reply.epoch_round) {
             return self.unconfirmed_replies.add_reply(held.reply.epoch_round, held);
         }
-        if held.reply.sync_mode == SyncMode::Deferred {
-            return self.deferred_replies.add_reply(held.reply.durable_at, held);
-        }
-        self.insert_reply(held);
-    }
-
-    fn release_deferred_replies(&mut self, committed_sequence: u64) {
-        while let Some(held) = self.deferred_replies.take_reply(committed_sequence) {
-            self.insert_reply(held);
-        }
-    }
-
-    fn insert_reply(&mut self, held: HeldReply) {
         let is_earlier = |other: &HeldReply| other.reply.durable_at <= held.reply.durable_at;
         if self.held_replies.back().is_none_or(is_earlier) {
             self.held_replies.push_back(held);
@@ -303,9 +286,7 @@ impl MultiplexStream {
     }
 
     fn count_held_replies(&self) -> usize {
-        self.held_replies.len()
-            + self.unconfirmed_replies.get_reply_count()
-            + self.deferred_replies.get_reply_count()
+        self.held_replies.len() + self.unconfirmed_replies.get_reply_count()
     }
 
     fn take_durable_reply(&mut self) -> Option<MultiplexResponse> {
@@ -315,7 +296,6 @@ impl MultiplexStream {
         }
         let HeldReply { header, mut reply, .. } =
             self.held_replies.pop_front_if(|_| durable_at <= self.committed_sequence)?;
-        self.release_deferred_replies(self.committed_sequence);
         let create_response = |response| MultiplexResponse {
             request_id: header.request_id,
             response: Some(response),
@@ -351,14 +331,6 @@ impl MultiplexStream {
             Poll::Ready(None) | Poll::Pending => return false,
         }
         true
-    }
-
-    fn poll_deferred_replies(&mut self, context: &mut Context<'_>) -> bool {
-        let is_due = self.deferred_replies.poll_timeout(context);
-        if is_due {
-            self.release_deferred_replies(u64::MAX);
-        }
-        is_due
     }
 
     fn poll_requests(&mut self, context: &mut Context<'_>) -> bool {
@@ -457,7 +429,6 @@ impl Stream for MultiplexStream {
                 || this.poll_epoch_confirmation(context)
                 || this.poll_requests(context)
                 || this.poll_stop_signal(context)
-                || this.poll_deferred_replies(context)
                 || this.poll_durability(context);
             if !has_changed {
                 return Poll::Pending;

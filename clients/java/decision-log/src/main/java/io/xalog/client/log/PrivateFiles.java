@@ -1,6 +1,7 @@
 package io.xalog.client.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -18,9 +19,10 @@ final class PrivateFiles {
     private PrivateFiles() {
     }
 
-    /** Opens the file for writing, and creates it if necessary. The umask decides the group's access. */
+    /** Opens the file for reading and writing, and creates it if necessary. The umask decides the group's access. */
     static FileChannel openFile(Path path) throws IOException {
         boolean isPosix = path.getFileSystem().supportedFileAttributeViews().contains("posix");
-        return isPosix ? FileChannel.open(path, Set.of(CREATE, WRITE), MODE) : FileChannel.open(path, CREATE, WRITE);
+        return isPosix ? FileChannel.open(path, Set.of(CREATE, READ, WRITE), MODE)
+                : FileChannel.open(path, CREATE, READ, WRITE);
     }
 }

@@ -75,7 +75,8 @@ final class XaDecisions {
             contraryOutcome = failure;
         } else if (failure.errorCode == XAException.XAER_NOTA) {
             unknownXid = failure;
-        } else {
+        } else if (otherFailure == null || otherFailure.errorCode == XAException.XAER_RMFAIL) {
+            // A timeout, which Narayana reports as success, must not hide another store's refusal.
             otherFailure = failure;
         }
     }

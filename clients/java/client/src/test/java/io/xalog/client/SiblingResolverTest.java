@@ -10,6 +10,7 @@ import io.xalog.v1.Completion;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.RollbackCondition;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -100,6 +101,17 @@ class SiblingResolverTest extends FleetFixture {
         OpenClients.removeClient(observers.get(0));
         assertXaError(XAException.XAER_PROTO, () -> commitAsManager(observers.get(1), 1));
         assertEquals(List.of(xids.get(1)), listInDoubtXids(1));
+    }
+
+    /** Narayana would report the other store's XAER_RMFAIL as success, although both branches are fenced. */
+    @Test
+    void fleetReportsAFenceBeforeALaterStoresTimeout() throws Exception {
+        useFleet(Duration.ofSeconds(1));
+        prepareBothBranches();
+        fenceBranch(0);
+        OpenClients.removeClient(observers.get(1));
+        proxies.get(1).setFault(MultiplexRequest::hasCommit, Fault.DELAY_REQUEST);
+        assertXaError(XAException.XAER_PROTO, () -> resource.commit(xid, false));
     }
 
     @Test

@@ -228,6 +228,26 @@ fn a_catch_up_ends_when_the_disk_of_the_follower_stalls() {
     });
 }
 
+/// A failover can leave a follower with another leader's segment of the same name.
+#[test]
+fn the_first_checkpoint_of_a_session_replaces_a_sealed_segment_of_another_version() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.write_rows(0..40, Some(1)).await;
+        setup.write_rows((0..40).step_by(2), None).await;
+        setup.clean_log().await;
+        sleep(Duration::from_secs(5)).await;
+        let (log, disk) = (setup.get_engine().get_log(), &setup.follower_disks[0]);
+        let segment = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
+        let path = log.get_segment_path(segment);
+        setup.stop_follower(0);
+        disk.write_file(&path, &[disk.read_file(&path), vec![0; 4096]].concat());
+        setup.start_follower(0);
+        sleep(Duration::from_secs(10)).await;
+        assert!(disk.read_file(&path) == setup.leader_disk.read_file(&path));
+    });
+}
+
 #[test]
 fn an_elected_follower_deletes_the_files_of_an_unfinished_transfer() {
     build_runtime().block_on(async {

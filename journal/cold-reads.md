@@ -96,3 +96,18 @@ sudo benchmarks/cold/run DIRECTORY one-connection bookings-beside-scan --memory-
 | Their cores | 1.50; 1.85; 1.85 | 1.43; 1.68 |
 
 The target is missed by 3 to 10%. About 50,000 reads a second are under half of the 117,000 that a scan reached on such a disk, so the connection's thread is probably still the limit. Many light connections gain nothing measurable.
+
+### Spreading sooner
+
+A later build committed 21,323 branches/s on the idle machine, with 2.5 cores and a median of 11 ms for the 256 branches in flight. The disk is at about half of its random reads, so the time is spent in queues of the connection's thread and its two helpers. A temporary switch changed the spreading every 2 s, on six reserved cores of a busy machine, in thousand branches/s:
+
+| Other threads; waiting requests for each; batch; only during a read | First run | Second run, before other work disturbed it |
+|---|---|---|
+| **2; 32; 16; yes** | 20.3, 22.6, 25.3 | 25.8, 23.5 |
+| 3; 32; 16; yes | 23.9, 22.5, 21.2 | |
+| 4; 16; 8; yes | 27.0, 25.8, 21.4 | |
+| 2; 16; 4; yes | | 25.1, 27.1 |
+| 2; 16; 4; no | 25.9, 26.0, 26.3 | 26.9, 25.4 |
+| 3; 16; 4; no | 29.7, 22.8, 26.3 | 25.2, 22.8 |
+
+More threads gain nothing, which fits the connection's own thread as the limit. Smaller batches may gain 10%, which is within this noise and was not confirmed on an idle machine, so nothing changed. The target of 25,000 stays missed.

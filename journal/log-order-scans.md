@@ -17,3 +17,27 @@ Once scans bypassed a full page cache, an export of rows that are scattered over
 A cursor names a fixed set of rows, and marks are only a cache, so lost responses and resumed exports need no protocol. A sweep of 2 TB takes minutes, so each request does one step of it. Keys that a branch in doubt writes have their own cursor, which keeps one implementation of the snapshot's rule.
 
 The first sweep used the index's scan, through the block cache and with a copy of each key. The second uses the merge of compactions. The first version also missed that the page cache only counts as full where a file has traces of evictions, so a file that was never cached would have flushed it. Reads of 64 KiB or more are now always direct.
+
+## Measurements
+
+An idle 32-core AMD EPYC VM with a sync of 0.3 ms, builds without LTO, 4 million scattered rows of about 424 bytes, 384 MiB and a 64 MiB cache. The client runs on the same machine, and writes hexadecimal JSON to tmpfs. Three alternating runs of 8 s, which rank options and no more:
+
+```sh
+sudo benchmarks/cold/run DIRECTORY scan bookings-beside-scan --memory-mib 384 --cache-mib 64 \
+    --seconds 8 --warm-up-seconds 3 --workload FILE    # cold-steady-state.toml with 4,000,000 keys
+```
+
+| | Key order, e8805506 | Log order |
+|---|---|---|
+| JSON written, MB/s | 80, 93, 89 | 366, 818, 753 |
+| The node's reads, MB/s | 236, 206, 216 | 225, 514, 508 |
+| JSON beside 2,250 bookings/s, MB/s | Earlier 51, 39 | 415, 631, 639 |
+| Median of each second's p99, ms: alone and beside the export | Earlier 3.3 and 4.0; 3.9 and 5.2 | 3.6 and 6.4; 4.5 and 8.1; 6.9 and 7.7 |
+
+The first run in log order waited for a branch in doubt that an aborted load had left.
+
+**Half of the disk's limit** is met against its random reads, 533 MB/s on another such VM, and missed against its sequential ones, which were 1,900 MB/s with four readers of 128 KiB and 2,500 with 16 of 1 MiB. While it reads, the export writes about 1,200 MB/s, and in a profile its one writing thread was the busiest. During a sweep it writes nothing. With half the memory for marks, and their sort on the sweep's thread, single runs wrote 431 and 665 MB/s. Sweeping beside the reads would need half of the marks' memory, and so twice the sweeps; it was not built.
+
+**Bookings' p99 within 1.5 times** is missed at 1.8. That slower version had 1.45 in one run, at 300 MB/s. Reads of 64 KiB and two pages at once were tried on a busy machine, whose noise exceeded any difference.
+
+By extrapolation, 2 TB take about 4 hours with a 16 GiB cache: 3 TB of log at 600 MB/s, and 10 sweeps of 4.6 billion entries at 200 ns each, which leaves room for a cold index.

@@ -101,7 +101,7 @@ The first guess was that the prefetch floods the disk's queue, but the loss is t
 
 The same kind of VM, with a sync of 0.3 ms and builds without LTO.
 
-**The hold** was the wait for a CPU, and needed no change. In one run of `benchmarks/cold/snapshot-hold --rate 10000`, with 2,000 rows on each of 40 single nodes, 50 snapshots held for a median of 4.3 ms, a p90 of 6.4 and at most 10.0. Groups were not measured.
+**The hold** was the wait for a CPU, and needed no change. In one run of `benchmarks/cold/snapshot-hold --rate 10000`, with 2,000 rows on each of 40 single nodes, 50 snapshots held for a median of 4.3 ms, a p90 of 6.4 and at most 10.0. Three later runs at 30,000 bookings/s, with 20,000 rows on each node, had medians of 7.0, 6.0 and 5.4 ms, p90s of 9.7, 8.1 and 6.9, and maxima of 15.6, 12.6 and 8.6. Groups were not measured.
 
 **The scan** put up to 8 times 4,096 reads in the disk's queue, and each of a booking's reads and syncs waited behind them. On a busy machine, with 2,250 bookings/s and a temporary switch every 4 s:
 

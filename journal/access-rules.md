@@ -14,7 +14,7 @@ The answer must survive a failover, let another JVM of the application finish a 
 |---|---|
 | Anyone with a certificate, as before | Another application can split a booking |
 | Whoever could take the branch's locks | Needs no new record, and is **the fallback**. Alone it has three holes, below |
-| The owner in each prepare record | A subject in every vote, and still nothing for outcomes or unused XIDs |
+| The owner in each prepare record | A subject in every vote, and still nothing for outcomes or unused XIDs. [Added later](bugs/revoked-jta-branch-stays-locked.md) for XIDs outside a series |
 | A tag of the application in each XID | Stateless, but a client needs it before its first request, and existing coordinators' IDs have none |
 | Claims in memory | Lost at a failover, which is when siblings are in doubt |
 | A logged claim for each series of XIDs | **Chosen.** One row for each JVM-hour, coordinator or import, on each store that it uses |

@@ -16,8 +16,9 @@ use std::{
 
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep};
+use xalog_access::Subject;
 use xalog_index::{IndexState, PinnedState};
 use xalog_log::{IoAction, IoContext, LogError, LogPosition, StoreId, batch::BLOCK_SIZE, metadata_file};
 use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
@@ -45,9 +46,12 @@ pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 pub const CHECKPOINT_COPY_FILE_NAME: &str = "checkpoint.copy";
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The client's name and the owner of each prepared branch.
+type VoteOrigins = (Vec<Arc<str>>, Vec<Option<Arc<Subject>>>);
+
 /// [`crate::replication::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters, Vec<Arc<str>>)> {
+pub struct Checkpoint<P = (Option<SealedIdentity>, Vec<PreparedBranch>, HeldCounters, VoteOrigins)> {
     pub store_id: StoreId,
     /// With `position`, a point that the log's history must contain.
     pub incarnation: u64,
@@ -93,6 +97,13 @@ impl Checkpoint<EncodedBranches> {
     }
 }
 
+fn decode_optional_fields<'a, T: DeserializeOwned + Default>(
+    bytes: &'a [u8],
+    path: &Path,
+) -> Result<(T, &'a [u8]), LogError> {
+    if bytes.is_empty() { Ok(Default::default()) } else { metadata_file::decode_fields(bytes, path) }
+}
+
 impl EncodedBranches {
     pub fn get_newest_output(&self) -> Option<SealedIdentity> {
         self.newest_output
@@ -104,12 +115,11 @@ impl EncodedBranches {
             let (mut branches, rest): (Vec<PreparedBranch>, _) =
                 metadata_file::decode_fields(&bytes[range], &path)?;
             // Format version 1 ends after the branches, and versions 2 and 3 after the counters.
-            let (counters, rest) =
-                if rest.is_empty() { Default::default() } else { metadata_file::decode_fields(rest, &path)? };
-            let (names, _): (Vec<String>, _) =
-                if rest.is_empty() { Default::default() } else { metadata_file::decode_fields(rest, &path)? };
+            let (counters, rest) = decode_optional_fields(rest, &path)?;
+            let (names, rest): (Vec<String>, _) = decode_optional_fields(rest, &path)?;
+            let mut owners = decode_optional_fields::<Vec<_>>(rest, &path)?.0.into_iter();
             for (branch, name) in branches.iter_mut().zip(names) {
-                PrepareRecord::set_client_name(&mut branch.vote, &name);
+                PrepareRecord::set_origin(&mut branch.vote, &name, owners.next().flatten());
             }
             Ok((branches, counters))
         };
@@ -365,8 +375,10 @@ impl Checkpointer {
             }
         };
         let index_pin = state.index.pin_state();
-        let client_names =
-            Vec::from_iter(prepared.iter().map(|branch| branch.vote.client_name.clone().unwrap_or_default()));
+        let origins: VoteOrigins = prepared
+            .iter()
+            .map(|branch| (branch.vote.client_name.clone().unwrap_or_default(), branch.vote.owner.clone()))
+            .unzip();
         let checkpoint = Checkpoint {
             store_id: store.log.get_store_id(),
             incarnation: store.log.get_incarnation(),
@@ -374,7 +386,7 @@ impl Checkpointer {
             index: index_pin.get_state(),
             segments,
             released: released.clone(),
-            prepared: (newest_output, prepared, counters, client_names),
+            prepared: (newest_output, prepared, counters, origins),
         };
         self.record_base_length(&checkpoint.index, &checkpoint.segments, &released);
         let file_length = metadata_file::measure_length(&checkpoint);

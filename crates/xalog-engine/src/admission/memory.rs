@@ -122,7 +122,7 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     let lock_bytes: usize =
         key_lengths.chain(range_lengths).map(|length| KEY_COPY_COUNT * length + LOCK_OVERHEAD).sum();
     BRANCH_OVERHEAD
-        + 2 * (vote.coordinator_context.len() + vote.get_client_name().len())
+        + 2 * vote.get_text_length()
         + lock_bytes
         + vote.list_increments().count() * COUNTER_OVERHEAD
 }

@@ -6,7 +6,9 @@
 
 use std::{num::NonZeroU32, sync::Arc};
 
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize, Serializer};
+use xalog_access::Subject;
 use xalog_index::{Entry, Key, Value};
 use xalog_log::{LargePayload, Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::{BranchState, TransactionBranch};
@@ -50,9 +52,18 @@ pub struct PrepareRecord {
     pub coordinator_context: Vec<u8>,
     pub keys: Vec<LockedKey>,
     pub ranges: Vec<KeyRange>,
-    /// Follows the record's other metadata, where formats 1 to 3 have nothing or zeros.
+    /// This and `owner` follow the record's other metadata, where formats 1 to 3 have nothing or zeros.
     #[serde(skip)]
     pub client_name: Option<Arc<str>>,
+    /// Under access rules, the subject of an XID outside a series, which no claim covers.
+    #[serde(skip)]
+    pub owner: Option<Arc<Subject>>,
+}
+
+/// The encoded length of a vote's `client_name` and `owner`, without their prefixes.
+pub(crate) fn measure_origin(client_name: Option<&str>, owner: Option<&Arc<Subject>>) -> usize {
+    let owner_length = owner.map_or(0, |owner| serialized_size(owner).expect("measuring cannot fail"));
+    client_name.map_or(0, str::len) + owner_length
 }
 
 impl PrepareRecord {
@@ -62,9 +73,14 @@ impl PrepareRecord {
     }
 
     /// For a `vote` that was just decoded.
-    pub(crate) fn set_client_name(vote: &mut Arc<Self>, name: &str) {
-        Arc::get_mut(vote).expect("the vote is not shared yet").client_name =
-            (!name.is_empty()).then(|| name.into());
+    pub(crate) fn set_origin(vote: &mut Arc<Self>, name: &str, owner: Option<Arc<Subject>>) {
+        let vote = Arc::get_mut(vote).expect("the vote is not shared yet");
+        (vote.client_name, vote.owner) = ((!name.is_empty()).then(|| name.into()), owner);
+    }
+
+    /// Of the coordinator context and the origin.
+    pub(crate) fn get_text_length(&self) -> usize {
+        self.coordinator_context.len() + measure_origin(self.client_name.as_deref(), self.owner.as_ref())
     }
 
     pub fn list_increments(&self) -> impl Iterator<Item = (&Key, &PreparedIncrement)> {
@@ -346,12 +362,15 @@ pub fn get_payload_location(record: &Record<'_>) -> Location {
     record.location.advance_by(record.get_payload_offset())
 }
 
-/// A record, and then the client's name if it is a prepare record that has one.
+/// A record, and then the client's name and the owner, as far as a prepare record has them.
 struct Metadata<'a>(&'a LogRecord);
 
 impl Serialize for Metadata<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
+            LogRecord::Prepare(vote) if vote.owner.is_some() => {
+                (self.0, vote.get_client_name(), &vote.owner).serialize(serializer)
+            }
             LogRecord::Prepare(vote) if vote.client_name.is_some() => {
                 (self.0, vote.get_client_name()).serialize(serializer)
             }
@@ -403,7 +422,9 @@ pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
     if let LogRecord::Prepare(vote) = &mut content
         && !rest.is_empty()
     {
-        PrepareRecord::set_client_name(vote, postcard::from_bytes(rest).map_err(convert_error)?);
+        let (name, rest) = postcard::take_from_bytes(rest).map_err(convert_error)?;
+        let owner = if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(convert_error)? };
+        PrepareRecord::set_origin(vote, name, owner);
     }
     let mut has_empty_key = false;
     let mut measure = |key: &Key, length: Option<u32>| {

@@ -18,8 +18,7 @@ pub fn estimate_vote_bytes(vote: &PrepareRecord) -> u64 {
     let range_lengths = vote.ranges.iter().map(|range| range.start.len() + range.end.len());
     let lengths = keys.map(|key| key.len()).chain(range_lengths);
     let lock_bytes: usize = lengths.map(|length| length + ENTRY_OVERHEAD).sum();
-    let text_bytes = vote.coordinator_context.len() + vote.get_client_name().len();
-    (vote.id.as_key().len() + ENTRY_OVERHEAD + text_bytes + lock_bytes) as u64
+    (vote.id.as_key().len() + ENTRY_OVERHEAD + vote.get_text_length() + lock_bytes) as u64
 }
 
 /// The free space that each kind of background work needs before it can free any.

@@ -16,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::{sync::SetOnce, time::Instant};
-use xalog_access::Permissions;
+use xalog_access::{Permissions, Subject};
 use xalog_index::Key;
 use xalog_log::Location;
 use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
@@ -51,6 +51,10 @@ pub struct ActiveBranch {
 }
 
 impl ActiveBranch {
+    pub fn get_subject(&self) -> Option<&Arc<Subject>> {
+        Some(self.owner.as_ref()?.get_subject())
+    }
+
     pub fn is_expired(&self, now: Instant) -> bool {
         self.deadline <= now || self.presence.as_ref().is_some_and(StreamBinding::is_absent)
     }

@@ -221,7 +221,9 @@ impl Node {
                 let branch = &shard.prepared[id];
                 let keys =
                     branch.vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
-                match find_ownership(&branch.owner, *sequence) {
+                let logged_ownership =
+                    branch.vote.owner.as_ref().map(|owner| permissions.find_ownership(owner));
+                match logged_ownership.unwrap_or_else(|| find_ownership(&branch.owner, *sequence)) {
                     Ownership::Ownerless => check_locks(permissions, keys, &branch.vote.ranges).is_ok(),
                     ownership => ownership == Ownership::Own,
                 }

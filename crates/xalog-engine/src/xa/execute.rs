@@ -38,6 +38,7 @@ use crate::{
         authorization::{CallerPermissions, authorize_completion, authorize_operations},
         rename::{VoteResult, parse_new_id},
         update::Update,
+        xid_claims::find_unclaimed_owner,
     },
 };
 
@@ -369,6 +370,7 @@ impl Node {
                 .collect(),
             ranges: workspace.ranges.clone(),
             client_name: branch.client_name.clone(),
+            owner: find_unclaimed_owner(branch),
         });
         let (kind, prepared_bytes) =
             (WriteKind::from_workspace(&workspace), self.admission.get_prepared_bytes());

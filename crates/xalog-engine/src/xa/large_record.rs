@@ -9,7 +9,7 @@ use xalog_log::{LargePayload, LogError};
 use crate::{
     format::{
         branch_id::MAX_BRANCH_ID_LENGTH,
-        records::{VALUE_CHECKSUM_SIZE, compute_value_checksum},
+        records::{VALUE_CHECKSUM_SIZE, compute_value_checksum, measure_origin},
     },
     node::Node,
     request_error::RequestError,
@@ -31,7 +31,7 @@ pub struct StagedRecord {
     _guard: OwnedMutexGuard<()>,
 }
 
-/// `other_metadata_length` is that of the XID, the coordinator context and the client's name.
+/// `other_metadata_length` is that of the XID, the coordinator context and the vote's origin.
 fn build_payload(workspace: &Workspace, other_metadata_length: usize) -> LargePayload {
     let keys: Vec<_> = workspace.list_locked_keys(std::iter::empty()).collect();
     let counter_bytes = workspace.escrow_holds.len() * MAX_COUNTER_STATE_LENGTH;
@@ -68,9 +68,10 @@ impl Node {
             if workspace.token != token || workspace.is_finished {
                 return Ok(None);
             }
-            let name_length = branch.client_name.as_deref().map_or(0, str::len);
+            // A rename may take the branch out of its series, so any owner counts.
+            let origin_length = measure_origin(branch.client_name.as_deref(), branch.get_subject());
             let mut payload =
-                Box::new(build_payload(&workspace, MAX_BRANCH_ID_LENGTH + context_length + name_length));
+                Box::new(build_payload(&workspace, MAX_BRANCH_ID_LENGTH + context_length + origin_length));
             let required_bytes = MIN_FREE_SPACE_FACTOR * workspace.byte_count as u64;
             drop(workspace);
             if node.space.get_free_bytes_for_values() >= required_bytes {

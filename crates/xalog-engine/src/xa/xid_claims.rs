@@ -22,7 +22,10 @@ use crate::{
         records::{Access, LockedKey},
     },
     node::Node,
-    state::{State, branches::BranchShard},
+    state::{
+        State,
+        branches::{ActiveBranch, BranchShard},
+    },
     xa::update::Update,
 };
 
@@ -42,6 +45,11 @@ pub struct XidClaims(ShardedLock<HashMap<Key, Claim>>);
 /// The prefix that the transaction keys of one series share.
 pub fn get_series(id: &BranchId) -> Option<&[u8]> {
     id.get_transaction_key().get(..PREFIX_LENGTH + get_series_id_length(id.get_format_id())?)
+}
+
+/// The owner that the branch's vote must name, because no claim can.
+pub fn find_unclaimed_owner(branch: &ActiveBranch) -> Option<Arc<Subject>> {
+    branch.get_subject().filter(|_| get_series(&branch.id).is_none()).cloned()
 }
 
 fn encode_key(series: &[u8], subject: &Subject) -> Key {

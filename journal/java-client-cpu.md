@@ -63,7 +63,7 @@ After those changes, one warm JVM with TLS took 337 µs at 4,000 bookings/s, on 
 | TLS records, in BoringSSL rather than the JDK's engine | 3% |
 | Compilation | 3% |
 
-A library's HTTP/2 codec would keep much of that 18%, so the transport stays. Two alternating runs of 10 s at 5,000/s gave these µs, which only rank the options of `6fc8198a`:
+A library's HTTP/2 codec would keep much of that 18%, so the transport stayed at first. Two alternating runs of 10 s at 5,000/s gave these µs, which only rank the options of `6fc8198a`:
 
 | Variant | All processes | The JVM | Kept |
 |---|---|---|---|
@@ -85,7 +85,15 @@ One JVM with 500 clients, each with a fleet, stood for 500 JVMs on one idle grou
 
 Each stream had a thread that woke every 50 ms, and asked for the members every second. The checks now share the network thread and one wake-up, and the node pushes the members. A resolver whose scan was skipped omits its next round, because the one that got the listing keeps its interval. That leaves 0.7 requests a second on a connection instead of 2.3.
 
-Most of the rest is probably the node's pings, which only a connection that is idle for 500 ms gets. Aligning the node's presence timers gained nothing. A long poll was not built: an idle JVM must still notice a silent leader within about 2 s, to finish a dead JVM's commits in 5 s.
+The rest was the node's two pings a second, the scans, and, once a connection had carried a branch, ten presence checks a second. A second change removed all three:
+
+- The node checks and pings a client frequently only while it has a bound active branch. hyper has one keepalive interval, so `PingTimer` postpones its sleep.
+- The node pushes `has_old_votes`. While that is false, a scan only detects a silent leader, and one resolver that finds the successor is enough. A skipped scan shows that others are scanning, so the resolvers back off, to one scan in 12 s at most.
+- An idle stream is probed after 30 s instead of 2.
+
+With 500 fleets that had each committed once, the leader took 25.1, 22.9 and 23.4% of a core before, and 7.0, 7.2 and 7.2% after. Without clients it took 4.0 and 4.2%. The load average was 60 to 90.
+
+The cost: if a leader goes silent together with nearly all of many JVMs, an idle survivor needs about 12 s to notice. If only JVMs die, the push reaches it at once. A long poll would have needed the same backoff, and would count as an unanswered request in the failure detector.
 
 ## What remains
 
@@ -99,4 +107,4 @@ Most of the rest is probably the node's pings, which only a connection that is i
 - I expected CPU time per booking to be comparable on a shared VM. At a load average of 160, three concurrent runs committed about 100 bookings/s each, at 5,400 to 12,700 µs.
 - `BranchTable`'s copied lists were a suspect, and `addBranch` had 0.4% of the samples.
 
-A hand-written HTTP/2 transport was not tried again. Its prototype had saved 150 µs on 8 cores, about as much as one event loop saves here.
+I expected a library's HTTP/2 codec to keep most of the transport's cost. [A thin channel on Netty's](java-transport.md) later saved 17%.

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 )
@@ -105,4 +109,31 @@ func (member *Member) restartWithEmptyDisk(startCount int) bool {
 	memberWithLostData = member
 	waitForDemotion(member)
 	return true
+}
+
+// damageEveryCopy kills the members, and damages another recent head segment on each, so that none may open its log.
+func damageEveryCopy(targets []*Member) {
+	copyCounts := map[string]int{}
+	for _, member := range targets {
+		member.stopProcess(syscall.SIGKILL)
+		paths, _ := filepath.Glob(member.directory + "/log/head-*.segment")
+		for _, path := range paths {
+			copyCounts[filepath.Base(path)]++
+		}
+	}
+	maps.DeleteFunc(copyCounts, func(_ string, count int) bool { return count < len(targets) })
+	names := slices.Sorted(maps.Keys(copyCounts))
+	for index, member := range targets {
+		// The last ones may be preallocated, or lack batches on some copies.
+		if nameIndex := len(names) - 4 - index; nameIndex >= 0 {
+			logLine("fault detail damage of %s on member %d", names[nameIndex], member.index)
+			file, err := os.OpenFile(member.directory+"/log/"+names[nameIndex], os.O_WRONLY, 0)
+			requireSuccess(err)
+			_, err = file.WriteAt(bytes.Repeat([]byte("damaged!"), 512), 4096*rand.Int64N(64))
+			requireSuccess(errors.Join(err, file.Close()))
+		}
+	}
+	for _, member := range targets {
+		member.startProcess()
+	}
 }

@@ -414,6 +414,10 @@ func applyFault(name string, target *Member) bool {
 		setPartition(0)
 	case "damage-only-copy":
 		injectDamageOfOnlyCopy(target)
+	case "damage-every-copy":
+		damageEveryCopy(activeMembers)
+	case "force-removal":
+		return forceRemoval(target)
 	case "none":
 	default:
 		failHarness("fault %q is unknown", name)

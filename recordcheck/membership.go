@@ -148,3 +148,35 @@ func injectMembershipChange(name string, target *Member) bool {
 	}
 	return true
 }
+
+// forceRemoval destroys one of two voters, forces its removal on the other, which may crash meanwhile, and adds a voter.
+func forceRemoval(lost *Member) bool {
+	voters := listMembers(roleVoter)
+	if len(voters) != 2 || lost.role != roleVoter || overlapDepth > 0 || memberWithLostData != nil {
+		return false
+	}
+	survivor := chooseMember(voters, lost)
+	lost.role = roleSpare
+	lost.stopProcess(syscall.SIGKILL)
+	lost.emptyDirectory()
+	var output string
+	runRemoval := func() bool {
+		var exitCode int
+		output, exitCode = runCommand(*binaryPath, "remove-member", lost.proxyAddress, "--accept-split-brain-risk",
+			"--endpoint", survivor.address, "--timeout", "10s")
+		return exitCode == 0
+	}
+	firstResult := make(chan bool)
+	go func() { firstResult <- runRemoval() }()
+	if sampleChance(0.6) {
+		sleepRandom(0, 1200)
+		survivor.crashProcess()
+		survivor.startProcess()
+	}
+	if !<-firstResult && !waitUntil(recoveryTimeout, runRemoval) {
+		failWithStatuses("ChangeFailed", "the forced removal of member %d failed: %s", lost.index, output)
+	}
+	survivor.directoryID = rand.Uint64()
+	addMember(chooseMember(listMembers(roleSpare)), roleVoter)
+	return true
+}

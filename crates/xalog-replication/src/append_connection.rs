@@ -227,12 +227,6 @@ impl Peer for ElectionPeer {
             reply.inspect(|_| *idle_stream.lock() = Some((send_call, replies)))
         })
     }
-
-    fn open_stream(self: Arc<Self>) -> BoxFuture<'static, Result<CallStream>> {
-        Box::pin(async move {
-            open_stream(ConnectionKind::Election, &self.destination.0, &self.destination.1).await
-        })
-    }
 }
 
 /// The follower's end.

@@ -1,8 +1,8 @@
 //! Appends that are sent without waiting for the replies to earlier ones. While a follower keeps up, the
 //! log's writer sends them. Otherwise the follower's session does, from the queue or from the disk.
 //!
-//! Every append is an epoch round. A follower answers a stream in order, so a round there would wait for its syncs.
-//! Therefore a second stream carries the appends without batches, which write nothing and are sent when a reply needs a round.
+//! Every append is an epoch round. One without batches, which writes nothing, is sent if a reply needs a
+//! round and no batch has provided it.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -62,13 +62,15 @@ impl AppendSender {
         }
     }
 
-    /// Sends an empty append if a reply waits for a round that this stream has not sent. One at a time is in flight,
-    /// so the reads of a round trip share the next. The follower has confirmed `tip`.
-    pub fn offer_empty_append(&mut self, tip: LogTip) {
-        let requested_round = self.rounds.get_requested_round();
-        if requested_round > self.sent_round && !self.rounds.is_confirmed(requested_round) && self.is_idle() {
-            self.sent_tip = tip;
-            self.send_batches(Bytes::new(), tip);
+    /// Sends an empty append if a reply waits for a round that this follower has not been sent. One at a
+    /// time is in flight, so the reads of a round trip share the next. A stream that has not reached
+    /// `log_tip` needs none, because it has batches to send.
+    pub fn offer_empty_append(&mut self, log_tip: LogTip) {
+        if self.rounds.get_requested_round() > self.sent_round
+            && self.sent_tip >= log_tip
+            && self.pending_calls.iter().all(|call| call.data_length > 0)
+        {
+            self.send_batches(Bytes::new(), self.sent_tip);
         }
     }
 }

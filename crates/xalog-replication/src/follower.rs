@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::{sync::SetOnce, time::sleep};
 use xalog_engine::{FollowerReserve, Promotion, StoreError};
 use xalog_log::{IoAction, Location, LogError, LogTip, Manifest};
@@ -47,17 +47,11 @@ struct Promise {
     epoch: u64,
     /// The leader cannot go on without this copy.
     is_required: bool,
-    /// One that this process has reported since the promise. Reading it waits for no append.
-    reported_tip: Mutex<Option<LogTip>>,
 }
 
 impl Promise {
     fn new(StoredState { id, promised_epoch, membership, .. }: &StoredState) -> Self {
-        Self {
-            epoch: *promised_epoch,
-            is_required: !membership.can_spare(*id),
-            reported_tip: Mutex::default(),
-        }
+        Self { epoch: *promised_epoch, is_required: !membership.can_spare(*id) }
     }
 }
 
@@ -226,23 +220,12 @@ impl Follower {
     }
 
     pub async fn answer_call(self: Arc<Self>, call: Call) -> Reply {
-        match call.request {
-            // It blocks the thread of its connection, which has nothing else to do until the reply is sent. That
-            // saves two thread wake-ups in every commit.
-            Request::Append { .. } if !call.data.is_empty() => return self.execute_call(call),
-            Request::Append { previous, .. } if self.has_reported_tip(call.epoch, previous) => {
-                return self.check_failure().map(|()| (Response::Tip(previous), Bytes::new()));
-            }
-            _ => {}
+        // An append blocks the thread of its connection, which has nothing else to do until
+        // the reply is sent. That saves two thread wake-ups in every commit.
+        if matches!(call.request, Request::Append { .. }) {
+            return self.execute_call(call);
         }
         run_blocking(&self.replica.files.environment.clone(), move || self.execute_call(call)).await
-    }
-
-    /// Never blocks, and so is false while a promise is being stored.
-    fn has_reported_tip(&self, epoch: u64, tip: LogTip) -> bool {
-        self.promise
-            .try_read()
-            .is_some_and(|promise| promise.epoch == epoch && *promise.reported_tip.lock() >= Some(tip))
     }
 
     /// Blocks.
@@ -268,14 +251,6 @@ impl Follower {
                     Bytes::new(),
                 ));
             }
-            // Another stream may have appended since. Only a memory snapshot takes the log of a process back.
-            Request::Append { previous, .. }
-                if data.is_empty() && self.replica.get_tip() >= Some(*previous) =>
-            {
-                let mut reported_tip = promise.reported_tip.lock();
-                *reported_tip = reported_tip.max(Some(*previous));
-                return Ok((Response::Tip(*previous), data));
-            }
             // A transport reconnects by itself.
             Request::Install { process_id: Some(id), .. } if *id != self.process_id => {
                 return Err(ReplicationError::HandshakeNeeded);
@@ -288,11 +263,6 @@ impl Follower {
         }
         self.space_guard
             .execute(&self.replica, request, data, promise.is_required)
-            .inspect(|(response, _)| {
-                if let Response::Tip(tip) = response {
-                    *promise.reported_tip.lock() = Some(*tip)
-                }
-            })
             .inspect_err(|error| self.record_failure(error))
     }
 }

@@ -43,7 +43,11 @@ impl Replicator for LogHook {
     }
 
     fn send_requested_round(&self) {
-        self.state.modify(|state| state.followers.values().for_each(FollowerState::offer_round));
+        self.state.modify(|state| {
+            for sender in state.followers.values().filter_map(|follower| follower.sender.upgrade()) {
+                sender.lock().offer_empty_append(state.sent_tip);
+            }
+        });
     }
 
     fn has_members(&self) -> bool {

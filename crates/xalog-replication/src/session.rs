@@ -122,10 +122,7 @@ impl Session<'_> {
                 last_message.clone_from(&message);
                 tracing::warn!(address = self.address, %error, "cannot use a follower");
             }
-            self.update(|follower| {
-                (follower.session_error, follower.confirmed_tip, follower.confirmed_round) =
-                    (message, None, 0)
-            });
+            self.update(|follower| (follower.session_error, follower.confirmed_tip) = (message, None));
             needs_snapshot |= self.recover_from(&error).await;
         }
     }
@@ -192,7 +189,6 @@ impl Session<'_> {
         tokio::select! {
             biased;
             result = self.stream_batches(&link, tip, pin) => result,
-            result = self.confirm_rounds(tip) => result,
             result = self.send_checkpoints(&link) => result,
         }
     }
@@ -270,31 +266,15 @@ impl Session<'_> {
         }
     }
 
-    /// Receives the answers to empty appends, on a connection whose thread on the follower never syncs.
-    async fn confirm_rounds(&self, tip: LogTip) -> Result<Infallible> {
-        self.wait_for_confirmation(tip).await;
-        let log = self.replicator.engine.get_log();
-        let peer = self.replicator.member.transport.connect_for_election(self.address)?;
-        let (link, rounds) = (Link::new(peer, log.get_incarnation()), log.get_epoch_rounds().clone());
-        let mut stream = AppendStream::open(&link, self.process_id, tip, 0, rounds).await?;
-        loop {
-            self.update(|follower| {
-                follower.confirmed_round = follower.confirmed_round.max(stream.confirmed_round);
-                follower.round_sender = Arc::downgrade(&stream.sender);
-                follower.offer_round();
-            });
-            stream.receive_tip().await?;
-        }
-    }
-
     /// Returns whether the queue has all batches after `tip`.
     fn record_confirmation(&self, tip: LogTip, stream: &AppendStream) -> bool {
         self.replicator.state.modify(|state| {
             let is_near = state.has_batches_after(tip);
             self.change_follower(state, |follower| {
                 (follower.confirmed_tip, follower.highest_tip) = (Some(tip), Some(tip));
-                follower.confirmed_round = follower.confirmed_round.max(stream.confirmed_round);
+                follower.confirmed_round = stream.confirmed_round;
             });
+            stream.sender.lock().offer_empty_append(state.sent_tip);
             is_near
         })
     }

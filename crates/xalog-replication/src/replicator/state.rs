@@ -26,12 +26,10 @@ pub struct FollowerState {
     pub highest_tip: Option<LogTip>,
     /// What it has confirmed of this leader's log in the current session.
     pub confirmed_tip: Option<LogTip>,
-    /// The last epoch round that it has answered in the current session.
+    /// The last epoch round that it has answered. Valid while `confirmed_tip` is set.
     pub confirmed_round: u64,
     /// Set while a session streams batches.
     pub sender: Weak<Mutex<AppendSender>>,
-    /// The same for the stream of empty appends.
-    pub round_sender: Weak<Mutex<AppendSender>>,
     /// Why the latest session ended, until the next has begun, or which of its first steps is overdue.
     pub session_error: Option<String>,
     /// The catch-ups in a row that a slow write has ended.
@@ -47,13 +45,6 @@ impl FollowerState {
     pub(super) fn restart_sessions(&mut self, process_id: Option<u64>, task_number: u64) {
         (self.process_id, self.task_number) = (process_id, task_number);
         (self.highest_tip, self.confirmed_tip, self.sender) = (None, None, Weak::new());
-        (self.confirmed_round, self.round_sender) = (0, Weak::new());
-    }
-
-    pub fn offer_round(&self) {
-        if let Some((sender, tip)) = self.round_sender.upgrade().zip(self.confirmed_tip) {
-            sender.lock().offer_empty_append(tip);
-        }
     }
 
     pub fn can_confirm(&self) -> bool {

@@ -66,7 +66,7 @@ To emulate a disk for each member, `fdatasync` became a sleep of 0.3 ms, with 2 
 - **Lockstep is not built in.** Its 7% of the p50 come from the shared disk, and across zones it would add half a round trip on average.
 - A leader that never syncs, as the bound of a lazy one, was no faster than lockstep in one run of 4 s each, with JVMs that were still compiling.
 - The guess was that the hand-offs to the writer and `mirror-log` were the cost. Those threads take a fifth of the leader's CPU time. The request threads
-  take 171 µs a branch in 1.9 wake-ups, and a single one takes 98 µs in 0.5. Moving connections onto as few threads as the load needs is thus the
-  next step. It needs an executor of our own for `hyper`, and is not built.
+  take 171 µs a branch in 1.9 wake-ups, and a single one takes 98 µs in 0.5. Moving connections onto as few threads as the load needs was thus the
+  [next step](thread-packing.md).
 
 The targets of 45 µs at 22,500/s and of a p99 of 10 ms at 15,000 bookings/s are missed. An idle prepare takes 0.72 ms without the client's round trip, against 0.7 with it.

@@ -143,4 +143,4 @@ The same `schedstat` showed one request thread twice as busy as the others, and 
 the real one. With several starting at once, the assignment was random. Now a connection goes to the thread that has the fewest, and the coordinator keeps its probe's connection. The first change
 alone would leave a race between the probe's close and the next accept.
 
-Its gain was not measured by itself. Idle connections still count like busy ones; moving a connection between threads would need an executor of our own for `hyper`.
+Its gain was not measured by itself. Connections now [move between threads](thread-packing.md).

@@ -43,7 +43,7 @@ pub const BALANCING_INTERVAL: Duration = Duration::from_millis(20);
 pub const LOAD_SMOOTHING_FACTOR: f64 = 0.1;
 /// A thread with this average gives connections to another. More threads cost more CPU time for each request.
 pub const SPLIT_LOAD: f64 = 0.8;
-/// For the sum of two threads' loads. It may exceed [`SPLIT_LOAD`], because one thread needs fewer wake-ups.
+/// For a thread's load with the connections that a merge adds. It may exceed [`SPLIT_LOAD`], because they will need fewer wake-ups.
 pub const MAX_MERGED_LOAD: f64 = 0.9;
 /// Leaves room below [`SPLIT_LOAD`] for reading the followers' confirmations.
 pub const MAX_COMMIT_SHARING_LOAD: f64 = 0.65;

@@ -89,7 +89,7 @@ pub async fn connect_handshake(
     address: &str,
     context: Option<&TlsContext>,
 ) -> io::Result<Box<dyn Socket>> {
-    let (peer_address, socket) = (socket.peer_addr()?, MovableStream::new(socket));
+    let (peer_address, socket) = (socket.peer_addr(), MovableStream::new(socket));
     let Some(context) = context else { return Ok(Box::new(socket)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
     let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
@@ -101,7 +101,7 @@ pub async fn connect_handshake(
     stream.fill_buf().await.map_err(convert_error)?;
     if let Some(role) = context.required_server_role {
         let chain = stream.get_ref().1.peer_certificates().expect("a verified server has a certificate");
-        let server = Caller::from_certificate(peer_address, &chain[0]).map_err(io::Error::other)?;
+        let server = Caller::from_certificate(peer_address?, &chain[0]).map_err(io::Error::other)?;
         server.require_server_role(role).map_err(io::Error::other)?;
     }
     Ok(Box::new(stream))

@@ -146,7 +146,8 @@ impl Placement {
             }
         }
         if self.stable_tick_count >= MERGE_TICK_COUNT {
-            self.merge_threads();
+            self.merge_threads(false);
+            self.merge_threads(true);
         }
         self.place_commit_tasks();
     }
@@ -180,18 +181,28 @@ impl Placement {
         }
     }
 
+    /// Returns the index of each of `thread`'s connections with its share of the load, the busiest first.
+    fn divide_load(&self, thread: &ThreadSummary) -> Vec<(usize, f64)> {
+        let connections = self
+            .connections
+            .iter()
+            .enumerate()
+            .filter(|(_, connection)| connection.thread_index == thread.index);
+        let mut loads =
+            Vec::from_iter(connections.map(|(index, connection)| (index, connection.get_weight())));
+        let total_weight = loads.iter().map(|(_, weight)| weight).sum::<f64>().max(f64::MIN_POSITIVE);
+        loads.iter_mut().for_each(|(_, weight)| *weight = *weight / total_weight * thread.load);
+        loads.sort_by(|a, b| b.1.total_cmp(&a.1));
+        loads
+    }
+
     /// Moves the busiest connections that bring the loads of `source` and of a target closer.
     fn split_thread(&mut self, source: ThreadSummary) {
         let target = self.choose_thread(source.load / 2.0, source.has_slow_connection);
-        let is_candidate = |connection: &&mut ConnectionState| connection.thread_index == source.index;
-        let mut connections = Vec::from_iter(self.connections.iter_mut().filter(is_candidate));
-        connections.sort_by(|a, b| b.get_weight().total_cmp(&a.get_weight()));
-        let total_weight: f64 = connections.iter().map(|connection| connection.get_weight()).sum();
         let (mut source_load, mut target_load) = (source.load, target.load);
-        for connection in connections.into_iter().filter(|connection| connection.get_weight() > 0.0) {
-            let load = source.load * connection.get_weight() / total_weight;
+        for (index, load) in self.divide_load(&source).into_iter().filter(|(_, load)| *load > 0.0) {
             if target_load + load + MIN_LOAD_DIFFERENCE <= source_load {
-                (connection.thread_index, self.stable_tick_count) = (target.index, 0);
+                (self.connections[index].thread_index, self.stable_tick_count) = (target.index, 0);
                 (source_load, target_load) = (source_load - load, target_load + load);
             }
         }
@@ -202,18 +213,25 @@ impl Placement {
         }
     }
 
-    /// Joins the two threads of each kind that have the lowest loads, if they fit into one.
-    fn merge_threads(&mut self) {
-        for is_slow in [false, true] {
-            let mut threads = self.list_threads();
-            threads.retain(|thread| thread.is_used && thread.has_slow_connection == is_slow);
-            if let [source, target, ..] = threads[..]
-                && source.load + target.load < MAX_MERGED_LOAD
-            {
-                self.move_connections(source.index, target.index, |_| true);
-                self.thread_loads[source.index] = Load::default();
+    /// Divides the connections of the thread with the lowest load among the others of its kind, if they fit. Joining only
+    /// pairs would keep the threads of a past burst, because their wake-ups make each of them half busy.
+    fn merge_threads(&mut self, is_slow: bool) {
+        let mut threads = self.list_threads();
+        threads.retain(|thread| thread.is_used && thread.has_slow_connection == is_slow);
+        let [source, targets @ ..] = &mut threads[..] else { return };
+        let mut moves = Vec::new();
+        for (connection_index, load) in self.divide_load(source) {
+            let Some(target) = targets.iter_mut().min_by(|a, b| a.load.total_cmp(&b.load)) else { return };
+            target.load += load;
+            if target.load >= MAX_MERGED_LOAD {
+                return;
             }
+            moves.push((connection_index, target.index));
         }
+        for (connection_index, target_index) in moves {
+            self.connections[connection_index].thread_index = target_index;
+        }
+        (self.thread_loads[source.index], self.stable_tick_count) = (Load::default(), 0);
     }
 
     /// A confirmation saves a wake-up on the only thread in use. With several, it would wait for one on behalf of all.

@@ -58,6 +58,8 @@ fn a_burst_gets_every_thread_in_a_few_ticks_and_returns_them_afterwards() {
             assert_eq!(list_indexes(&placement), indexes, "a move cannot help saturated threads");
         }
 
+        run_ticks(&mut placement, &divide_load(2.8), SETTLING_TICK_COUNT);
+        assert_eq!(count_used_threads(&placement), 4, "{connection_count} connections");
         run_ticks(&mut placement, &divide_load(1.2), SETTLING_TICK_COUNT);
         assert_eq!(count_used_threads(&placement), 2, "{connection_count} connections");
         run_ticks(&mut placement, &divide_load(0.5), SETTLING_TICK_COUNT);

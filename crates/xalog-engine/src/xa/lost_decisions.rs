@@ -6,13 +6,20 @@
 use xalog_proto::{BranchState, ErrorCode, RollbackCondition, RollbackRequest};
 
 use crate::{
-    format::branch_id::BranchId, node::Node, request_error::RequestError, state::branches::BranchLookup,
-    xa::transaction_lookup::precedes_accepted_loss,
+    format::branch_id::BranchId,
+    node::Node,
+    request_error::RequestError,
+    state::branches::BranchLookup,
+    xa::{authorization::CallerPermissions, transaction_lookup::precedes_accepted_loss},
 };
 
 impl Node {
     /// Needs no lock until the rollback: a branch cannot become prepared before a loss that is already accepted.
-    pub(super) fn check_rollback_after_loss(&self, request: &RollbackRequest) -> Result<(), RequestError> {
+    pub(super) fn check_rollback_after_loss(
+        &self,
+        request: &RollbackRequest,
+        permissions: CallerPermissions,
+    ) -> Result<(), RequestError> {
         if request.is_verified
             // Its own check refuses it, with an error that cannot be mistaken for a fenced vote.
             || (request.condition() == RollbackCondition::UnlessFenced && request.known_point.is_some())
@@ -27,8 +34,12 @@ impl Node {
             return Ok(());
         }
         let id = BranchId::from_request(request.xid.as_ref())?;
-        match self.state.branches.lock_shard(&id).find_branch(&id) {
-            Some(BranchLookup::Prepared { sequence }) if precedes_accepted_loss(&manifest, sequence) => {
+        let shard = self.state.branches.lock_shard(&id);
+        match shard.find_branch(&id) {
+            Some(lookup @ BranchLookup::Prepared { sequence })
+                if precedes_accepted_loss(&manifest, sequence) =>
+            {
+                self.authorize_branch(permissions, &shard, &id, &lookup)?;
                 let message = format!(
                     "branch {id} was prepared before an accepted loss of data, which may include its commit; an \
                      operator must decide it with `xalog commit` or `xalog rollback`"

@@ -95,7 +95,7 @@ impl Node {
             Request::Prepare(request) => self.prepare(request, permissions).await,
             Request::Commit(request) => self.commit(request, permissions).await,
             Request::Rollback(request) => {
-                self.check_rollback_after_loss(&request)?;
+                self.check_rollback_after_loss(&request, permissions)?;
                 self.roll_back(request, permissions).await
             }
             Request::Recover(request) => self.recover(request),

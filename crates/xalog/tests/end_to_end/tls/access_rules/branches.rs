@@ -189,6 +189,38 @@ async fn revoked_subject_finishes_its_votes_and_a_successor_takes_over_its_serie
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restored_backup_has_the_owners_of_votes_and_series() {
+    let deployment = Deployment::new();
+    let mut node = deployment.start_node();
+    let endpoint = node.process.get_endpoint();
+    let [billing] = deployment.connect_clients(&endpoint, ["billing"]);
+    let create_id = create_series(1);
+    let xids = [create_xid("manager"), create_id(0)];
+    for xid in &xids {
+        // The other application could take this lock too.
+        prepare_xid(&billing, xid, operation::get("ports/1"), &[]).await;
+    }
+    let paths = ["backup", "restored"].map(|name| node.directory.path().join(name));
+    let [backup_flag, data_flag] = [("backup", &paths[0]), ("data", &paths[1])]
+        .map(|(name, path)| format!("--{name}-directory={}", path.display()));
+    let (_directory, tls_flags) = write_files(&deployment.issue_certificate("operator"));
+    let tls_flags = tls_flags.each_ref().map(String::as_str);
+    node.run_command(&[&["backup", &backup_flag], &tls_flags[..]].concat()).assert_success();
+    node.process.kill().unwrap();
+    run_xalog(&["restore", &backup_flag, &data_flag, "--accept-data-loss"]).assert_success();
+    node.process.data_directory = paths[1].clone();
+    node.process.start().unwrap();
+
+    let [billing, inventory] = deployment.connect_clients(&endpoint, ["billing", "inventory"]);
+    inventory.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    assert_xid_is_foreign(&inventory, &create_id(1), &[]).await;
+    for xid in &xids {
+        assert_xid_is_foreign(&inventory, xid, &[]).await;
+        commit_xid(&billing, xid).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn claim_of_a_series_gives_no_access_to_its_earlier_votes() {
     let deployment = Deployment::new();
     let node = deployment.start_node();

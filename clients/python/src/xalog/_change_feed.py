@@ -31,7 +31,7 @@ class RowChange:
     """The commit incremented a damaged counter, and value is empty."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class CommittedBranch:
     """Each property decodes its field when it is read."""
 
@@ -52,7 +52,11 @@ class CommittedBranch:
     @property
     def changes(self) -> list[RowChange]:
         return [
-            RowChange(change.key, change.value if change.HasField("value") else None, change.is_value_damaged)
+            RowChange(
+                change.key,
+                change.value or (b"" if change.HasField("value") else None),
+                change.is_value_damaged,
+            )
             for change in self._message.changes
         ]
 

@@ -1,4 +1,5 @@
-//! Fleet snapshots of real groups, under bookings, cleaning, a branch in doubt and failovers.
+//! Fleet snapshots of real groups, under bookings, cleaning, a branch in doubt and failovers, and the change feeds
+//! that continue them.
 
 mod support;
 
@@ -15,7 +16,7 @@ use futures::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use support::{group::TestGroup, *};
 use tokio::time::{sleep, timeout};
-use xalog_client::{AdminClient, Client, ClientError, Snapshot, operation};
+use xalog_client::{AdminClient, ChangeFeed, Client, ClientError, Snapshot, operation};
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, TransactionError};
 use xalog_proto::{ErrorCode, Scan};
 
@@ -240,4 +241,140 @@ async fn fleet_snapshots_balance_under_cleaning_failovers_and_a_branch_in_doubt(
         "a snapshot has shown a rolled-back booking"
     );
     assert!(cleaned_segment_count > 0.0 && !rolled_back.is_empty() && !shown_numbers.is_empty());
+}
+
+/// One store's rows in a snapshot, and after the commits of its feed.
+struct RowCopy {
+    store_index: usize,
+    position: String,
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl RowCopy {
+    /// Repeats a snapshot that a failover or a one-sync branch in doubt has made unreadable.
+    async fn load_fleet(clients: &[Client]) -> Vec<Self> {
+        let load_store = async |(store_index, snapshot): (usize, &Snapshot)| {
+            let pages: Vec<_> = snapshot.scan(Scan::default()).try_collect().await?;
+            let rows =
+                pages.into_iter().flat_map(|page| page.rows).map(|row| (row.key.into(), row.value.into()));
+            Ok::<_, ClientError>(Self {
+                store_index,
+                position: snapshot.get_position().into(),
+                rows: rows.collect(),
+            })
+        };
+        loop {
+            let snapshots = Snapshot::create_for_fleet(clients, LONG_TIMEOUT).await.unwrap();
+            match try_join_all(snapshots.iter().enumerate().map(load_store)).await {
+                Ok(copies) => return copies,
+                Err(error) => assert!(
+                    error.is_retryable() || error.get_code() == Some(ErrorCode::SnapshotExpired),
+                    "{error}"
+                ),
+            }
+        }
+    }
+
+    /// Applies the commits up to that of the stalled branch. A gap or a duplicate would make a route's count jump or repeat.
+    async fn follow_feed(mut self, endpoint: String) -> Self {
+        let mut feed =
+            ChangeFeed::subscribe(&endpoint, build_client_options(), Some(&self.position), "").await.unwrap();
+        let parse_counter = |value: &[u8]| i64::from_be_bytes(value.try_into().unwrap());
+        while !self.rows.contains_key(&b"stalled"[..]) {
+            let commit = feed.read_commit().await.unwrap();
+            for change in &commit.changes {
+                let old_value = self.rows.insert(change.key.clone(), change.value().into());
+                if change.key.ends_with(b"/count") {
+                    let expected_count = old_value.as_deref().map_or(0, parse_counter) + 1;
+                    assert_eq!(
+                        parse_counter(change.value()),
+                        expected_count,
+                        "{commit:?} from {}",
+                        self.position
+                    );
+                }
+            }
+        }
+        self
+    }
+}
+
+/// `XALOG_FAILOVER_COUNT` runs more failovers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn consumers_of_fleet_snapshots_have_the_rows_of_the_stores_after_failovers_with_skewed_clocks() {
+    const SNAPSHOTS_PER_ROUND: usize = 4;
+    let failover_count = std::env::var("XALOG_FAILOVER_COUNT").map_or(3, |count| count.parse().unwrap());
+    let (directory, random) = (create_directory(), &mut SmallRng::seed_from_u64(0));
+    let library_path = build_preload_library("clock_offset", directory.path());
+    let mut groups = Vec::from_iter((0..STORE_COUNT).map(|_| TestGroup::create(3)));
+    groups.iter_mut().for_each(|group| group.skew_clocks(&library_path, random));
+    join_all(groups.iter_mut().map(TestGroup::start_members)).await;
+    let endpoints = Vec::from_iter(groups.iter().map(TestGroup::get_endpoint));
+    let clients = Vec::from_iter(groups.iter().map(TestGroup::create_client));
+    for client in &clients {
+        let operations = vec![operation::put("stalled", ""), operation::increment("total", 1, None, None)];
+        prepare_branch(client, "stalled", operations).await;
+    }
+    let (ledger, log_directory) = (Ledger::default(), directory.path().join("coordinator"));
+    let open_coordinator =
+        async || Coordinator::open(&log_directory, &endpoints, Default::default()).await.unwrap();
+    let (mut live_consumers, mut late_copies) = (Vec::new(), Vec::new());
+    for round in 0..failover_count {
+        let coordinator = open_coordinator().await;
+        let run_round = async {
+            for _ in 0..SNAPSHOTS_PER_ROUND {
+                sleep(Duration::from_millis(50)).await;
+                late_copies.extend(RowCopy::load_fleet(&clients).await);
+            }
+            // One consumer of each round reads during the faults, from the group or from one member.
+            let copy = late_copies.swap_remove(late_copies.len() - 1 - round % STORE_COUNT);
+            let group = &mut groups[copy.store_index];
+            let endpoint = if round % 2 == 0 {
+                group.get_endpoint()
+            } else {
+                group.members[random.random_range(0..3)].get_endpoint()
+            };
+            live_consumers.push(tokio::spawn(copy.follow_feed(endpoint)));
+            let leader = group.wait_for_leader().await;
+            let _ = AdminClient::new(&group.members[leader].get_endpoint(), build_client_options())
+                .unwrap()
+                .clean_log()
+                .await;
+            group.members[leader].restart().unwrap();
+            group.wait_until_redundant().await;
+        };
+        tokio::select! {
+            () = run_round => {}
+            _ = join_all((0..WRITER_COUNT).map(|index| run_writer(&coordinator, index, &ledger))) => {}
+        }
+        coordinator.close().await;
+    }
+    let coordinator = open_coordinator().await;
+    for client in &clients {
+        wait_until("only the stalled branch is in doubt", async || list_in_doubt(client).await.len() == 1)
+            .await;
+        client.commit(create_commit("stalled")).await.unwrap();
+    }
+    coordinator.close().await;
+
+    let expected_copies = RowCopy::load_fleet(&clients).await;
+    let showing_count = late_copies.iter().filter(|copy| copy.position.contains(['.', '_'])).count();
+    let mut copies = try_join_all(live_consumers).await.unwrap();
+    for copy in late_copies {
+        let endpoint = endpoints[copy.store_index].clone();
+        copies.push(copy.follow_feed(endpoint).await);
+    }
+    println!(
+        "{} copies, {showing_count} with a shown branch in doubt; {} bookings",
+        copies.len(),
+        ledger.last_number.get()
+    );
+    assert!(!ledger.acknowledged.borrow().is_empty());
+    for copy in copies {
+        assert!(
+            copy.rows == expected_copies[copy.store_index].rows,
+            "the copy from {} differs",
+            copy.position
+        );
+    }
 }

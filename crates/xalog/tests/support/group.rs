@@ -1,8 +1,12 @@
 //! Real `xalog serve --peer` processes for a test.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use futures::future::select_all;
+use rand::Rng;
 use tempfile::TempDir;
 use xalog_client::{AdminClient, Client};
 use xalog_harness::cluster::{ClusterOptions, LocalNode};
@@ -61,6 +65,17 @@ impl TestGroup {
     pub fn add_arguments(&mut self, serve_arguments: &[impl ToString]) {
         for member in &mut self.members {
             member.serve_arguments.extend(serve_arguments.iter().map(ToString::to_string));
+        }
+    }
+
+    /// From its next start, each process's clock is wrong by up to a day. `library_path` is that of `clock_offset.c`.
+    pub fn skew_clocks(&mut self, library_path: &Path, random: &mut impl Rng) {
+        for member in &mut self.members {
+            let offset_s = random.random_range(-86_400..86_400).to_string();
+            member.variables = vec![
+                ("LD_PRELOAD", library_path.display().to_string().leak()),
+                ("CLOCK_OFFSET_S", offset_s.leak()),
+            ];
         }
     }
 

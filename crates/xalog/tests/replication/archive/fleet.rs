@@ -34,12 +34,8 @@ async fn run_history(duration: Duration, archiver_arguments: &[&str]) -> History
         for member in &mut group.members {
             member.serve_arguments.retain(|argument| !argument.starts_with("--segment-size"));
             member.serve_arguments.push("--segment-size=4MiB".into());
-            let offset_s = random.random_range(-86_400..86_400).to_string();
-            member.variables = vec![
-                ("LD_PRELOAD", library_path.display().to_string().leak()),
-                ("CLOCK_OFFSET_S", offset_s.leak()),
-            ];
         }
+        group.skew_clocks(&library_path, &mut random);
         group.restart_members();
         groups.push(group);
     }

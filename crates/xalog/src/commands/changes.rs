@@ -4,9 +4,12 @@ use std::{
     ffi::OsString,
     io::{self, Write},
     os::unix::ffi::OsStringExt,
+    pin::pin,
 };
 
 use clap::Args;
+use futures::{StreamExt, stream};
+use tokio::task::spawn_blocking;
 use xalog_client::ChangeFeed;
 use xalog_proto::CommittedBranch;
 
@@ -14,6 +17,9 @@ use crate::{
     arguments::ConnectionArguments,
     output::{append_escaped_bytes, append_json_bytes},
 };
+
+/// The pages that are formatted in parallel. One thread escapes binary values at a third of a member's rate.
+const FORMATTED_PAGE_COUNT: usize = 3;
 
 /// Print a store's commits in order, until interrupted
 ///
@@ -75,24 +81,38 @@ fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Res
     })
 }
 
+fn format_commits(commits: Vec<CommittedBranch>, is_json: bool) -> anyhow::Result<Vec<u8>> {
+    let mut output = Vec::new();
+    for commit in commits {
+        if is_json {
+            append_json_commit(&mut output, commit)?
+        } else {
+            append_change_lines(&mut output, commit)?
+        }
+    }
+    Ok(output)
+}
+
 pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments) -> anyhow::Result<()> {
     let (options, prefix) = (connection.build_client_options()?, prefix.unwrap_or_default().into_vec());
-    let mut feed = ChangeFeed::subscribe(&connection.endpoint, options, from.as_deref(), prefix).await?;
+    let feed = ChangeFeed::subscribe(&connection.endpoint, options, from.as_deref(), prefix).await?;
     if from.is_none() {
         eprintln!("note: starting after position {}", feed.get_position());
     }
-    let mut remaining_count = limit.unwrap_or(usize::MAX);
-    while remaining_count > 0 {
-        let mut output = Vec::new();
-        for commit in feed.read_commits().await?.into_iter().take(remaining_count) {
-            if json {
-                append_json_commit(&mut output, commit)?
-            } else {
-                append_change_lines(&mut output, commit)?
-            }
-            remaining_count -= 1;
+    let read_page = async |(mut feed, remaining_count): (ChangeFeed, usize)| {
+        if remaining_count == 0 {
+            return anyhow::Ok(None);
         }
-        io::stdout().write_all(&output)?;
+        let mut commits = feed.read_commits().await?;
+        commits.truncate(remaining_count);
+        let remaining_count = remaining_count - commits.len();
+        Ok(Some((commits, (feed, remaining_count))))
+    };
+    let pages = stream::try_unfold((feed, limit.unwrap_or(usize::MAX)), read_page);
+    let outputs = pages.map(|commits| spawn_blocking(move || format_commits(commits?, json)));
+    let mut outputs = pin!(outputs.buffered(FORMATTED_PAGE_COUNT));
+    while let Some(output) = outputs.next().await {
+        io::stdout().write_all(&output??)?;
     }
     Ok(())
 }

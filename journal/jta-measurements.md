@@ -1,5 +1,52 @@
 # JTA measurements with the single resource
 
+## With the thin channel: `52eeef7a`
+
+Each row is one run on a 32-core AMD EPYC VM with one ext4 disk, syncs of 0.29 to 0.45 ms, JDK 17 and nodes built without LTO, so none is a published figure. Eight JVMs of 32 threads ran four stores at Zipf 0.7, unless noted. Serial is `-XX:+UseSerialGC -Xmn128m`, which PostgreSQL was not run with. The last column is the time for which the VM's cores waited for a busy host, in a run of 55 to 100 s. Every audit passed, the cleaner ran, and no booking was aborted.
+
+| Load | Warm-up; duration, s | Bookings/s | p50; p99, ms | All CPU; JVMs', µs | Host's delay, s |
+|---|---|---|---|---|---|
+| Nodes, open loop | 10; 60 | 22,000 | 4.8; 827 | 732; 366 | 157 |
+| The same, Serial | 20; 60 | 22,000 | 2.4; 10.9 | 766; 335 | 21 |
+| Nodes, saturated, four JVMs of 64 threads | 10; 30 | 32,138 | 3.0; 172 | 481; 214 | 2 |
+| Groups with TLS, open loop | 10; 60 | 7,500 | 3.3; 12.9 | 1,592; 557 | 11 |
+| The same, Serial | 20; 60 | 10,000 | 8.2; 84 | 1,501; 556 | 434 |
+| Groups with TLS, saturated | 10; 60 | 15,674 | 5.8; 336 | 1,030; 386 | 53 |
+
+[Shorter runs](java-transport.md#options) on a quiet host had a p99 of 11.0 to 13.4 ms at 10,000/s on groups. With Serial, groups had 13 to 24 ms in each second at 15,000/s until a stall, and nodes 249 ms at 30,000/s.
+
+### The p99 of 379 and 512 ms
+
+It is the JVMs' compilation on a machine with little CPU time to spare. These runs started 22,000 bookings/s on the nodes of `e8805506`, for 25 s after a warm-up of 10 s:
+
+| Channel, collector | Compilation during the 25 s, s | p99 of the first; last second, ms | p99, ms | Host's delay, s |
+|---|---|---|---|---|
+| grpc-java, G1 | 101 | 819; 3,244 | 3,424 | 103 |
+| Own sockets, G1 | 13 | 19; 9 | 15.7 | 36 |
+| The same, and the sender writes | 7 | 10; 8 | 10.8 | 11 |
+| Own sockets, Serial | 3 | 12; 8 | 8.7 | 3 |
+| grpc-java, Serial | 15 | 17; 9 | 13.8 | 3 |
+
+The load takes 20 of the 32 virtual cores, and the hottest rows are about two thirds busy. A JVM that is not yet compiled holds them for longer, the loop falls behind, and the backlog drains slowly. Bookings without a hot row wait in the same backlog. The published runs had committed a quarter of their warm-up's bookings, so they began in that state. Once warm, the same nodes and client had 7 to 10 ms in most seconds, so it is neither a regression nor the concurrency limit. A busy host has the same effect, and these single runs do not separate the two.
+
+G1's young collections took about 10 ms, and Serial's 2 to 3. In the one G1 pause whose phases were read, on a busy host, the parallel workers mostly waited for each other.
+
+### The aborted bookings
+
+`--details` showed `LOCK_CONFLICT` on the hottest row, mostly 0.8 to 2 s into a timeout of 4 s, in the warm-up. Cold JVMs held the row for so long that its schedule of retries exceeded half of the remaining time, and the node then advised giving up. Since `338a24c7`, a writer that has waited for its turn is not given up when it needs another. Runs had aborted up to 25 bookings before, and the six above none.
+
+### The targets, attempts and rooflines
+
+1.1% of the bookings use each store's hottest row. It is locked from the vote's arrival to the commit's: a sync, a round trip and four wake-ups. Queueing for it stays within 10 ms up to roughly two thirds of its capacity.
+
+| Target | Roofline | Attempts | Result |
+|---|---|---|---|
+| Nodes: 30,000/s at a p99 of 10 ms | Saturation at 32,000/s is a hold time of 2.8 ms. One sync and the wake-ups alone would take 0.6 ms, which permits 150,000/s | [Longer lock queues](lock-queue-depth.md); [one event loop](java-client-cpu.md); [the thin channel](java-transport.md); another collector | Missed: 10.9 ms at 22,000/s, with Serial and a longer warm-up |
+| Groups with TLS: 15,000/s at 10 ms | Saturation at 16,000/s is a hold time of 5.7 ms, with twelve logs on one disk. The target needs 4 ms | The same; [no wait for the leader's sync](commit-path.md); [held replies](java-transport.md#holding-replies) | Missed: 5,000/s holds, and 10,000/s has 11 to 13 ms |
+| Groups with TLS: 5 times PostgreSQL | The same row | The same | Not run again; 5.1 times below, within the noise. The saturated rate has not risen |
+| 500 µs of CPU time on nodes | About 70 µs in the JVM, plus its six writes, and 33 µs for each of three branches | One event loop; the thin channel; fewer request threads | Met at saturation, with 481 µs in one run; 730 to 770 µs at 22,000/s |
+| Two phases: 7,000 and 20,000/s | 32 threads and four syncs of 0.35 ms permit 23,000/s; 256 threads are bound by the hottest row, held for three syncs | [Zeros and reserved ranges; three syncs; all commits at once](java-two-phase-cost.md) | Missed: 4,500 and 12,500/s. Not run again with the thin channel |
+
 ## Eight JVMs: `24cc62ff` against `4c3e2a5f`
 
 Release builds with fat LTO, made on another machine and each with its own Java client, alternated three times on an otherwise idle 32-core AMD EPYC VM with one ext4 disk and JDK 17. Eight JVMs of 32 threads, or 16 for PostgreSQL, ran Narayana against four stores at Zipf 0.7, for 60 s after 10 s of warm-up. Each round had its own seed, and each run new data. PostgreSQL ran under the benchmark of `24cc62ff`. Every audit passed, and no open loop missed a booking.
@@ -23,7 +70,7 @@ The median saturated rate rose by 17%, with 1.04 attempts for each booking inste
 | Groups with TLS: 15,000/s at a p99 of 10 ms | Missed: 5,000/s, the only rate in these runs |
 | Nodes: 30,000/s at a p99 of 10 ms | Missed, at 22,000/s too |
 
-**The wrong guess was the nodes' rate.** It came from [short runs of four JVMs](lock-queue-depth.md#result), with a p99 of 10 to 11 ms at 24,000/s. Here the warm-up committed only about 55,000 of its 220,000 bookings, so eight JVMs were probably still compiling, and fell behind in the measurement's first seconds. No timeline was recorded, so a later stall is not excluded, and `24cc62ff` did not run this load. A run with each second's latency would decide it.
+**The wrong guess was the nodes' rate.** It came from [short runs of four JVMs](lock-queue-depth.md#result), with a p99 of 10 to 11 ms at 24,000/s. Here the warm-up committed only about 55,000 of its 220,000 bookings, so eight JVMs were probably still compiling, and fell behind in the measurement's first seconds. [Later runs](#the-p99-of-379-and-512-ms) recorded each second's latency.
 
 ## Four JVMs: `0d4ad8fc` against `c64bbc36`
 

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** A process with line-based standard input and output, which is killed when this JVM exits. */
 public final class ChildProcess implements AutoCloseable {
@@ -93,6 +95,14 @@ public final class ChildProcess implements AutoCloseable {
     /** Sends a signal such as STOP or CONT. */
     public void sendSignal(String name) throws IOException {
         runCommand(List.of("sh", "-c", "kill -" + name + " " + process.pid()), logFile);
+        // Until the thread that receives SIGSTOP is scheduled, the others still answer requests.
+        while (name.equals("STOP") && process.isAlive() && !isStopped()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+    }
+
+    private boolean isStopped() throws IOException {
+        return Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("\nState:\tT");
     }
 
     public void checkIsAlive() {

@@ -34,6 +34,7 @@ These were decided by argument; the alternatives were not built.
 | Late ticks show any lack of CPU | Beside 30 busy loops on its core, a leader committed a quarter of the load for 12.9 s, with ticks on time. The kernel favors a thread that mostly sleeps | Each request thread reports its run-queue wait from `schedstat`, less twice its run time |
 | Equal caps on all disks give equal delays | With 100 IOPS on each, the leader had 42 to 68 ms and the followers 4 to 13, probably because they merge appends | Rule 5 ends it after one useless transfer |
 | One low peak delay shows that a successor is faster | A short drop of the load erased the former leader's delay. Three of 5,000 simulated seeds held four or five elections in 30 s | It takes ten consecutive periods. None of 1,000 seeds that all end with slow members failed |
+| A leader's delay shows a fault of its machine | When a zone [returned](fleet-under-narayana.md), six of ten leaders handed over as soon as their catch-ups had ended, for delays of 5 to 27 ms | Until 2 s after a catch-up, only 50 ms move the leadership, and a slow leader sends at an eighth of the base rate. This has a test, and no measurement |
 
 ## Measurements
 

@@ -1,13 +1,13 @@
 # The writers of keys that many branches read can starve
 
-Status: open, in part
+Status: fixed
 Scripts: none (K44)
 
 - **Found by:** a model developer, while comparing [lock policies](../lock-policy.md).
 - **Symptom:** with `workloads/read-mostly.toml` beyond its capacity, the hottest keys took 0 to 2 updates a second. Nothing is lost, but `xalog.proto` says that older work goes first, so that none starves.
 - **Cause:** two, each shown by a test. A writer under a retry helper waits for at most eight of the node's hold times, so it never outlasts overlapping readers that hold longer. Refused readers take turns in the writers' schedule, so a writer is told to return after its deadline.
 - **Attempts:** 9f947df let the wait grow with the time for which later work had overtaken the writer, and gave readers no turns. 8df5035 kept only the longer wait. Each passed its tests and made the real workload worse, so both were undone. The likely reason is that a waiting writer keeps its other keys, on other nodes too, and blocks every later reader.
-- **Test:** `a_retrying_writer_gets_a_key_that_slow_readers_always_hold` and `refused_readers_leave_the_turns_to_the_writers` in `xalog-engine/tests/engine/contention.rs`. The first passes; the second is expected to fail.
+- **Test:** `a_retrying_writer_gets_a_key_that_slow_readers_always_hold` and `refused_readers_leave_the_turns_to_the_writers` in `xalog-engine/tests/engine/contention.rs`. Both pass.
 
 `read-mostly.toml` from 16 processes, in alternating runs of 10 s on a 32-core AMD EPYC VM, built without LTO. Each attempt is under its own base.
 
@@ -38,3 +38,14 @@ The same workload with 100,000 keys on tmpfs, in alternating runs of 4 s on six 
 | The first two, against 24cc62ff | 1,330 against 1,104 | 6 against 1 | 1,229 against 3,441 | | |
 
 The price is that bookings without a hot key queue too: their p99 in the closed loop rose from 54 to 107 ms to 216 to 330.
+
+## The second cause
+
+Since [first attempts pass retries](../overload-isolation.md#bookings-without-a-hot-key), the clients' queues pace refused readers, and they take no turns. On an idle VM, in two runs of 3 s from 16 processes:
+
+| Readers take turns | 512 in flight: bookings/s | Hottest key's updates/s | p99, ms | 10,000/s for 1 s each: bookings/s | Updates/s |
+|---|---|---|---|---|---|
+| Yes | 8,723, 9,605 | 21, 22 | 506, 393 | 8,887, 9,717 | 23, 26 |
+| No | 8,581, 9,699 | 25, 28 | 295, 238 | 9,307, 9,362 | 23, 24 |
+
+The workload offers that key about 25 updates a second at these rates. A writer still misses a short deadline if first attempts alone overload the nodes, as other bookings then do.

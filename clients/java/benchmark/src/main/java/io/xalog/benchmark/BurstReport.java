@@ -27,9 +27,12 @@ record BurstReport(List<Histogram> latencyMicros, int startSecond, int endSecond
 
     /**
      * The seconds from the burst's end to the first one whose p99, and the median p99 from it on, are normal. Returns
-     * -1 if there is none.
+     * -1 if there is none, or if p99 exceeded the deadline before the burst.
      */
     int findRecoverySeconds() {
+        if (computeNormalP99Micros() > TimeUnit.MILLISECONDS.toMicros(deadlineMillis)) {
+            return -1;
+        }
         long maxMicros = MAX_NORMAL_P99_RATIO * computeNormalP99Micros();
         for (int second = endSecond; second < latencyMicros.size(); second++) {
             if (computeMedianP99Micros(second, second + 1) <= maxMicros

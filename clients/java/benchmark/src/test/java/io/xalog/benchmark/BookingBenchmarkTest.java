@@ -65,6 +65,7 @@ class BookingBenchmarkTest {
         BurstReport report = new BurstReport(seconds, 2, 4, 1000);
         assertEquals(50, report.computeGoodput());
         assertEquals(4, report.findRecoverySeconds());
+        assertEquals(-1, new BurstReport(seconds, 2, 4, 5).findRecoverySeconds());
         assertEquals(-1, new BurstReport(seconds.subList(0, 8), 2, 4, 1000).findRecoverySeconds());
     }
 

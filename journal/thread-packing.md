@@ -47,11 +47,14 @@ above 8 ms in another run, 76 had mostly waited for a lock, 23 for the leader's 
 **The first merge rule kept the threads of a burst.** It joined two threads whose loads summed to under 90%. But wake-ups make each of five threads 54% busy with work that fits into two or three. With 16 processes at 22,500/s the
 leader then took 148 to 163 µs, no less than before. A thread's connections are now divided among all others.
 
+That rule ran only on six oversubscribed cores, at 12,000/s from 16 processes, with a limit of 90%. There the leader took 141 to 153 µs before packing, apart from one stalled run, 120 to 125 with the first rule and 106 to 122 with the second. **But the p50 rose,**
+from 3.8 to 5.2 ms, to 4.6 to 5.4, and to 4.5 to 6.9: fewer threads get a smaller share of contended cores. So the limit became 80%, which was not measured.
+
 ## Tried without enough gain
 
 - **Read confirmations on their own connection.** A follower answers appends in order, so a read waits for its running sync, and often for the next. With a second stream to its election thread, interactive bookings at 10,000/s had a p50 of 3.46,
-  3.49 and 3.78 ms instead of 3.73, 3.78 and 3.70. But rounds then run back to back, and the leader took 331 to 334 µs instead of 219 to 285, and a follower 71 instead of 53. The commit "Confirm reads on a connection that waits for no sync" has it, and the
-  next removes it. Packing alone took that leader from 326 to 223 µs in single runs, with a p50 of 3.98 ms instead of 3.65.
+  3.49 and 3.78 ms instead of 3.73, 3.78 and 3.70. But rounds then run back to back, and the leader took 331 to 334 µs instead of 219 to 285, and a follower 71 instead of 53. `402eea44` has it, and
+  `aabfae61` removes it. Packing alone took that leader from 326 to 223 µs in single runs, with a p50 of 3.98 ms instead of 3.65.
 - **Fewer syncs of the files that a follower receives.** A sync for each 2 MiB instead of each 128 KiB, and then chunks of 512 KiB, took its staging threads from 6.2 to 5.8 and 4.3 µs, of 35, on a busy machine. Under Narayana the latency did not differ beyond the noise.
 - **A transport without HTTP/2** was not built. In a profile of a packed leader under Narayana, h2, hyper and tonic have 6% of the request threads' time, TLS 4%, Tokio and futures 7%, the engine, index and log 25%, and the kernel 32%. No function exceeds 3.5%.
 
@@ -80,4 +83,5 @@ leader then took 148 to 163 µs, no less than before. A thread's connections are
 
 ## Faults
 
-A build that moved every connection and the confirmations to a random thread every 2 ms ran `xalog chaos --failover`.
+A build that moved every connection and the confirmations to a random thread every 2 ms ran `xalog chaos --failover` twice. One run, without damaged disks, passed with 325,237 requests. The other had no wrong answer in 523,226,
+but ended without its audit: a fault destroyed a voter's directory while another member was demoted, and the group then rightly elected nobody. Under load that build had no latency above 65 ms, so no lost wake-up was rescued by the log's timer.

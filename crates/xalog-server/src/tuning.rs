@@ -42,9 +42,8 @@ pub const BALANCING_INTERVAL: Duration = Duration::from_millis(20);
 /// The weight of one interval in a load's average.
 pub const LOAD_SMOOTHING_FACTOR: f64 = 0.1;
 /// A thread with this average gives connections to another. More threads cost more CPU time for each request.
+/// A merge must stay below it too. The hysteresis is that merged connections need fewer wake-ups.
 pub const SPLIT_LOAD: f64 = 0.8;
-/// For a thread's load with the connections that a merge adds. It may exceed [`SPLIT_LOAD`], because they will need fewer wake-ups.
-pub const MAX_MERGED_LOAD: f64 = 0.9;
 /// Leaves room below [`SPLIT_LOAD`] for reading the followers' confirmations.
 pub const MAX_COMMIT_SHARING_LOAD: f64 = 0.65;
 /// A connection whose polls would delay another's request by more, on average, is kept apart from the quick ones.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::tuning::{
-    BACKLOG_LOAD, DELAY_SMOOTHING_FACTOR, LOAD_SMOOTHING_FACTOR, MAX_COMMIT_SHARING_LOAD, MAX_MERGED_LOAD,
-    MAX_SHARED_DELAY, MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE, SPLIT_LOAD,
+    BACKLOG_LOAD, DELAY_SMOOTHING_FACTOR, LOAD_SMOOTHING_FACTOR, MAX_COMMIT_SHARING_LOAD, MAX_SHARED_DELAY,
+    MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE, SPLIT_LOAD,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -223,7 +223,7 @@ impl Placement {
         for (connection_index, load) in self.divide_load(source) {
             let Some(target) = targets.iter_mut().min_by(|a, b| a.load.total_cmp(&b.load)) else { return };
             target.load += load;
-            if target.load >= MAX_MERGED_LOAD {
+            if target.load >= SPLIT_LOAD {
                 return;
             }
             moves.push((connection_index, target.index));

@@ -24,3 +24,20 @@ A JVM took 650 µs a booking, twice as much as on one machine. Each run aborted 
 
 - After the zone's loss the rate was back within 2 s, but p99 stayed above 1 s for 7 s, and above 300 ms for 10. Bookings without a hot row were as slow.
 - When the zone returned, six of ten leaders handed over, five of them for a delay of 5 to 11 ms from their CPU, while they sent the catch-up. p99 exceeded 300 ms for 4 s.
+
+## Forty groups
+
+eaf16dcd without LTO, on 120 such VMs, with 40 JVMs on ten generators, at 30,000/s. One run of 60 s, in which the cleaner did not run. **The hosts were overcommitted:** a generator had 48% of its CPU time stolen, and a sync there took 3.9 ms. So the run shows faults, and answers none of the questions.
+
+| Run | Bookings/s | p50; p99, ms |
+|---|---|---|
+| The echo program, on each generator | 30,000 | 11 to 70; 51 to 362 |
+| No fault | 29,767 | 59; 3,326 |
+
+The audit of 2.7 million bookings passed. 4,676 were aborted, warm-up included, and 78 missed.
+
+- At these latencies each store's hottest row was beyond its capacity. Bookings without a hot row had a p99 of 3,031 ms too. Either the clients' concurrency limits or the 64 threads of a JVM held them back; we did not find out which.
+- Leaders handed over 14 times in that minute, most for delays of 5 to 10 ms. We do not know whether that gained anything.
+- One handover failed the first audit, because the Java client did not repeat a read whose leader was lost. It and the Python client now do, as Rust's did.
+
+Next, use fewer and larger machines, and check the stolen time before the run.

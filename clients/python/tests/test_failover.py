@@ -92,6 +92,15 @@ def test_each_transaction_commits_once_across_failovers(members, connect, lists_
     assert client.get(b"n") == sum(commit_counts).to_bytes(8, "big")
 
 
+def test_read_that_a_leader_never_answers_is_repeated_on_its_successor(members, connect):
+    leader = wait_for_leader(members)
+    client = connect("+".join(members), request_timeout=LONG_TIMEOUT)
+    with client.begin_transaction() as transaction:
+        transaction.put(b"key", b"value")
+    leader.process.send_signal(signal.SIGSTOP)
+    assert client.get(b"key") == b"value"
+
+
 def test_idle_client_learns_the_replacements_of_both_followers(members, connect, start_node, cleanup):
     leader = wait_for_leader(members)
     client = connect("+".join(members))

@@ -69,12 +69,15 @@ class Connection:
         return accepted.stream if accepted and accepted.stream.accepts_requests() else None
 
     def run_request(self, request: proto.MultiplexRequest, timeout: float) -> proto.MultiplexResponse:
-        """Resends the request only after NOT_LEADER, which means that it had no effect."""
+        """Resends the request after NOT_LEADER, which means that it had no effect, and resends a read
+        whose leader was lost before it answered."""
         deadline = time.monotonic() + timeout
         while not self.is_closed and (remaining_time := deadline - time.monotonic()) > 0:
             if stream := self.get_open_stream():
                 response = stream.run_request(request, remaining_time)
-                if not self.members.record_leader_hint(response.error):
+                is_lost_read = request.HasField("read") and response.HasField("error")
+                is_lost_read = is_lost_read and self.members.is_group() and not stream.accepts_requests()
+                if not self.members.record_leader_hint(response.error) and not is_lost_read:
                     return response
             elif (error := _Worker(self, remaining_time).run_attempt()) is not None:
                 return proto.MultiplexResponse(error=error)

@@ -99,6 +99,10 @@ final class Connection {
         }
     }
 
+    boolean isGroup() {
+        return members.isGroup();
+    }
+
     boolean isClosed() {
         return opener.isClosed();
     }

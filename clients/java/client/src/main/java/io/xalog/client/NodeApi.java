@@ -31,6 +31,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
@@ -112,11 +113,24 @@ final class NodeApi {
         return Call.startCall(connection, MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
     }
 
+    /** Repeats the read on the next leader if a group's leader is lost before it answers. */
     List<OperationResult> read(List<Operation> operations) {
         ReadRequest.Builder request = ReadRequest.newBuilder().addAllOperations(operations);
         lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
-        Call call = Call.startCall(connection, MultiplexRequest.newBuilder().setRead(request), operationTimeout);
-        return call.getResponse().getRead().getResultsList();
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return Call.startCall(connection, MultiplexRequest.newBuilder().setRead(request), operationTimeout)
+                        .getResponse().getRead().getResultsList();
+            } catch (XalogException exception) {
+                boolean isUnanswered = exception.wasSent() && exception.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE;
+                if (!isUnanswered || !connection.isGroup() || Thread.currentThread().isInterrupted()
+                        || System.nanoTime() - startNanos >= requestTimeout.toNanos()) {
+                    throw exception;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+            }
+        }
     }
 
     /** For a manager's decision. */

@@ -43,6 +43,15 @@ class FailoverTest extends NodeFixture {
     }
 
     @Test
+    void readThatALeaderNeverAnswersIsRepeatedOnItsSuccessor() throws Exception {
+        XalogGroup group = closeAfterTest(new XalogGroup(directory));
+        useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        commitPut(KEY, VALUE);
+        group.waitForLeader().getProcess().sendSignal("STOP");
+        assertArrayEquals(VALUE, runInBackground(() -> client.get(KEY)).get(1, TimeUnit.MINUTES));
+    }
+
+    @Test
     void idleStreamLearnsAReplacedMember() throws Exception {
         XalogGroup group = closeAfterTest(new XalogGroup(directory));
         MemberSet members = new MemberSet(group.getEndpoint());

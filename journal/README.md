@@ -40,6 +40,7 @@ An option marked † was rejected by argument, and not built.
 | [A slow follower](slow-follower.md) | Space and cleaning follow the best write quorum | Waiting to spare a follower the discard of its copy |
 | [Retention](retention.md) | Each pin has a holder, a priority and a budget | One limit, which dropped every pin |
 | [Snapshots](snapshots.md) | A pinned index version; the nodes apply the rule for branches in doubt | That rule in each client |
+| [Scans in log order](log-order-scans.md) | A sweep of the index marks the rows, and the log is read sequentially | One disk read for each row |
 | [A branch's cost in a group](group-costs.md) | One sync on followers, commits that share a sync, and no padding on the wire | A second sync for the extent of a follower's write |
 | [A leader's commit path](commit-path.md) | Commit on any write quorum, and send batches ahead of the leader's sync | Waiting for that sync |
 | [Degraded leaders](degraded-leaders.md) | Each member reports one delay; a much slower leader hands over | A detector for each cause† |
@@ -54,7 +55,10 @@ An option marked † was rejected by argument, and not built.
 |---|---|---|
 | [Fleet backups](fleet-backup.md) | Hold votes, commits and releases while every log tip is read | Holding only decisions, which failed the audit; timestamps†; a resolver after the restore† |
 | [The archive](archive.md) | Confirmed batches, full bases and a round each second | |
+| [Restoring to a second](restore.md) | Each round reads every position twice, and the cut advances to include votes | Bounding the cut by the next round |
 | [Roles](roles.md) | The subject's `OU`; deny by default; poll the files for renewals | An authority for each role†; lists of names†; SIGHUP† |
+| [Access rules](access-rules.md) | Key prefixes for each subject, and a logged owner for each series of XIDs | Locks alone; claims in memory† |
+| [Diagnostics](diagnostics.md) | A task-local recorder of waits, and client names in votes | A parameter through every function† |
 | [Import formats](import-formats.md) | Resume by row count; one explicit type for numbers | A byte offset; inferring each row's type† |
 | [The rolling upgrade](upgrade.md) | Store by store; every wrong order is refused with its cause | Messages with their own version† |
 | [Timelines](timelines.md) | Ancestry orders restores | Clocks |
@@ -65,6 +69,7 @@ An option marked † was rejected by argument, and not built.
 | Decision | Result | What lost |
 |---|---|---|
 | [Threads](threading.md) | A connection stays on one thread; small batches sync inline | Work stealing; a writer thread for every sync |
+| [Thread packing](thread-packing.md) | Connections move between as few threads as the load needs | A thread for each connection; a separate connection for read confirmations |
 | [Hot path](hot-path.md) | A value cache, prefetching, fat LTO | Pinned threads; decoding requests in groups; profile-guided builds |
 | [Background CPU](background-cpu.md) | Segment histories and a batched swap: from about 9 to 5 µs a branch | An index lookup for each survivor |
 | [Memory on a cold store](memory-bounds.md) | jemalloc, and limits on memtables, passes and evicted blocks | Plain mimalloc: 140 MiB beyond the live data |
@@ -91,6 +96,7 @@ An option marked † was rejected by argument, and not built.
 | [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput. Replaced by the [lock policy](lock-policy.md) | A fixed 5 ms; counting every conflict |
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
 | [Overload from many processes](congestion.md) | The node signals congestion, and each client limits its concurrency | Shedding in the node |
+| [Isolating an overload](overload-isolation.md) | A retry queues as if it had begun 1 s later | Oldest first; strict priority |
 | [One slow store](slow-store.md) | Its branch runs first | Earlier rollbacks†; a limit on its waiters† |
 | [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
 | [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
@@ -110,6 +116,7 @@ An option marked † was rejected by argument, and not built.
 | [JVMs without a disk](ordered-ids.md) | A rename at the vote, and one watermark for each node | A released range for each dead JVM |
 | [Supported pools](java-supported-resources.md) | A short tested list, and refusals | Guards that inspect call stacks |
 | [The client's CPU time](java-client-cpu.md), and [JTA measurements](jta-measurements.md) | One network thread for all stores | Commits from that thread; delayed commits |
+| [The Java transport](java-transport.md) | A thin gRPC channel on Netty's HTTP/2 codec | grpc-java's channel; sockets of our own |
 | [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
 | [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 
@@ -133,7 +140,7 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[What the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[A fleet under Narayana](fleet-under-narayana.md), [what the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
 
 ## Bugs
 
@@ -146,14 +153,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
-- [A forced removal during a membership change can be refused](bugs/forced-removal-during-change.md)
-- [A node whose volume stays full answers `OVERLOADED`](bugs/full-volume-answers-overloaded.md)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
 - [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
-- [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md) (open, in part)
+- [The leader of two voters keeps a damaged segment that its follower has cleaned](bugs/leader-of-two-keeps-damaged-segment.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
 - [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
@@ -173,19 +178,19 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [`add-mirror` and `replace-member` never returned if the new copy's disk had stalled](bugs/add-mirror-hangs-on-stalled-disk.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
-- [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md)
+- [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md) (closed; another vendor's bug)
 - [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
-- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md)
+- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md) (closed; another vendor's bug)
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)
 - [Under Atomikos with DBCP and MySQL, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-mysql-row.md)
 - [Under Atomikos with DBCP, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-row.md)
 - [A clock that was once ahead makes a copy of an Atomikos log claim later runs](bugs/atomikos-fast-clock-claims-later-runs.md)
-- [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md)
+- [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md) (closed; another vendor's bug)
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
 - [An upgraded Atomikos JVM rolls back the committed branches of a JVM with a longer name](bugs/atomikos-imported-id-claims-longer-name.md)
 - [An imported transaction under Atomikos reports a commit that PostgreSQL has rolled back](bugs/atomikos-imported-one-phase-commit-hides-rollback.md)
@@ -223,7 +228,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
-- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md)
+- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md) (closed; another vendor's bug)
 - [`RecordRestores` could replace the manifest of a closed log](bugs/closed-log-records-restores.md)
 - [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
@@ -248,7 +253,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The starter accepts a plain DataSource that is a router's default, behind a skipped router, or shadowed](bugs/data-source-check-misses-default-target.md)
 - [The starter accepts a plain DataSource in a parent context or behind a router](bugs/data-source-check-misses-sources.md)
 - [In an interposed synchronization under Narayana, DBCP commits a repeated statement alone](bugs/dbcp-in-interposed-synchronization-commits-alone.md)
-- [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md)
+- [With a TransactionSynchronizationRegistry, DBCP commits a statement of a rollback-only transaction](bugs/dbcp-registry-commits-after-refusal.md) (closed; another vendor's bug)
 - [In a rollback-only transaction, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-rollback-only-commits-database-half.md)
 - [After a timeout under Narayana, DBCP hands out a connection in auto-commit mode and leaks it](bugs/dbcp-timeout-commits-database-half.md)
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
@@ -256,7 +261,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
 - [Repeated decisions that waited for an index repair blocked their whole stream](bugs/decisions-stall-behind-repair.md)
 - [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
-- [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md)
+- [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md) (closed; another vendor's bug)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
@@ -268,11 +273,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
 - [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
-- [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
+- [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md) (fixed; the rest is outside the fault model)
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
+- [A branch is rolled back although its sibling on the same store had committed](bugs/expired-sibling-on-same-store.md)
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A booking loses its Hibernate entities if the context closes without an event](bugs/factory-check-misses-context-close.md)
@@ -293,6 +299,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
+- [A forced removal during a membership change lost a record, and was then refused](bugs/forced-removal-during-change.md)
 - [A follower of another group sends clients to the wrong store](bugs/foreign-leader-hint.md)
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
@@ -302,7 +309,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A full leader waits longer for each unrelated shortage](bugs/full-leader-timeout-never-resets.md)
 - [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
-- [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md)
+- [A node whose volume stays full answers `OVERLOADED`](bugs/full-volume-answers-overloaded.md)
+- [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md) (closed; another vendor's bug)
 - [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
@@ -317,7 +325,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
-- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md)
+- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
@@ -325,21 +333,21 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
-- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
-- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md)
-- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
+- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
-- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md)
+- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
 - [An expired commit is reported as rolled back](bugs/k15-expired-commit-reported-rolled-back.md)
 - [xaAssumeRecoveryComplete loses a database's half of a booking](bugs/k17-assume-recovery-complete.md)
 - [A DataSource beside the application's own manager commits a rolled-back booking](bugs/k17-unenlisted-data-source.md)
 - [With asyncPrepare, a booking commits although one node never voted](bugs/k18-async-prepare-splits-booking.md)
 - [Recovery rolls back a committed branch on a restored store, because its sibling is released](bugs/k19-resolve-rolls-back-released-commit.md)
-- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md)
-- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md)
-- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md)
-- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md)
+- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
 - [The cleaner gave a damaged value a valid batch checksum, and a backup then replaced its intact copy](bugs/k23-damaged-value-replaces-good-backup.md)
 - [A resumed import wrote rows again, over about 40,000 acknowledged updates](bugs/k24-resumed-import-overwrites-updates.md)
 - [An index repair does not finish on a full volume](bugs/k27-index-repair-needs-free-space.md)
@@ -348,21 +356,22 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
 - [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
-- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
+- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
+- [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
 - [A delayed promise request overwrote the successor's promise](bugs/k5-delayed-fence.md)
 - [A server with an application's certificate receives the log and confirms commits](bugs/k53-application-certificate-confirms.md)
 - [A client of a restored copy stops the healthy group](bugs/k57-client-of-copy-stops-original.md)
 - [A mirror's image from during its last confirmed batch was not recognized as old](bugs/k6-image-with-torn-batch.md)
 - [The caller gets `OutcomeUnknown` for a commit that the coordinator has proved](bugs/k60-proven-commit-reported-unknown.md)
-- [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md)
+- [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
-- [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
-- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md)
-- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
-- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
+- [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md) (closed; another vendor's bug)
+- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
@@ -410,32 +419,34 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
-- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
+- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
 - [A member's old index points into another leader's segment, and the group loses rows](bugs/old-index-names-other-leaders-segment.md)
+- [Recovery from an old copy of a JTA decision log splits a booking whose commit is in flight](bugs/old-jta-log-races-with-commit.md)
 - [After an upgrade, each concurrent read of a large old batch verified all of it again](bugs/old-large-batch-overloads-reads.md)
 - [The backup of a lost decision log splits a commit of the log that replaced it](bugs/old-log-releases-run-of-replacement-log.md)
 - [An old decision log releases the outcomes of a run that left no marks, and so splits its commit](bugs/old-log-releases-unmarked-epoch.md)
 - [A copy of the log releases its own run although an endpoint of that run is omitted](bugs/old-log-releases-without-unpinned-node.md)
-- [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
+- [After a lost or restored decision log, the manager rolls back one half of a committed booking](bugs/old-log-rolls-back-database-branch.md) (fixed; the rest is outside the fault model)
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
 - [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
-- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
+- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md) (closed; another vendor's bug)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
 - [Another manager's old log makes a new log claim the transactions of a lost one](bugs/other-managers-old-log-claims-lost-log.md)
 - [On a full volume, outcomes use up the reserve, and deletes are then refused for good](bugs/outcomes-consume-the-reserve.md)
 - [Outcomes expired while the node answered nothing](bugs/outcomes-expire-while-nothing-is-served.md)
+- [A member whose name resolves to another member is never reached, or is counted twice](bugs/outdated-name-reaches-other-member.md)
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
 - [A sole voter's `--peer` can list a sixth voter](bugs/peers-list-a-sixth-voter.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
-- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md)
+- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
-- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
+- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
@@ -444,7 +455,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
-- [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md)
+- [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md) (no broken promise)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
@@ -468,12 +479,14 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
+- [After an accepted loss, another application's rollback gets the branch's state](bugs/restored-store-shows-state-to-other-application.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
-- [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md)
+- [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (fixed; the rest is outside the fault model)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
+- [After a failover, a revoked application cannot decide its JTA branches](bugs/revoked-jta-branch-stays-locked.md)
 - [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
 - [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
 - [Fast writes fill a smaller mirror past the limit for deletes](bugs/rows-fill-the-mirror-past-the-delete-limit.md)
@@ -513,7 +526,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
 - [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
-- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md)
+- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
@@ -529,7 +542,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
-- [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md)
+- [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (closed; another vendor's bug)
 - [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
 - [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
@@ -545,12 +558,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
 - [An unreadable file that an interrupted backup has staged fails every later run](bugs/unreadable-staged-file-blocks-backups.md)
-- [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md)
+- [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (no broken promise)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
-- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
+- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)
-- [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
+- [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (no broken promise)
 - [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)
 - [After an upgrade through 0.2.0, `Rollback` proved the rollback of a commit that had expired under 0.1.0](bugs/upgrade-through-0.2.0-proves-rollback-of-commit.md)

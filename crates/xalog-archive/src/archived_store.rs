@@ -15,9 +15,9 @@ use xalog_log::{LogTip, MIN_SEGMENT_SIZE};
 use xalog_platform::Environment;
 use xalog_replication::{
     ReplicationError,
+    file_set::FileSet,
     protocol::{Call, Link, Peer, Reply, Request, Response},
     replica::Replica,
-    snapshot::Snapshot,
 };
 
 use crate::{
@@ -119,15 +119,15 @@ impl ArchivedStore {
 impl CutSource for ArchivedStore {
     type Error = ArchiveError;
 
-    async fn open_snapshot(&self, _: &Environment, _: &StoreCut) -> Result<(Link, Snapshot)> {
-        let snapshot = self.archive.read_snapshot(self.base).await?;
+    async fn open_file_set(&self, _: &Environment, _: &StoreCut) -> Result<(Link, FileSet)> {
+        let file_set = self.archive.read_file_set(self.base).await?;
         let reader = BaseReader {
             archive: self.archive.clone(),
             base: self.base,
-            file_indexes: snapshot.files.iter().map(|file| file.name.clone()).zip(0..).collect(),
+            file_indexes: file_set.files.iter().map(|file| file.name.clone()).zip(0..).collect(),
             part_error: self.part_error.clone(),
         };
-        Ok((Link::new(Arc::new(reader), 0), snapshot))
+        Ok((Link::new(Arc::new(reader), 0), file_set))
     }
 
     async fn extend_log(

@@ -1,4 +1,4 @@
-//! A base is one store's [`Snapshot`], with each of its files split into parts.
+//! A base is one store's [`FileSet`], with each of its files split into parts.
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
@@ -11,11 +11,11 @@ use xalog_log::{
     HistoryPosition, IDENTITY_FILE_NAME, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file,
 };
 use xalog_platform::Environment;
-use xalog_replication::snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles};
+use xalog_replication::file_set::{FileEntry, FileSet, MAX_CHUNK_SIZE, StoreFiles};
 
 use crate::{
     Archive, ArchiveError, Result,
-    layout::{get_part_path, get_snapshot_path},
+    layout::{get_file_set_path, get_part_path},
     storage::encode_value,
 };
 
@@ -46,12 +46,12 @@ fn list_parts(files: &[FileEntry]) -> Vec<(usize, u64)> {
     part_counts.flat_map(|(file_index, count)| (0..count).map(move |index| (file_index, index))).collect()
 }
 
-/// Writes the files of `snapshot` that are neither segments nor tables.
-fn write_metadata_files(files: &StoreFiles, snapshot: &Snapshot, checkpoint: &[u8]) -> Result<(), LogError> {
-    let (file_system, mut manifest) = (&*files.environment.file_system, snapshot.manifest.clone());
-    let lengths = snapshot.files.iter().filter_map(|file| Some((file.get_segment()?, file.length as u32)));
+/// Writes the files of `file_set` that are neither segments nor tables.
+fn write_metadata_files(files: &StoreFiles, file_set: &FileSet, checkpoint: &[u8]) -> Result<(), LogError> {
+    let (file_system, mut manifest) = (&*files.environment.file_system, file_set.manifest.clone());
+    let lengths = file_set.files.iter().filter_map(|file| Some((file.get_segment()?, file.length as u32)));
     manifest.segments = lengths.collect();
-    let identity = metadata_file::encode(manifest.get_active_format(), &snapshot.identity);
+    let identity = metadata_file::encode(manifest.get_active_format(), &file_set.identity);
     metadata_file::replace(file_system, &files.log_directory.join(IDENTITY_FILE_NAME), &identity)?;
     metadata_file::replace(
         file_system,
@@ -62,10 +62,10 @@ fn write_metadata_files(files: &StoreFiles, snapshot: &Snapshot, checkpoint: &[u
 }
 
 impl Archive {
-    pub async fn upload_base(&self, base: &Base, snapshot: &Snapshot, backup_directory: &Path) -> Result<()> {
+    pub async fn upload_base(&self, base: &Base, file_set: &FileSet, backup_directory: &Path) -> Result<()> {
         let files = &StoreFiles::new(&Environment::from_os(), backup_directory);
-        let uploads = stream::iter(list_parts(&snapshot.files)).map(|(file_index, part_index)| async move {
-            let (file, offset) = (&snapshot.files[file_index], part_index * PART_SIZE);
+        let uploads = stream::iter(list_parts(&file_set.files)).map(|(file_index, part_index)| async move {
+            let (file, offset) = (&file_set.files[file_index], part_index * PART_SIZE);
             let (path, mut bytes) =
                 (files.get_path(&file.name)?, vec![0; PART_SIZE.min(file.length - offset) as usize]);
             let read_part = move || {
@@ -76,19 +76,19 @@ impl Archive {
             self.write_object(&get_part_path(base, file_index, part_index), bytes.into()).await
         });
         uploads.buffer_unordered(CONCURRENT_PART_COUNT).try_collect::<()>().await?;
-        self.write_object(&get_snapshot_path(base), encode_value(snapshot)).await
+        self.write_object(&get_file_set_path(base), encode_value(file_set)).await
     }
 
-    pub(crate) async fn read_snapshot(&self, base: Base) -> Result<Snapshot> {
-        self.read_value(&get_snapshot_path(&base)).await
+    pub(crate) async fn read_file_set(&self, base: Base) -> Result<FileSet> {
+        self.read_value(&get_file_set_path(&base)).await
     }
 
     pub(crate) async fn read_part(&self, base: Base, file_index: usize, part_index: u64) -> Result<Bytes> {
         self.read_object(&get_part_path(&base, file_index, part_index)).await
     }
 
-    pub(crate) fn stream_parts(&self, base: Base, snapshot: &Snapshot) -> impl Stream<Item = Result<Bytes>> {
-        let reads = stream::iter(list_parts(&snapshot.files));
+    pub(crate) fn stream_parts(&self, base: Base, file_set: &FileSet) -> impl Stream<Item = Result<Bytes>> {
+        let reads = stream::iter(list_parts(&file_set.files));
         reads
             .map(move |(file_index, part_index)| self.read_part(base, file_index, part_index))
             .buffered(CONCURRENT_PART_COUNT)
@@ -97,21 +97,21 @@ impl Archive {
     /// Fills the empty `directory` with what a restart reads of `base`, which shows its branches and outcomes: the index,
     /// and the log after its checkpoint.
     pub(crate) async fn download_index(&self, base: Base, directory: &Path) -> Result<()> {
-        let (snapshot, files) =
-            (self.read_snapshot(base).await?, StoreFiles::new(&Environment::from_os(), directory));
+        let (file_set, files) =
+            (self.read_file_set(base).await?, StoreFiles::new(&Environment::from_os(), directory));
         for path in [&files.log_directory, &files.index_directory] {
             std::fs::create_dir(path).map_err(ArchiveError::for_file(path))?;
         }
-        let checkpoint = snapshot.checkpoint.clone().unwrap_or_default();
+        let checkpoint = file_set.checkpoint.clone().unwrap_or_default();
         let header: CheckpointHeader = metadata_file::decode(&checkpoint, &files.get_checkpoint_path())?;
-        write_metadata_files(&files, &snapshot, &checkpoint)?;
-        let mut parts = list_parts(&snapshot.files);
+        write_metadata_files(&files, &file_set, &checkpoint)?;
+        let mut parts = list_parts(&file_set.files);
         parts.retain(|(file_index, _)| {
-            let segment = snapshot.files[*file_index].get_segment();
+            let segment = file_set.files[*file_index].get_segment();
             segment.is_none_or(|segment| segment.is_head() && segment >= header.position.batch.segment)
         });
         let downloads = stream::iter(parts).map(async |(file_index, part_index)| {
-            let path = files.get_path(&snapshot.files[file_index].name)?;
+            let path = files.get_path(&file_set.files[file_index].name)?;
             let bytes = self.read_part(base, file_index, part_index).await?;
             let file = File::options().create(true).truncate(false).write(true).open(&path);
             file.and_then(|file| file.write_all_at(&bytes, part_index * PART_SIZE))

@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use xalog_backup::{StoreBackup, open_indexed_snapshot};
+use xalog_backup::{StoreBackup, open_indexed_file_set};
 use xalog_log::StoreId;
 use xalog_platform::Environment;
 use xalog_replication::{TransferProgress, grpc::GrpcTransport};
@@ -64,29 +64,29 @@ pub(crate) async fn take_base(
     let mut backup =
         StoreBackup::new(&environment, &transport, address, transport.0.request_timeout, &backup_directory)?;
     let copy_store = async {
-        let summary = open_indexed_snapshot(&mut backup, address, &transport.0).await?;
+        let summary = open_indexed_file_set(&mut backup, address, &transport.0).await?;
         if summary.store_id != store_id {
             return Err(ArchiveError::Store(format!("{address} serves store {} now", summary.store_id)));
         }
         // A plan may need its outcomes.
-        if !backup.copy_snapshot(&TransferProgress::default()).await?.summary.has_checkpoint {
+        if !backup.copy_file_set(&TransferProgress::default()).await?.summary.has_checkpoint {
             return Err(ArchiveError::Store(format!("the index of {address} is damaged or being rebuilt")));
         }
-        let snapshot = backup.get_snapshot().expect("the snapshot is open");
+        let file_set = backup.get_file_set().expect("the file set is open");
         let base = Base {
             store_id,
             round_number: round.number,
             id: round.id,
             unix_time_ms: round.unix_time_ms,
-            tip: snapshot.tip,
-            position: snapshot.manifest.get_history_position(snapshot.tip.sequence),
+            tip: file_set.tip,
+            position: file_set.manifest.get_history_position(file_set.tip.sequence),
             byte_count: summary.total_bytes,
             log_bytes: round.find_store(store_id).map_or(0, |store| store.log_bytes),
         };
-        Ok((base, snapshot.clone()))
+        Ok((base, file_set.clone()))
     };
     let result = copy_store.await;
     backup.close().await;
-    let (base, snapshot) = result?;
-    archive.upload_base(&base, &snapshot, &backup_directory).await.map(|()| base)
+    let (base, file_set) = result?;
+    archive.upload_base(&base, &file_set, &backup_directory).await.map(|()| base)
 }

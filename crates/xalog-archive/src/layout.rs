@@ -48,7 +48,7 @@ fn get_base_path(base: &Base, name: &str) -> Path {
     format!("{prefix}/bases/{:012}-{:016x}/{name}", base.round_number, base.id).into()
 }
 
-pub fn get_snapshot_path(base: &Base) -> Path {
+pub fn get_file_set_path(base: &Base) -> Path {
     get_base_path(base, "base.snapshot")
 }
 

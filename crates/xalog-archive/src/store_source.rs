@@ -150,7 +150,7 @@ impl StoreSource {
         });
         let Some(base) = self.new_base else { return Ok(()) };
         if !archive.has_round(base.round_number, base.id).await?
-            || catch_damage(archive.read_snapshot(base).await)?.is_err()
+            || catch_damage(archive.read_file_set(base).await)?.is_err()
         {
             self.new_base = None;
             return Ok(());

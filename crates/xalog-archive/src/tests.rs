@@ -4,11 +4,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use xalog_log::{HistoryPosition, Identity, LogPosition, LogTip, Manifest, StoreId};
-use xalog_replication::snapshot::{FileEntry, Snapshot};
+use xalog_replication::file_set::{FileEntry, FileSet};
 
 use crate::{
     base::PART_SIZE,
-    layout::{get_round_path, get_snapshot_path},
+    layout::{get_file_set_path, get_round_path},
     storage::encode_object,
     *,
 };
@@ -33,9 +33,9 @@ fn create_base(round_number: u64) -> Base {
     }
 }
 
-fn create_snapshot(files: Vec<FileEntry>) -> Snapshot {
+fn create_file_set(files: Vec<FileEntry>) -> FileSet {
     let Base { store_id, tip, .. } = create_base(0);
-    Snapshot {
+    FileSet {
         identity: Identity { store_id, salt: 0 },
         tip,
         manifest: Manifest::new(store_id),
@@ -65,7 +65,7 @@ async fn write_rounds(archive: &Archive, events: &str) {
         match event {
             'b' => {
                 let base = store.base.insert(create_base(number - 1));
-                archive.upload_base(base, &create_snapshot(Vec::new()), "".as_ref()).await.unwrap();
+                archive.upload_base(base, &create_file_set(Vec::new()), "".as_ref()).await.unwrap();
             }
             'g' => (store.chain_round_number, store.base) = (number, None),
             '+' => clock_offset_ms += YEAR_MS,
@@ -170,9 +170,9 @@ async fn the_parts_of_a_base_are_its_files() {
         files.push(FileEntry { name, length, version: (0, 0) });
         expected_bytes.extend(bytes);
     }
-    archive.upload_base(&create_base(1), &create_snapshot(files), source.path()).await.unwrap();
-    let snapshot = archive.read_snapshot(create_base(1)).await.unwrap();
-    let parts: Vec<_> = archive.stream_parts(create_base(1), &snapshot).try_collect().await.unwrap();
+    archive.upload_base(&create_base(1), &create_file_set(files), source.path()).await.unwrap();
+    let file_set = archive.read_file_set(create_base(1)).await.unwrap();
+    let parts: Vec<_> = archive.stream_parts(create_base(1), &file_set).try_collect().await.unwrap();
     assert!(parts.concat() == expected_bytes);
 }
 
@@ -199,7 +199,7 @@ async fn pruning_keeps_every_later_time_and_the_latest_point() {
 async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap() {
     let cases = [
         (get_round_path(4), vec![2000..=3000, 6000..=8000, 10_000..=12_000]),
-        (get_snapshot_path(&create_base(1)), vec![6000..=8000, 10_000..=12_000]),
+        (get_file_set_path(&create_base(1)), vec![6000..=8000, 10_000..=12_000]),
     ];
     for (path, expected_times) in cases {
         let archive = create_archive();

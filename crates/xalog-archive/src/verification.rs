@@ -65,7 +65,7 @@ struct Verifier {
 }
 
 async fn check_base(archive: &Archive, base: Base) -> Result<()> {
-    archive.stream_parts(base, &archive.read_snapshot(base).await?).map_ok(drop).try_collect().await
+    archive.stream_parts(base, &archive.read_file_set(base).await?).map_ok(drop).try_collect().await
 }
 
 /// Checks that the store's chunks lead from its entry in `previous_round`, if that is known, to this one.

@@ -1,4 +1,4 @@
-//! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
+//! A backup is a replica that a file set of a running node updates. `docs/backup.md` describes it.
 
 mod checked_copy;
 mod damaged_tail;
@@ -19,10 +19,11 @@ use xalog_platform::Environment;
 use xalog_replication::{
     LEASE_DURATION,
     error::{ReplicationError, Result},
-    fail, open_in_role,
+    fail,
+    file_set::{FileSet, FileSetSummary},
+    open_in_role,
     protocol::{Link, Request, Transport},
     replica::Replica,
-    snapshot::{Snapshot, SnapshotSummary},
     state::{ReplicaState, Role},
     transfer::{Pace, Transfer, TransferProgress},
 };
@@ -41,7 +42,7 @@ pub type BackupTip = (StoreId, u64, u64);
 /// The result of a backup or a restore.
 #[derive(Clone, Debug)]
 pub struct CopyReport {
-    pub summary: SnapshotSummary,
+    pub summary: FileSetSummary,
     /// After a backup, the damage of the previous one, which is repaired. After a restore, the damaged
     /// segments that the result has.
     pub damage: Vec<String>,
@@ -69,17 +70,17 @@ fn open_destination(environment: &Environment, directory: &Path, role: Role) -> 
     Ok(open_in_role(environment, directory, role)?.0)
 }
 
-/// An update discards what the destination has beyond the snapshot, so there must be nothing.
-fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
+/// An update discards what the destination has beyond the file set, so there must be nothing.
+fn check_history(replica: &Replica, file_set: &FileSet) -> Result<()> {
     let directory = &replica.files.data_directory;
-    if let Some(store_id) = replica.get_store_id().filter(|store_id| *store_id != snapshot.identity.store_id)
+    if let Some(store_id) = replica.get_store_id().filter(|store_id| *store_id != file_set.identity.store_id)
     {
-        fail!(Refused, "{directory:?} holds store {store_id}, not store {}", snapshot.identity.store_id);
+        fail!(Refused, "{directory:?} holds store {store_id}, not store {}", file_set.identity.store_id);
     }
     let (incarnation, sequence) = match (replica.get_tip(), replica.get_damage()) {
         (Some(tip), _) => (tip.incarnation, tip.sequence),
         (None, None) => return Ok(()),
-        // These directories grow only by snapshots, whose manifest has the last record.
+        // These directories grow only by file sets, whose manifest has the last record.
         (None, Some(damage)) => {
             let manifest = replica.get_manifest();
             let end = manifest
@@ -93,7 +94,7 @@ fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
             end
         }
     };
-    if !snapshot.manifest.contains_point(incarnation, sequence, snapshot.tip.sequence) {
+    if !file_set.manifest.contains_point(incarnation, sequence, file_set.tip.sequence) {
         fail!(
             Refused,
             "{directory:?} has record {sequence} of incarnation {incarnation}, which the source lacks; use another directory"
@@ -102,15 +103,15 @@ fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
     Ok(())
 }
 
-/// One run of one node's backup. [`Self::open_snapshot`] is its first step, and [`Self::close`] its last.
+/// One run of one node's backup. [`Self::open_file_set`] is its first step, and [`Self::close`] its last.
 pub struct StoreBackup<'a> {
     transport: &'a dyn Transport,
     address: &'a str,
     response_timeout: Duration,
     replica: Arc<Replica>,
-    /// Its epoch is the lease of `snapshot`.
+    /// Its epoch is the lease of `file_set`.
     node: Link,
-    snapshot: Option<Snapshot>,
+    file_set: Option<FileSet>,
 }
 
 async fn wait_for_response<T>(
@@ -138,20 +139,20 @@ impl<'a> StoreBackup<'a> {
     ) -> Result<Self> {
         let node = Link::new(transport.connect(address)?, 0);
         let replica = open_destination(environment, backup_directory, Role::Backup)?;
-        Ok(Self { transport, address, response_timeout, replica, node, snapshot: None })
+        Ok(Self { transport, address, response_timeout, replica, node, file_set: None })
     }
 
-    /// The snapshot has every commit that the node acknowledged before this call.
-    pub async fn open_snapshot(&mut self) -> Result<SnapshotSummary> {
-        self.close_snapshot().await;
-        let (snapshot, lease) =
-            wait_for_response("snapshot", self.response_timeout, self.node.open_snapshot()).await?;
+    /// The file set has every commit that the node acknowledged before this call.
+    pub async fn open_file_set(&mut self) -> Result<FileSetSummary> {
+        self.close_file_set().await;
+        let (file_set, lease) =
+            wait_for_response("file set", self.response_timeout, self.node.open_file_set()).await?;
         self.node.epoch = lease;
-        Ok(self.snapshot.insert(snapshot).summarize())
+        Ok(self.file_set.insert(file_set).summarize())
     }
 
-    pub fn get_snapshot(&self) -> Option<&Snapshot> {
-        self.snapshot.as_ref()
+    pub fn get_file_set(&self) -> Option<&FileSet> {
+        self.file_set.as_ref()
     }
 
     /// The node delays votes and commits until [`Self::take_cut`], [`Self::close`] or `hold_timeout`.
@@ -160,32 +161,32 @@ impl<'a> StoreBackup<'a> {
         wait_for_response("hold on commits (see --hold-timeout)", hold_timeout, response).await.map(drop)
     }
 
-    /// Extends the snapshot to a tip from within the hold, and ends the hold. Returns the hold's duration.
+    /// Extends the file set to a tip from within the hold, and ends the hold. Returns the hold's duration.
     pub async fn take_cut(&mut self) -> Result<Duration> {
-        let (snapshot, hold_duration) =
+        let (file_set, hold_duration) =
             wait_for_response("cut", self.response_timeout, self.node.take_cut()).await?;
-        self.snapshot = Some(snapshot);
+        self.file_set = Some(file_set);
         Ok(hold_duration)
     }
 
     /// Keeps the lease from expiring during `work`, which reads nothing from the node.
-    async fn renew_lease_during<T>(&self, snapshot: &Snapshot, work: impl Future<Output = T>) -> T {
+    async fn renew_lease_during<T>(&self, file_set: &FileSet, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         loop {
             if let Ok(result) = timeout(LEASE_DURATION / 4, &mut work).await {
                 return result;
             }
-            let request = Request::ReadFile { name: snapshot.files[0].name.clone(), offset: 0, length: 0 };
+            let request = Request::ReadFile { name: file_set.files[0].name.clone(), offset: 0, length: 0 };
             // After a failure, so does the next read.
             let _ = timeout(LEASE_DURATION / 4, self.node.call(request)).await;
         }
     }
 
-    /// Replaces the directory's backup by the snapshot, unless that would make it worse in any way.
-    pub async fn copy_snapshot(&self, progress: &TransferProgress) -> Result<CopyReport> {
-        let (replica, mut snapshot) =
-            (&self.replica, self.snapshot.clone().expect("open_snapshot has succeeded"));
-        check_history(replica, &snapshot)?;
+    /// Replaces the directory's backup by the file set, unless that would make it worse in any way.
+    pub async fn copy_file_set(&self, progress: &TransferProgress) -> Result<CopyReport> {
+        let (replica, mut file_set) =
+            (&self.replica, self.file_set.clone().expect("open_file_set has succeeded"));
+        check_history(replica, &file_set)?;
         let accept_missing_index = || match replica.files.read_checkpoint()? {
             None => Ok(()),
             Some(_) => fail!(
@@ -195,12 +196,12 @@ impl<'a> StoreBackup<'a> {
                 replica.files.data_directory
             ),
         };
-        if snapshot.checkpoint.is_none() {
+        if file_set.checkpoint.is_none() {
             accept_missing_index()?;
         }
         let mut damage = Vec::from_iter(replica.get_damage().map(|error| error.to_string()));
         let damaged_names =
-            self.renew_lease_during(&snapshot, mark_damaged_files(replica, &snapshot)).await?;
+            self.renew_lease_during(&file_set, mark_damaged_files(replica, &file_set)).await?;
         damage.extend(damaged_names.iter().map(|name| format!("{name} is damaged")));
         let connect = || {
             Ok((
@@ -209,9 +210,9 @@ impl<'a> StoreBackup<'a> {
             ))
         };
         let transfer = Transfer::new(Pace::CATCH_UP, connect)?;
-        let damaged_files = stage_files(replica, &transfer, &snapshot, progress).await?;
+        let damaged_files = stage_files(replica, &transfer, &file_set, progress).await?;
         if !damaged_files.is_empty() {
-            discard_staged_files(replica, &snapshot, &damaged_files)?;
+            discard_staged_files(replica, &file_set, &damaged_files)?;
             for table in damaged_files.iter().filter(|file| file.get_segment().is_none()) {
                 // If this is lost, the next run or the node's scrub finds the damage again.
                 let request = Request::CheckTable { name: table.name.clone() };
@@ -221,10 +222,10 @@ impl<'a> StoreBackup<'a> {
                 return Err(ReplicationError::DamagedFile(file.name));
             }
             accept_missing_index()?;
-            remove_index(replica, &mut snapshot).await?;
+            remove_index(replica, &mut file_set).await?;
         }
-        let summary = snapshot.summarize();
-        transfer.install_snapshot(snapshot).await?;
+        let summary = file_set.summarize();
+        transfer.install_file_set(file_set).await?;
         replica.require_log()?;
         let (environment, directory) = (&replica.files.environment, &replica.files.data_directory);
         if let Some(state) = ReplicaState::read(environment, directory)? {
@@ -233,16 +234,16 @@ impl<'a> StoreBackup<'a> {
         Ok(CopyReport { summary, damage, truncation: None })
     }
 
-    async fn close_snapshot(&mut self) {
-        if self.snapshot.take().is_some() {
+    async fn close_file_set(&mut self) {
+        if self.file_set.take().is_some() {
             // If this is lost, the lease expires.
-            let _ = timeout(self.response_timeout, self.node.call(Request::CloseSnapshot)).await;
+            let _ = timeout(self.response_timeout, self.node.call(Request::CloseFileSet)).await;
         }
     }
 
     /// Releases the node's files and any hold, and unlocks the directory.
     pub async fn close(mut self) {
-        self.close_snapshot().await;
+        self.close_file_set().await;
         self.replica.close();
     }
 }
@@ -253,13 +254,13 @@ pub async fn back_up_store(
     environment: &Environment,
     transport: &dyn Transport,
     address: &str,
-    snapshot_timeout: Duration,
+    file_set_timeout: Duration,
     backup_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let mut backup = StoreBackup::new(environment, transport, address, snapshot_timeout, backup_directory)?;
-    backup.open_snapshot().await?;
-    let result = backup.copy_snapshot(progress).await;
+    let mut backup = StoreBackup::new(environment, transport, address, file_set_timeout, backup_directory)?;
+    backup.open_file_set().await?;
+    let result = backup.copy_file_set(progress).await;
     backup.close().await;
     result
 }
@@ -272,9 +273,9 @@ pub async fn restore_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let (source, snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
+    let (source, file_set, truncation) = open_intact_prefix(environment, backup_directory).await?;
     let report =
-        restore_snapshot(environment, (source.connect(), snapshot), data_directory, progress).await?;
+        restore_file_set(environment, (source.connect(), file_set), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
 }
 
@@ -285,38 +286,38 @@ pub async fn restore_rehearsal_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let (source, mut snapshot, truncation) = open_intact_prefix(environment, backup_directory).await?;
-    crate::rehearsal::convert_to_rehearsal(&mut snapshot);
+    let (source, mut file_set, truncation) = open_intact_prefix(environment, backup_directory).await?;
+    crate::rehearsal::convert_to_rehearsal(&mut file_set);
     let report =
-        restore_snapshot(environment, (source.connect(), snapshot), data_directory, progress).await?;
+        restore_file_set(environment, (source.connect(), file_set), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
 }
 
-/// Opens the backup of a single store. Also returns a description of the damage, if the snapshot ends at it. Blocks.
+/// Opens the backup of a single store. Also returns a description of the damage, if the file set ends at it. Blocks.
 async fn open_intact_prefix(
     environment: &Environment,
     backup_directory: &Path,
-) -> Result<(Arc<Replica>, Snapshot, Option<String>)> {
+) -> Result<(Arc<Replica>, FileSet, Option<String>)> {
     let (mut delays, mut earlier_tips) = (REREAD_DELAYS.into_iter(), Vec::<LogTip>::new());
     loop {
         let source =
             open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
-        let Some((snapshot, truncation)) = damaged_tail::describe_intact_prefix(&source)? else {
-            return source.describe_store().map(|snapshot| (source, snapshot, None));
+        let Some((file_set, truncation)) = damaged_tail::describe_intact_prefix(&source)? else {
+            return source.describe_store().map(|file_set| (source, file_set, None));
         };
         let Some(delay) = delays.next() else {
-            if let Some(tip) = earlier_tips.into_iter().find(|tip| *tip != snapshot.tip) {
+            if let Some(tip) = earlier_tips.into_iter().find(|tip| *tip != file_set.tip) {
                 fail!(
                     Incomplete,
                     "the log in {backup_directory:?} was readable up to record {} in one scan and {} in another, so \
                      reads fail intermittently; check its device, and run `xalog restore` again",
                     tip.sequence,
-                    snapshot.tip.sequence
+                    file_set.tip.sequence
                 );
             }
-            return Ok((source, snapshot, Some(truncation)));
+            return Ok((source, file_set, Some(truncation)));
         };
-        earlier_tips.push(snapshot.tip);
+        earlier_tips.push(file_set.tip);
         source.close();
         tokio::time::sleep(delay).await;
     }
@@ -334,17 +335,17 @@ pub(crate) fn open_backup(
     overlay: &Environment,
     backup_directory: &Path,
     expected_tip: Option<BackupTip>,
-) -> Result<(Arc<Replica>, Snapshot)> {
+) -> Result<(Arc<Replica>, FileSet)> {
     let replica = open_source_replica(overlay, backup_directory)?;
-    let snapshot = replica.describe_store()?;
-    let tip = (snapshot.identity.store_id, snapshot.tip.incarnation, snapshot.tip.sequence);
+    let file_set = replica.describe_store()?;
+    let tip = (file_set.identity.store_id, file_set.tip.incarnation, file_set.tip.sequence);
     if let Some(expected_tip) = expected_tip.filter(|expected_tip| *expected_tip != tip) {
         let [found, expected] = [tip, expected_tip].map(|(store_id, incarnation, sequence)| {
             format!("record {sequence} of store {store_id}, incarnation {incarnation}")
         });
         fail!(Incomplete, "{backup_directory:?} ends at {found}, but the fleet's cut is at {expected}");
     }
-    Ok((replica, snapshot))
+    Ok((replica, file_set))
 }
 
 /// Fails if a restore would refuse the backup. Finishes an interrupted run in `overlay`, as a restore does.
@@ -358,7 +359,7 @@ pub fn check_backup(
 
 /// [`check_backup`] for a directory of any role. In `overlay`, it then has the files that its next process sees.
 pub fn check_replica(overlay: &Environment, directory: &Path) -> Result<()> {
-    // Only a directory with this file receives snapshots or groups of batches.
+    // Only a directory with this file receives file sets or groups of batches.
     let state = ReplicaState::read(overlay, directory);
     if !matches!(state, Ok(None)) {
         Replica::open(overlay, directory)?.get_damage().map_or(Ok(()), Err)?;
@@ -366,27 +367,27 @@ pub fn check_replica(overlay: &Environment, directory: &Path) -> Result<()> {
     Ok(state.map(drop)?)
 }
 
-/// [`restore_store`], from a peer that has the files of `snapshot`.
-pub(crate) async fn restore_snapshot(
+/// [`restore_store`], from a peer that has the files of `file_set`.
+pub(crate) async fn restore_file_set(
     environment: &Environment,
-    (source, mut snapshot): (Link, Snapshot),
+    (source, mut file_set): (Link, FileSet),
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
     let replica = open_destination(environment, data_directory, Role::Restored)?;
-    check_history(&replica, &snapshot)?;
-    mark_damaged_files(&replica, &snapshot).await?;
+    check_history(&replica, &file_set)?;
+    mark_damaged_files(&replica, &file_set).await?;
     let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;
-    let damaged_files = stage_files(&replica, &transfer, &snapshot, progress).await?;
-    let damaged_files = restage_damaged_files(&replica, &transfer, &snapshot, damaged_files).await?;
+    let damaged_files = stage_files(&replica, &transfer, &file_set, progress).await?;
+    let damaged_files = restage_damaged_files(&replica, &transfer, &file_set, damaged_files).await?;
     // There is no other source, and a node serves the intact rows of a damaged segment.
     let (segments, tables): (Vec<_>, Vec<_>) =
         damaged_files.into_iter().partition(|file| file.get_segment().is_some());
     if !tables.is_empty() {
-        remove_index(&replica, &mut snapshot).await?;
+        remove_index(&replica, &mut file_set).await?;
     }
-    let summary = snapshot.summarize();
-    transfer.install_snapshot(snapshot).await?;
+    let summary = file_set.summarize();
+    transfer.install_file_set(file_set).await?;
     replica.require_log()?;
     // A finished job may still refer to the replica, and the caller may open the directory next.
     replica.close();

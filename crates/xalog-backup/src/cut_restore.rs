@@ -20,16 +20,16 @@ use xalog_proto::{RecoverRequest, Request, Response};
 use xalog_replication::{
     error::{ReplicationError, Result},
     fail,
+    file_set::FileSet,
     protocol::{Link, run_blocking},
     replica::Replica,
-    snapshot::Snapshot,
     start_timeline,
     state::{ReplicaState, Role},
     transfer::TransferProgress,
 };
 
 use crate::{
-    backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot},
+    backup::{FileOrigin, find_damaged_files, open_backup, restore_file_set},
     rehearsal::{convert_to_rehearsal, derive_rehearsal_id},
 };
 
@@ -75,11 +75,11 @@ pub trait CutSource {
     type Error: From<ReplicationError>;
 
     /// Returns a copy that ends at or before the cut, and the peer that has its files.
-    async fn open_snapshot(
+    async fn open_file_set(
         &self,
         environment: &Environment,
         cut: &StoreCut,
-    ) -> Result<(Link, Snapshot), Self::Error>;
+    ) -> Result<(Link, FileSet), Self::Error>;
 
     /// Appends the records up to the cut that `replica` lacks.
     async fn extend_log(
@@ -96,11 +96,11 @@ pub trait CutSource {
 impl CutSource for Path {
     type Error = ReplicationError;
 
-    async fn open_snapshot(&self, environment: &Environment, cut: &StoreCut) -> Result<(Link, Snapshot)> {
+    async fn open_file_set(&self, environment: &Environment, cut: &StoreCut) -> Result<(Link, FileSet)> {
         let overlay = OfflineStore::create_salvage_overlay(environment);
-        let (source, snapshot) =
+        let (source, file_set) =
             open_backup(&overlay, self, Some((cut.store_id, cut.incarnation, cut.last_sequence)))?;
-        Ok((source.connect(), snapshot))
+        Ok((source.connect(), file_set))
     }
 }
 
@@ -253,14 +253,14 @@ pub async fn restore_cut<S: CutSource + ?Sized>(
     let (step, damage) = match find_earlier_restore(environment, data_directory, store_id, tip, &cut)? {
         Some(step) => (step, list_damaged_segments(environment, data_directory).await?),
         None => {
-            let (link, mut snapshot) = source.open_snapshot(environment, &store_cut).await?;
+            let (link, mut file_set) = source.open_file_set(environment, &store_cut).await?;
             // Installed together with the copy, which is thus never taken for the backup of a single store.
-            snapshot.manifest.timelines.unfinished_cut = Some(tip);
+            file_set.manifest.timelines.unfinished_cut = Some(tip);
             if store_cut.is_rehearsal {
-                convert_to_rehearsal(&mut snapshot);
+                convert_to_rehearsal(&mut file_set);
             }
             let report =
-                restore_snapshot(environment, (link, snapshot), data_directory, &progress.transfer).await?;
+                restore_file_set(environment, (link, file_set), data_directory, &progress.transfer).await?;
             (EarlierRestore::Copied, report.damage)
         }
     };

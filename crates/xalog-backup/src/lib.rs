@@ -3,7 +3,7 @@
 mod backup;
 mod cut_restore;
 mod fleet_check;
-mod indexed_snapshot;
+mod indexed_file_set;
 mod rehearsal;
 
 pub use backup::{
@@ -12,5 +12,5 @@ pub use backup::{
 };
 pub use cut_restore::{CutSource, RestoreProgress, StoreCut, restore_cut};
 pub use fleet_check::{CheckedStore, FleetCheckPlan, PlannedRecord, build_confirmation, plan_fleet_check};
-pub use indexed_snapshot::open_indexed_snapshot;
+pub use indexed_file_set::open_indexed_file_set;
 pub use rehearsal::derive_rehearsal_id;

@@ -142,7 +142,7 @@ pub struct PublishedCheckpoint {
     /// The value of [`Checkpointer::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
-    /// The file's content, while a backup or a follower's snapshot has it. All of them share one buffer.
+    /// The file's content, while a backup or a follower's file set has it. All of them share one buffer.
     pub shared_bytes: Mutex<Weak<Vec<u8>>>,
     /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
     pub stalled_count: u64,
@@ -345,7 +345,7 @@ impl Checkpointer {
             let log_bytes = self.get_log_bytes(store);
             let counters = HeldCounters::from_live_branches(&prepared);
             segments.collect_changes(shards);
-            (position, log_bytes, segments.to_snapshot(), released, prepared, counters)
+            (position, log_bytes, segments.copy_for_checkpoint(), released, prepared, counters)
         };
         let previous_sequence = self.get_published().position.map_or(0, |position| position.sequence);
         let stalled_count =

@@ -88,7 +88,7 @@ impl StoreView<'_> {
             .min(follower_space.map_or(u64::MAX, |space| space.usable_bytes)))
     }
 
-    /// A pass takes space on a follower, and only the snapshot after its checkpoint frees any. So they alternate while
+    /// A pass takes space on a follower, and only the file set after its checkpoint frees any. So they alternate while
     /// the followers use their reserves.
     fn awaits_follower_removals(&self) -> bool {
         self.estimate_follower_space(&self.log.get_manifest()).is_some_and(|space| {
@@ -152,7 +152,7 @@ impl Engine {
         &self.get_node().log
     }
 
-    /// Snapshots have the mark at once, and the result saves it. The replica's state file must be durable, because the
+    /// File sets have the mark at once, and the result saves it. The replica's state file must be durable, because the
     /// mark without it prevents a start.
     pub fn mark_replicated(&self) -> impl Future<Output = ()> + use<> {
         let node = self.get_node().clone();
@@ -279,7 +279,7 @@ impl Engine {
         self.get_node().wait_for_follower_limit(Some(3 * MONITOR_IDLE_INTERVAL)).await;
     }
 
-    /// Whether the cleaner waits for a snapshot to free space on the followers.
+    /// Whether the cleaner waits for a file set to free space on the followers.
     pub fn awaits_follower_removals(&self) -> bool {
         self.get_node().get_store_view().awaits_follower_removals()
     }

@@ -12,7 +12,7 @@ use crate::{
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
     table::{FilterHash, FoundPartition, Table},
-    tree::{Run, Snapshot},
+    tree::{IndexLayout, Run},
 };
 
 /// The filter lines of this many keys stay in the first-level cache until they are tested.
@@ -35,10 +35,10 @@ impl Index {
         for (keys, results) in keys.chunks(GROUP_SIZE).zip(results.chunks_mut(GROUP_SIZE)) {
             let create_lookup = |(result_index, key)| Lookup { key, hash: hash_key(key), result_index };
             let lookups: Vec<Lookup> = keys.iter().copied().enumerate().map(create_lookup).collect();
-            // The shards come first: an entry that has left one is in every later snapshot.
+            // The shards come first: an entry that has left one is in every later layout.
             let lookups = self.search_shards(&lookups, results);
             let on_found = |index: usize, found: Result<Entry, _>| results[index] = found.map(Some);
-            self.search_snapshot_for_all(self.snapshot.load_full(), lookups, Generation(0), mode, on_found);
+            self.search_layout_for_all(self.layout.load_full(), lookups, Generation(0), mode, on_found);
         }
         results
     }
@@ -63,9 +63,9 @@ impl Index {
 
     /// Calls `on_found` with the `result_index` of each lookup that finds an entry or fails. Skips what
     /// [`Self::get_since`] skips.
-    pub(crate) fn search_snapshot_for_all(
+    pub(crate) fn search_layout_for_all(
         &self,
-        snapshot: Arc<Snapshot>,
+        layout: Arc<IndexLayout>,
         mut lookups: Vec<Lookup>,
         Generation(since): Generation,
         mode: ReadMode,
@@ -74,7 +74,7 @@ impl Index {
         let mut is_unresolved = |lookup: &Lookup, result: LookupResult| {
             result.transpose().map(|found| on_found(lookup.result_index, found)).is_none()
         };
-        for memtable in snapshot.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
+        for memtable in layout.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
             let get_shard = |lookup: &Lookup| &memtable.shards[get_shard_index(lookup.hash)];
             lookups.iter().for_each(|lookup| get_shard(lookup).prefetch_bucket(lookup.hash, false));
             lookups
@@ -83,9 +83,9 @@ impl Index {
         if lookups.is_empty() {
             return;
         }
-        // The reads may take seconds, and `snapshot` would keep flushed memtables in memory for as long.
-        let trees = snapshot.trees.clone();
-        drop(snapshot);
+        // The reads may take seconds, and `layout` would keep flushed memtables in memory for as long.
+        let trees = layout.trees.clone();
+        drop(layout);
         for (key_space, tree) in &trees {
             let mut lookups: Vec<Lookup> =
                 lookups.extract_if(.., |lookup| get_key_space(lookup.key) == *key_space).collect();

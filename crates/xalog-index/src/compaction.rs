@@ -12,7 +12,7 @@ use crate::{
     key::are_keys_equal,
     merge::{Merge, Precedence},
     table::{FilterHash, Table, writer::RunWriter},
-    tree::{Role, Run, Snapshot, Tree},
+    tree::{IndexLayout, Role, Run, Tree},
     tuning::{MAX_RUN_COUNT, MAX_TABLES_PER_STEP, MIN_MERGE_WIDTH, TOMBSTONE_RATIO},
 };
 
@@ -62,8 +62,8 @@ fn select_runs(tree: &Tree) -> Option<Range<usize>> {
     None
 }
 
-pub(crate) fn is_behind(snapshot: &Snapshot) -> bool {
-    snapshot.trees.values().any(|tree| {
+pub(crate) fn is_behind(layout: &IndexLayout) -> bool {
+    layout.trees.values().any(|tree| {
         let (suspended, running): (Vec<_>, Vec<_>) =
             list_merges(tree).partition(|merge| is_suspended(&tree.runs, merge));
         let widest_merge = running.iter().map(Range::len).max();
@@ -209,9 +209,9 @@ impl Step<'_> {
     }
 
     fn publish(&self, new_tables: &[Table], has_dropped_entries: bool) {
-        self.index.update_snapshot(&mut self.index.catalog.lock(), |catalog, snapshot| {
+        self.index.update_layout(&mut self.index.catalog.lock(), |catalog, layout| {
             catalog.register_tables(new_tables);
-            let tree = snapshot.trees.get_mut(&self.key_space).expect("trees are never removed");
+            let tree = layout.trees.get_mut(&self.key_space).expect("trees are never removed");
             let start =
                 tree.runs.iter().position(|run| run.id == self.output_id).expect("a claimed merge exists");
             let mut output = tree.runs[start].clone();
@@ -254,13 +254,13 @@ impl Index {
 
     /// The entries outside the oldest run of each tree. A merge removes at most twice as many.
     pub fn count_mergeable_entries(&self) -> u64 {
-        let snapshot = self.snapshot.load();
+        let layout = self.layout.load();
         let count_entries = |tree: &Tree| {
             let newer_count: u64 = tree.runs.iter().rev().skip(1).map(Run::count_entries).sum();
             // A merge that has just started has an empty output.
             newer_count.max(u64::from(tree.runs.len() > 1))
         };
-        snapshot.trees.values().map(count_entries).sum()
+        layout.trees.values().map(count_entries).sum()
     }
 
     /// The most that merges add to the index's files before they free any: an output table, and one
@@ -269,13 +269,13 @@ impl Index {
         let get_largest_size =
             |run: &Run| run.tables.iter().map(|table| table.file.metadata.get_size()).max();
         self.storage.options.table_size
-            + self.snapshot.load().list_runs().filter_map(get_largest_size).sum::<u64>()
+            + self.layout.load().list_runs().filter_map(get_largest_size).sum::<u64>()
     }
 
     /// Starts to merge each tree into one run, unless it is being merged. [`Self::compact`] does the work.
     pub fn start_full_merges(&self) {
-        self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
-            for tree in snapshot.trees.values_mut() {
+        self.update_layout(&mut self.catalog.lock(), |catalog, layout| {
+            for tree in layout.trees.values_mut() {
                 let run_count = tree.runs.len();
                 if run_count > 1 && tree.runs.iter().all(|run| run.role == Role::Idle) {
                     start_merge(catalog, tree, 0..run_count);
@@ -292,17 +292,17 @@ impl Index {
     /// Starts the merges that are due, and claims the unclaimed merge with the least remaining work.
     fn claim_step(&self) -> Option<Step<'_>> {
         let mut catalog = self.catalog.lock();
-        if self.snapshot.load().trees.values().any(|tree| select_runs(tree).is_some()) {
-            self.update_snapshot(&mut catalog, |catalog, snapshot| {
-                for tree in snapshot.trees.values_mut() {
+        if self.layout.load().trees.values().any(|tree| select_runs(tree).is_some()) {
+            self.update_layout(&mut catalog, |catalog, layout| {
+                for tree in layout.trees.values_mut() {
                     if let Some(inputs) = select_runs(tree) {
                         start_merge(catalog, tree, inputs);
                     }
                 }
             });
         }
-        let snapshot = self.snapshot.load();
-        let (key_space, runs, merge) = snapshot
+        let layout = self.layout.load();
+        let (key_space, runs, merge) = layout
             .trees
             .iter()
             .flat_map(|(key_space, tree)| list_merges(tree).map(|merge| (*key_space, &tree.runs, merge)))
@@ -325,8 +325,8 @@ impl Index {
     /// Samples the next few tables with outcomes. If one is worth filtering, starts a merge of its run
     /// alone, which rewrites such tables and moves the others.
     fn start_filtering_merge(&self, is_obsolete: &ObsoleteFilter) -> Result<bool, IndexError> {
-        let snapshot = self.snapshot.load_full();
-        let mut candidates: Vec<(u64, &Table)> = snapshot
+        let layout = self.layout.load_full();
+        let mut candidates: Vec<(u64, &Table)> = layout
             .list_runs()
             .filter(|run| run.role == Role::Idle && !run.has_damaged_table())
             .flat_map(|run| run.tables.iter().map(|table| (run.id, table)))
@@ -340,8 +340,8 @@ impl Index {
         for (run_id, table) in candidates.into_iter().take(MAX_TABLES_PER_STEP) {
             self.catalog.lock().last_sampled_number = table.file.metadata.number;
             if table.file.is_worth_filtering(&self.storage, is_obsolete)? {
-                self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
-                    for tree in snapshot.trees.values_mut() {
+                self.update_layout(&mut self.catalog.lock(), |catalog, layout| {
+                    for tree in layout.trees.values_mut() {
                         if let Some(index) =
                             tree.runs.iter().position(|run| run.id == run_id && run.role == Role::Idle)
                         {

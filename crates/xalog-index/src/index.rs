@@ -28,7 +28,7 @@ use crate::{
     sort::write_sorted_entries,
     storage::Storage,
     table::{FilterHash, Table, TableFile, writer::RunWriter},
-    tree::{Role, Run, Snapshot, split_by_key_space},
+    tree::{IndexLayout, Role, Run, split_by_key_space},
 };
 
 /// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
@@ -56,7 +56,7 @@ pub struct IndexStatistics {
     pub memtable_bytes: usize,
 }
 
-/// Its lock serializes changes of the snapshot and is never held during I/O.
+/// Its lock serializes changes of the layout and is never held during I/O.
 #[derive(Default)]
 pub(crate) struct Catalog {
     /// Every complete table file that is not yet deleted.
@@ -84,7 +84,7 @@ impl Catalog {
 pub struct Index {
     pub(crate) shards: Box<[CachePadded<Mutex<ActiveShard>>]>,
     pub(crate) deleted_ranges: DeletedRanges,
-    pub(crate) snapshot: ArcSwap<Snapshot>,
+    pub(crate) layout: ArcSwap<IndexLayout>,
     is_behind: AtomicBool,
     pub(crate) is_stopped: AtomicBool,
     memtable_bytes: CachePadded<AtomicUsize>,
@@ -111,7 +111,7 @@ impl Index {
     pub fn reconcile_directory(&self) -> Result<(), IndexError> {
         let listed_numbers: BTreeSet<u64> = self.catalog.lock().files.keys().copied().collect();
         let numbers = BTreeSet::from_iter(self.storage.list_tables()?);
-        for Table { file, .. } in self.snapshot.load().list_tables() {
+        for Table { file, .. } in self.layout.load().list_tables() {
             if !numbers.contains(&file.metadata.number) {
                 file.report_damage(&self.storage, 0, "the file is missing");
             }
@@ -128,20 +128,20 @@ impl Index {
     ) -> Result<Self, IndexError> {
         let storage = Storage::new(file_system, directory, options);
         let trees = state.into_trees()?;
-        let snapshot = Snapshot { trees, active_generation: Generation(1), ..Snapshot::default() };
-        let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
-        catalog.register_tables(snapshot.list_tables());
+        let layout = IndexLayout { trees, active_generation: Generation(1), ..IndexLayout::default() };
+        let mut catalog = Catalog { next_run_id: layout.list_runs().count() as u64, ..Catalog::default() };
+        catalog.register_tables(layout.list_tables());
 
         let last_number = catalog.files.keys().next_back().copied().unwrap_or(0);
         storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
 
         Ok(Self {
             shards: (0..SHARD_COUNT)
-                .map(|_| Mutex::new(ActiveShard::new(&storage.options, snapshot.key_order.clone())).into())
+                .map(|_| Mutex::new(ActiveShard::new(&storage.options, layout.key_order.clone())).into())
                 .collect(),
             deleted_ranges: DeletedRanges::default(),
-            is_behind: compaction::is_behind(&snapshot).into(),
-            snapshot: ArcSwap::from_pointee(snapshot),
+            is_behind: compaction::is_behind(&layout).into(),
+            layout: ArcSwap::from_pointee(layout),
             is_stopped: false.into(),
             memtable_bytes: CachePadded::default(),
             catalog: Mutex::new(catalog).into(),
@@ -193,7 +193,7 @@ impl Index {
 
     /// The generation of the active memtable. It changes only while all shards are locked.
     pub fn get_generation(&self) -> Generation {
-        self.snapshot.load().active_generation
+        self.layout.load().active_generation
     }
 
     /// Like [`Self::get`], but skips memtables and runs that hold only inserts made before `since` was
@@ -205,43 +205,43 @@ impl Index {
         mode: ReadMode,
     ) -> Result<Option<Entry>, IndexError> {
         let hash = hash_key(key);
-        // The shard comes first: an entry that has left it is in every later snapshot.
+        // The shard comes first: an entry that has left it is in every later layout.
         let mut shard = self.lock_shard(hash);
         if let Some(entry) = shard.caches.rows.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
             return Ok(Some(entry));
         }
         drop(shard);
-        let snapshot = self.snapshot.load();
-        let entry = self.search_snapshot(&snapshot, key, hash, since, mode)?;
+        let layout = self.layout.load();
+        let entry = self.search_layout(&layout, key, hash, since, mode)?;
         if let Some(entry) = entry.filter(|entry| RowCache::is_cacheable(key, entry)) {
-            self.fill_row_cache(key, hash, &entry, &snapshot);
+            self.fill_row_cache(key, hash, &entry, &layout);
         }
         Ok(entry)
     }
 
-    /// Caches `entry`, which was found in `snapshot`, unless an insert or a repair may have replaced it.
-    fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, snapshot: &Arc<Snapshot>) {
+    /// Caches `entry`, which was found in `layout`, unless an insert or a repair may have replaced it.
+    fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, layout: &Arc<IndexLayout>) {
         let shard = self.lock_shard(hash);
-        if !Arc::ptr_eq(&self.snapshot.load(), snapshot) || shard.memtable.get(key, hash).is_some() {
+        if !Arc::ptr_eq(&self.layout.load(), layout) || shard.memtable.get(key, hash).is_some() {
             return;
         }
         self.fill_caches(shard, |caches| caches.rows.fill(key, hash, entry));
     }
 
-    pub(crate) fn search_snapshot(
+    pub(crate) fn search_layout(
         &self,
-        snapshot: &Snapshot,
+        layout: &IndexLayout,
         key: &[u8],
         hash: u64,
         Generation(since): Generation,
         mode: ReadMode,
     ) -> Result<Option<Entry>, IndexError> {
-        for memtable in snapshot.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
+        for memtable in layout.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
             if let Some(entry) = memtable.shards[get_shard_index(hash)].get(key, hash) {
                 return Ok(Some(entry));
             }
         }
-        let Some(tree) = snapshot.trees.get(&get_key_space(key)) else { return Ok(None) };
+        let Some(tree) = layout.trees.get(&get_key_space(key)) else { return Ok(None) };
         if tree.empty_ranges.contains(key) {
             return Ok(None);
         }
@@ -313,22 +313,22 @@ impl Index {
         };
         let key_order = Arc::<KeyOrder>::default();
         shards.iter_mut().for_each(|shard| shard.caches.key_order = key_order.clone());
-        self.update_snapshot(&mut catalog, |_, snapshot| {
-            snapshot.key_order = key_order;
-            snapshot.active_generation = Generation(generation + 1);
-            snapshot.frozen_memtables.insert(0, Arc::new(memtable));
+        self.update_layout(&mut catalog, |_, layout| {
+            layout.key_order = key_order;
+            layout.active_generation = Generation(generation + 1);
+            layout.frozen_memtables.insert(0, Arc::new(memtable));
         });
     }
 
-    pub(crate) fn update_snapshot(
+    pub(crate) fn update_layout(
         &self,
         catalog: &mut Catalog,
-        update: impl FnOnce(&mut Catalog, &mut Snapshot),
+        update: impl FnOnce(&mut Catalog, &mut IndexLayout),
     ) {
-        let mut snapshot = Snapshot::clone(&self.snapshot.load());
-        update(catalog, &mut snapshot);
-        self.is_behind.store(compaction::is_behind(&snapshot), Ordering::Relaxed);
-        self.snapshot.store(Arc::new(snapshot));
+        let mut layout = IndexLayout::clone(&self.layout.load());
+        update(catalog, &mut layout);
+        self.is_behind.store(compaction::is_behind(&layout), Ordering::Relaxed);
+        self.layout.store(Arc::new(layout));
     }
 
     /// Writes and syncs the frozen memtables. After an error nothing is lost, and the call can be repeated.
@@ -337,7 +337,7 @@ impl Index {
     /// not reveal an undurable deletion makes the frozen entries durable in its own log first.
     pub fn flush(&self, is_obsolete: &ObsoleteFilter) -> Result<(), IndexError> {
         let _flush_guard = self.flush_lock.lock();
-        let mut memtables = self.snapshot.load().frozen_memtables.clone();
+        let mut memtables = self.layout.load().frozen_memtables.clone();
         while let Some(memtable) = memtables.pop() {
             let mut filtered_spaces = [false; 256];
             let mut writer = RunWriter::new(&self.storage);
@@ -351,9 +351,9 @@ impl Index {
             self.warm_tables(&tables);
 
             let generation = memtable.generation;
-            self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
+            self.update_layout(&mut self.catalog.lock(), |catalog, layout| {
                 catalog.register_tables(&tables);
-                let oldest_generation = snapshot.frozen_memtables.pop().map(|memtable| memtable.generation);
+                let oldest_generation = layout.frozen_memtables.pop().map(|memtable| memtable.generation);
                 assert_eq!(oldest_generation, Some(generation), "memtables must be flushed in order");
                 for (key_space, tables) in split_by_key_space(&tables) {
                     let run = Run {
@@ -362,12 +362,12 @@ impl Index {
                         role: Role::Idle,
                         tables: tables.into(),
                     };
-                    let tree = snapshot.trees.entry(key_space).or_default();
+                    let tree = layout.trees.entry(key_space).or_default();
                     tree.runs.insert(0, run);
                     tree.empty_ranges = Arc::default();
                 }
                 for key_space in (0..=u8::MAX).filter(|key_space| filtered_spaces[usize::from(*key_space)]) {
-                    snapshot.trees.entry(key_space).or_default().filtered_generation = generation;
+                    layout.trees.entry(key_space).or_default().filtered_generation = generation;
                 }
             });
             self.memtable_bytes
@@ -390,7 +390,7 @@ impl Index {
     /// Tables that compactions replace stay on disk until their pins are dropped, so the owner should
     /// replace its pin when [`IndexStatistics::obsolete_bytes`] grows, even without new inserts.
     pub fn pin_state(&self) -> PinnedState {
-        PinnedState::new(&self.snapshot.load())
+        PinnedState::new(&self.layout.load())
     }
 
     /// Whether replacing `pin` and calling [`Self::delete_obsolete_tables`] may free a file. It is false while only
@@ -411,7 +411,7 @@ impl Index {
     /// The bytes of those of `tables` that are no longer current.
     pub(crate) fn sum_obsolete_bytes<'a>(&self, tables: impl Iterator<Item = &'a Table>) -> u64 {
         let current_numbers: BTreeSet<u64> =
-            self.snapshot.load().list_tables().map(|table| table.file.metadata.number).collect();
+            self.layout.load().list_tables().map(|table| table.file.metadata.number).collect();
         let files = tables.map(|table| &table.file.metadata);
         files.filter(|file| !current_numbers.contains(&file.number)).map(|file| file.get_size()).sum()
     }
@@ -438,9 +438,9 @@ impl Index {
 
     /// Returns the allocated bytes of the active and frozen memtables.
     pub fn get_memtable_bytes(&self) -> usize {
-        let snapshot = self.snapshot.load();
+        let layout = self.layout.load();
         let key_orders =
-            snapshot.frozen_memtables.iter().map(|memtable| &memtable.key_order).chain([&snapshot.key_order]);
+            layout.frozen_memtables.iter().map(|memtable| &memtable.key_order).chain([&layout.key_order]);
         self.memtable_bytes.load(Ordering::Relaxed)
             + key_orders.map(|order| order.get_memory_bytes()).sum::<usize>()
     }
@@ -452,15 +452,15 @@ impl Index {
 
     pub fn get_statistics(&self) -> IndexStatistics {
         let catalog = self.catalog.lock();
-        let snapshot = self.snapshot.load();
+        let layout = self.layout.load();
         let total_bytes: u64 = catalog.files.values().map(|file| file.metadata.get_size()).sum();
         drop(catalog);
-        let list_files = || snapshot.list_tables().map(|table| &table.file.metadata);
+        let list_files = || layout.list_tables().map(|table| &table.file.metadata);
         let disk_bytes: u64 = list_files().map(|file| file.get_size()).sum();
         IndexStatistics {
             table_count: list_files().count(),
-            damaged_table_count: snapshot.list_tables().filter(|table| table.file.is_damaged()).count(),
-            run_count: snapshot.list_runs().filter(|run| !run.tables.is_empty()).count(),
+            damaged_table_count: layout.list_tables().filter(|table| table.file.is_damaged()).count(),
+            run_count: layout.list_runs().filter(|run| !run.tables.is_empty()).count(),
             entry_count: list_files().map(|file| u64::from(file.entry_count)).sum(),
             tombstone_count: list_files().map(|file| u64::from(file.tombstone_count)).sum(),
             disk_bytes,

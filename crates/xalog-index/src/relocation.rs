@@ -35,7 +35,7 @@ impl Index {
         let mut is_equal = vec![true; replacements.len()];
         while !lookups.is_empty() {
             let generation = self.get_generation();
-            self.compare_with_snapshot(replacements, &lookups, observed, &mut is_equal)?;
+            self.compare_with_layout(replacements, &lookups, observed, &mut is_equal)?;
             lookups.sort_unstable_by_key(|lookup| get_shard_index(lookup.hash));
             let mut groups = lookups
                 .chunk_by(|left, right| get_shard_index(left.hash) == get_shard_index(right.hash))
@@ -65,7 +65,7 @@ impl Index {
     }
 
     /// Updates `is_equal` for the inserts since `observed` that have left the active memtable.
-    fn compare_with_snapshot(
+    fn compare_with_layout(
         &self,
         replacements: &[Replacement<'_>],
         lookups: &[Lookup<'_>],
@@ -77,26 +77,22 @@ impl Index {
         }
         let mut error = None;
         for group in lookups.chunks(GROUP_SIZE) {
-            let snapshot = self.snapshot.load_full();
+            let layout = self.layout.load_full();
             // If a later insert may have been dropped, its absence from the newer runs proves nothing.
             let is_complete = group.iter().all(|lookup| {
-                let tree = snapshot.trees.get(&get_key_space(lookup.key));
+                let tree = layout.trees.get(&get_key_space(lookup.key));
                 tree.is_none_or(|tree| tree.filtered_generation < observed.0)
             });
             if !is_complete {
                 group.iter().for_each(|lookup| is_equal[lookup.result_index] = false);
             }
             let since = if is_complete { observed } else { Generation(0) };
-            self.search_snapshot_for_all(
-                snapshot,
-                group.to_vec(),
-                since,
-                ReadMode::Blocking,
-                |index, found| match found {
+            self.search_layout_for_all(layout, group.to_vec(), since, ReadMode::Blocking, |index, found| {
+                match found {
                     Ok(entry) => is_equal[index] = entry == replacements[index].expected,
                     Err(cause) => error = Some(cause),
-                },
-            );
+                }
+            });
             error.take().map_or(Ok(()), Err)?;
         }
         Ok(())

@@ -126,8 +126,8 @@ impl TableRewrite<'_> {
 
     /// Divides the table's key range into up to `part_count` parts, in which about equally many other tables start.
     pub fn list_parts(&self, part_count: usize) -> Vec<Range<Key>> {
-        let (range, snapshot) = (self.get_key_range(), self.index.snapshot.load());
-        let first_keys = snapshot.list_tables().map(|table| &table.first_key);
+        let (range, layout) = (self.get_key_range(), self.index.layout.load());
+        let first_keys = layout.list_tables().map(|table| &table.first_key);
         let start_keys =
             BTreeSet::from_iter(first_keys.filter(|key| range.contains(key)).chain([&range.start]));
         let step = start_keys.len().div_ceil(part_count);
@@ -143,7 +143,7 @@ impl TableRewrite<'_> {
         source: &Index,
         version: u64,
     ) -> Result<(), IndexError> {
-        let (storage, source_snapshot) = (&self.index.storage, source.snapshot.load_full());
+        let (storage, source_layout) = (&self.index.storage, source.layout.load_full());
         let tombstone = Entry { version, value: Value::Tombstone };
         self.table.visit_items(storage, |item| match item {
             TableItem::Entry(key, entry) => {
@@ -154,7 +154,7 @@ impl TableRewrite<'_> {
                 let Some(range) = intersect_ranges(&range, part) else { return Ok(()) };
                 let covers_range = |lost: &&Range<Key>| lost.start <= range.start && range.end <= lost.end;
                 plan.find_range(&range.start).filter(covers_range).ok_or(error)?;
-                let expected = seek_range(&source.storage, source_snapshot.list_runs(), &range)?;
+                let expected = seek_range(&source.storage, source_layout.list_runs(), &range)?;
                 let older = seek_range(storage, &self.older_runs, &range)?;
                 write_differences(expected, older, &range.end, tombstone, &mut self.writer)
             }
@@ -172,7 +172,7 @@ impl Index {
     /// Finds all damage in the marked tables, and in the older tables that their repair needs.
     pub fn plan_repair(&self) -> Result<RepairPlan, IndexError> {
         let mut plan = RepairPlan::default();
-        let tables: Vec<Table> = self.snapshot.load().list_tables().cloned().collect();
+        let tables: Vec<Table> = self.layout.load().list_tables().cloned().collect();
         for table in tables {
             let is_needed =
                 plan.find_range(&table.first_key).is_some_and(|range| range.start <= table.last_key);
@@ -221,9 +221,9 @@ impl Index {
         let Some(last_range) = plan.lost_ranges.last().filter(|range| *start < range.end) else {
             return Ok(None);
         };
-        let (snapshot, range) = (source.snapshot.load_full(), start.clone()..last_range.end.clone());
+        let (layout, range) = (source.layout.load_full(), start.clone()..last_range.end.clone());
         let paths = BTreeSet::from_iter(plan.tables.iter().map(|(number, _)| self.storage.get_path(*number)));
-        let mut cursor = seek_range(&source.storage, snapshot.list_runs(), &range)?;
+        let mut cursor = seek_range(&source.storage, layout.list_runs(), &range)?;
         for _ in 0..limit {
             let Some((key, entry)) = cursor.read_next()? else { break };
             if is_current(key, &entry) {
@@ -290,7 +290,7 @@ impl Index {
 
     /// Verifies the small tables of [`crate::IndexOptions::copied_key_space`], and restores damaged ones.
     pub fn restore_copied_tables(&self) -> Result<(), IndexError> {
-        for table in self.snapshot.load_full().list_tables().filter(|table| self.is_copied(table)) {
+        for table in self.layout.load_full().list_tables().filter(|table| self.is_copied(table)) {
             match (table.verify_blocks(&self.storage), table.file.copy.get()) {
                 (Err(IndexError::Damaged { .. }), Some(bytes)) => {
                     self.restore_table(table.file.metadata.number, bytes)?
@@ -306,29 +306,29 @@ impl Index {
     fn wait_for_unclaimed_table(&self, number: u64) -> Option<(Table, Vec<Run>)> {
         loop {
             let catalog = self.catalog.lock();
-            let snapshot = self.snapshot.load();
+            let layout = self.layout.load();
             let mut is_claimed = false;
-            let is_in_use = snapshot.list_runs().any(|run| {
+            let is_in_use = layout.list_runs().any(|run| {
                 if run.role != Role::Input {
                     is_claimed = catalog.claimed_merges.contains(&run.id);
                 }
                 is_claimed && run.role == Role::Input && run.find_table_index(number).is_some()
             });
             if !is_in_use {
-                let found = snapshot.find_table(number)?;
+                let found = layout.find_table(number)?;
                 assert!(found.0.file.is_damaged(), "table {number} is not marked, so a merge may claim it");
                 return Some(found);
             }
-            drop((catalog, snapshot));
+            drop((catalog, layout));
             thread::sleep(MERGE_POLL_INTERVAL);
         }
     }
 
     fn replace_table(&self, number: u64, new_tables: &[Table]) {
         self.warm_tables(new_tables);
-        self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
+        self.update_layout(&mut self.catalog.lock(), |catalog, layout| {
             catalog.register_tables(new_tables);
-            for tree in snapshot.trees.values_mut() {
+            for tree in layout.trees.values_mut() {
                 for run in &mut tree.runs {
                     if let Some(index) = run.find_table_index(number) {
                         run.tables =

@@ -11,7 +11,7 @@ use crate::{
     deleted_ranges::{Gap, RangeList},
     key::hash_key,
     memtable::{FrozenMemtable, Shard, get_shard_index},
-    tree::Snapshot,
+    tree::IndexLayout,
     tuning::{
         FIRST_BATCH_DIVISOR, MAX_CACHED_TOMBSTONE_COUNT, MAX_RESERVED_ENTRY_COUNT, MAX_SCAN_BATCH_SIZE,
         MIN_RECORDED_TOMBSTONE_COUNT, MIN_SCAN_BATCH_SIZE,
@@ -112,19 +112,19 @@ impl<'a> Scan<'a> {
         batch_size: usize,
     ) -> Result<Key, IndexError> {
         let (mut last_bound, direction) = (Key::from(last_bound), self.direction);
-        let current_snapshot = self.index.snapshot.load();
+        let current_layout = self.index.layout.load();
         // A view's `key_order` is empty.
-        let snapshot = self.view.map_or(&**current_snapshot, |view| &view.0);
-        let lock_shard = |index| self.index.lock_active_shard(snapshot, index);
+        let layout = self.view.map_or(&**current_layout, |view| &view.0);
+        let lock_shard = |index| self.index.lock_active_shard(layout, index);
         let Some(active_keys) =
-            snapshot.key_order.list_keys(lock_shard, first_bound, &mut last_bound, direction, batch_size)
+            layout.key_order.list_keys(lock_shard, first_bound, &mut last_bound, direction, batch_size)
         else {
             return Ok(first_bound.into());
         };
         // Each key with its frozen memtable, unless it is in the active one.
         let mut memtable_keys: Vec<(Key, Option<&FrozenMemtable>)> =
             active_keys.into_iter().map(|key| (key, None)).collect();
-        for memtable in &snapshot.frozen_memtables {
+        for memtable in &layout.frozen_memtables {
             let get_shard = |index| memtable.shards.get(index);
             let keys =
                 memtable.key_order.list_keys(get_shard, first_bound, &mut last_bound, direction, batch_size);
@@ -136,7 +136,7 @@ impl<'a> Scan<'a> {
         memtable_keys.dedup_by(|left, right| left.0 == right.0);
 
         let (start, end) = direction.orient_pair(first_bound, &last_bound);
-        let runs = snapshot.list_runs().map(|run| run.select_tables(start, Some(end)));
+        let runs = layout.list_runs().map(|run| run.select_tables(start, Some(end)));
         let mut cursor = MergeCursor::seek(&self.index.storage, runs, first_bound, direction, self.mode)?;
         let mut memtable_keys = memtable_keys.iter().peekable();
         while !self.is_complete() {
@@ -151,7 +151,7 @@ impl<'a> Scan<'a> {
                     let hash = hash_key(key);
                     let entry = match frozen_memtable {
                         Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
-                        None => self.index.get_active_entry(snapshot, key),
+                        None => self.index.get_active_entry(layout, key),
                     };
                     let Some(entry) = entry else { return Ok(direction.get_bound_before(key)) };
                     if frozen_memtable.is_none() {
@@ -249,28 +249,27 @@ impl Index {
     /// Whether a scan would return the same page now. It reads no table, and may be false anyway.
     pub fn is_scan_current(&self, witness: &ScanWitness) -> bool {
         let ScanWitness { generation, range: (start, end), active_entries } = witness;
-        let snapshot = self.snapshot.load();
-        if snapshot.active_generation != *generation {
+        let layout = self.layout.load();
+        if layout.active_generation != *generation {
             return false;
         }
-        let lock_shard = |index| self.lock_active_shard(&snapshot, index);
+        let lock_shard = |index| self.lock_active_shard(&layout, index);
         let limit = active_entries.len() + 1;
         let keys =
-            snapshot.key_order.list_keys(lock_shard, start, &mut end.clone(), Direction::Ascending, limit);
-        let is_unchanged =
-            |(key, entry): &(Key, Entry)| self.get_active_entry(&snapshot, key) == Some(*entry);
+            layout.key_order.list_keys(lock_shard, start, &mut end.clone(), Direction::Ascending, limit);
+        let is_unchanged = |(key, entry): &(Key, Entry)| self.get_active_entry(&layout, key) == Some(*entry);
         keys.is_some_and(|keys| keys.len() == active_entries.len()) && active_entries.iter().all(is_unchanged)
     }
 
-    /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.
-    fn lock_active_shard(&self, snapshot: &Snapshot, index: usize) -> Option<MappedMutexGuard<'_, Shard>> {
+    /// Returns `None` if the memtable that `layout` knows as active has been frozen.
+    fn lock_active_shard(&self, layout: &IndexLayout, index: usize) -> Option<MappedMutexGuard<'_, Shard>> {
         let shard = self.lock_shard_at(index);
-        Arc::ptr_eq(&shard.caches.key_order, &snapshot.key_order)
+        Arc::ptr_eq(&shard.caches.key_order, &layout.key_order)
             .then(|| MutexGuard::map(shard, |shard| &mut shard.memtable))
     }
 
-    fn get_active_entry(&self, snapshot: &Snapshot, key: &[u8]) -> Option<Entry> {
+    fn get_active_entry(&self, layout: &IndexLayout, key: &[u8]) -> Option<Entry> {
         let hash = hash_key(key);
-        self.lock_active_shard(snapshot, get_shard_index(hash))?.get(key, hash)
+        self.lock_active_shard(layout, get_shard_index(hash))?.get(key, hash)
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     key::get_key_space,
     storage::format_file_name,
     table::{FileMetadata, Table, TableFile},
-    tree::{Role, Run, Snapshot, Tree},
+    tree::{IndexLayout, Role, Run, Tree},
 };
 
 /// Far above any table, and low enough that sums of sizes cannot overflow.
@@ -135,8 +135,8 @@ pub struct PinnedState {
 }
 
 impl PinnedState {
-    pub(crate) fn new(snapshot: &Snapshot) -> Self {
-        Self { trees: Arc::new(snapshot.trees.clone()) }
+    pub(crate) fn new(layout: &IndexLayout) -> Self {
+        Self { trees: Arc::new(layout.trees.clone()) }
     }
 
     pub fn get_state(&self) -> IndexState {

@@ -112,8 +112,8 @@ impl Index {
 
     /// What a sweep of `key_space` would read now.
     pub fn measure_key_space(&self, key_space: u8) -> KeySpaceSize {
-        let snapshot = self.snapshot.load();
-        let runs = snapshot.trees.get(&key_space).into_iter().flat_map(|tree| &tree.runs);
+        let layout = self.layout.load();
+        let runs = layout.trees.get(&key_space).into_iter().flat_map(|tree| &tree.runs);
         let files = runs.flat_map(|run| run.tables.iter()).map(|table| &table.file.metadata);
         KeySpaceSize {
             entry_count: files.clone().map(|file| u64::from(file.entry_count)).sum(),

@@ -1,4 +1,4 @@
-//! Immutable snapshots of everything but the active memtable.
+//! Immutable layouts of everything but the active memtable.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -73,7 +73,7 @@ pub(crate) struct Tree {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Snapshot {
+pub(crate) struct IndexLayout {
     /// Of the memtable that is active for as long as the shards have this order too.
     pub key_order: Arc<KeyOrder>,
     /// Of the same memtable.
@@ -84,7 +84,7 @@ pub(crate) struct Snapshot {
     pub trees: BTreeMap<u8, Tree>,
 }
 
-impl Snapshot {
+impl IndexLayout {
     pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
         self.trees.values().flat_map(|tree| &tree.runs)
     }

@@ -127,12 +127,12 @@ impl Index {
             length: file.metadata.get_size(),
             damage: file.damage.get().cloned(),
         };
-        self.snapshot.load().list_tables().map(summarize_table).collect()
+        self.layout.load().list_tables().map(summarize_table).collect()
     }
 
     /// Reads and checks the table `number`, unless a merge has replaced it.
     pub fn verify_table(&self, number: u64) -> Result<(), IndexError> {
-        let Some((table, _)) = self.snapshot.load().find_table(number) else { return Ok(()) };
+        let Some((table, _)) = self.layout.load().find_table(number) else { return Ok(()) };
         // An open handle would hide that the file has lost its name.
         self.storage.close_table(number);
         table.verify_blocks(&self.storage)

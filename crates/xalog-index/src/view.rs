@@ -14,7 +14,7 @@ use crate::{
     key_order::KeyOrder,
     memtable::{FrozenMemtable, SHARD_COUNT, Shard},
     shard::ActiveShard,
-    tree::Snapshot,
+    tree::IndexLayout,
 };
 
 /// The element of a [`PendingView`] that still lacks its copy of one shard.
@@ -36,12 +36,12 @@ impl ActiveShard {
 
 /// A view whose instant is fixed. [`Index::finish_view`] makes it readable.
 pub struct PendingView {
-    snapshot: Arc<Snapshot>,
+    layout: Arc<IndexLayout>,
     shards: Arc<Mutex<Vec<Shard>>>,
 }
 
 /// Keeps its tables on disk, and its memtables in memory.
-pub struct IndexView(pub(crate) Snapshot);
+pub struct IndexView(pub(crate) IndexLayout);
 
 impl Index {
     /// Performs no I/O, and takes a time that is independent of the index's size.
@@ -51,22 +51,22 @@ impl Index {
         for (shard_index, shard) in shards.iter_mut().enumerate() {
             shard.caches.pending_copies.push(PendingCopy { shards: copies.clone(), shard_index });
         }
-        PendingView { snapshot: self.snapshot.load_full(), shards: copies }
+        PendingView { layout: self.layout.load_full(), shards: copies }
     }
 
     /// Copies the shards that have not changed yet, and locks one at a time.
     pub fn finish_view(&self, view: PendingView) -> IndexView {
         (0..SHARD_COUNT).for_each(|index| self.lock_shard_at(index).copy_for_views());
-        let mut snapshot = Snapshot { key_order: Arc::default(), ..Snapshot::clone(&view.snapshot) };
+        let mut layout = IndexLayout { key_order: Arc::default(), ..IndexLayout::clone(&view.layout) };
         let memtable = FrozenMemtable {
-            generation: snapshot.active_generation.0,
+            generation: layout.active_generation.0,
             shards: std::mem::take(&mut view.shards.lock()),
             key_order: Arc::new(KeyOrder::for_view()),
         };
-        snapshot.frozen_memtables.insert(0, Arc::new(memtable));
+        layout.frozen_memtables.insert(0, Arc::new(memtable));
         // The shared ones would describe later runs, from which a merge may have dropped outcomes.
-        snapshot.trees.values_mut().for_each(|tree| tree.empty_ranges = Arc::default());
-        IndexView(snapshot)
+        layout.trees.values_mut().for_each(|tree| tree.empty_ranges = Arc::default());
+        IndexView(layout)
     }
 
     /// [`Self::get`] as of `view`.
@@ -76,7 +76,7 @@ impl Index {
         key: &[u8],
         mode: ReadMode,
     ) -> Result<Option<Entry>, IndexError> {
-        self.search_snapshot(&view.0, key, hash_key(key), Generation(0), mode)
+        self.search_layout(&view.0, key, hash_key(key), Generation(0), mode)
     }
 
     /// The bytes of the tables of `view` that are no longer current.

@@ -268,7 +268,7 @@ impl LogDirectory {
         change(&mut manifest);
         manifest.remove_unused_seeds();
         self.history.lock().remove_unused_properties(&mut manifest);
-        // A snapshot may be older than the batches that follow it here.
+        // A file set may be older than the batches that follow it here.
         manifest.raise_active_format(self.get_active_format());
         let format = manifest.get_active_format();
         let path = self.path.join(MANIFEST_FILE_NAME);

@@ -145,7 +145,7 @@ impl Manifest {
 }
 
 impl LogDirectory {
-    /// Sets [`REPLICATED_PROPERTY`] for the next write of the manifest, and for the next snapshot. Returns whether it is new.
+    /// Sets [`REPLICATED_PROPERTY`] for the next write of the manifest, and for the next file set. Returns whether it is new.
     pub fn mark_replicated(&self) -> bool {
         let is_new = !self.get_manifest().properties.contains_key(REPLICATED_PROPERTY);
         if is_new {

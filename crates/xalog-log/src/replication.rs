@@ -78,8 +78,8 @@ pub struct ReplicaSpace {
     /// Likewise for its inodes.
     pub usable_inode_count: u64,
     pub eventual_inode_count: u64,
-    /// Its latest snapshot has failed, so it may never remove them.
-    pub has_snapshot_failed: bool,
+    /// Its latest file set has failed, so it may never remove them.
+    pub has_file_set_failed: bool,
 }
 
 /// Keeps other copies of the log.

@@ -16,7 +16,7 @@ pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
             &[Role::Operator]
         }
         // Both a backup and the winner of an election copy a store's files.
-        Request::OpenSnapshot | Request::ReadFile { .. } | Request::CloseSnapshot => {
+        Request::OpenFileSet | Request::ReadFile { .. } | Request::CloseFileSet => {
             &[Role::Operator, Role::Peer]
         }
         _ => &[Role::Peer],

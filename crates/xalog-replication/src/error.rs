@@ -18,10 +18,10 @@ pub enum ReplicationError {
     /// The source of a copy holds a damaged file of this name.
     #[error("the source's {0} is damaged; see \"Corruption\" in docs/runbook.md")]
     DamagedFile(String),
-    /// A follower takes no further batches until a snapshot has freed space.
+    /// A follower takes no further batches until a file set has freed space.
     #[error("{0}")]
-    SnapshotNeeded(String),
-    /// A snapshot fits only in place of the destination's copy. `token` is for `Request::DiscardCopy`.
+    FileSetNeeded(String),
+    /// A file set fits only in place of the destination's copy. `token` is for `Request::DiscardCopy`.
     #[error("{message}; free space on that volume, or enlarge it")]
     DiscardNeeded { message: String, token: u64 },
     /// A transport has reconnected to a process that has not shown its copy to the sender.

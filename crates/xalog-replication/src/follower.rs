@@ -255,7 +255,7 @@ impl Follower {
             Request::Install { process_id: Some(id), .. } if *id != self.process_id => {
                 return Err(ReplicationError::HandshakeNeeded);
             }
-            Request::Install { snapshot, .. } => check_discarded_tail(&self.replica, snapshot)?,
+            Request::Install { file_set, .. } => check_discarded_tail(&self.replica, file_set)?,
             Request::ReserveSpace { reserve, .. } => {
                 self.refill_reserve(Some(reserve.length)).inspect_err(|error| self.record_failure(error))?
             }

@@ -297,7 +297,7 @@ impl GroupMember {
     }
 
     async fn call_directory(&self, call: Call) -> Reply {
-        if matches!(call.request, Request::OpenSnapshot) {
+        if matches!(call.request, Request::OpenFileSet) {
             let opening = self.directory.wait_until(|directory| !matches!(directory, Directory::Closed));
             let _ = timeout(STARTUP_WAIT_TIMEOUT, opening).await;
         }

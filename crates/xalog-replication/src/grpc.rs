@@ -49,7 +49,7 @@ mod generated {
     include!(concat!(env!("OUT_DIR"), "/xalog.replication.v1.rs"));
 }
 
-/// A snapshot holds a whole checkpoint, which lists every prepared branch.
+/// A file set holds a whole checkpoint, which lists every prepared branch.
 pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
 /// An append of up to this many bytes is sent without its padding. A larger one is not worth the copy.
 const MAX_UNPADDED_APPEND_SIZE: usize = 1 << 20;

@@ -4,15 +4,15 @@ use xalog_log::Incarnation;
 
 use crate::{
     error::{Result, fail},
+    file_set::FileSet,
     replica::Replica,
-    snapshot::Snapshot,
 };
 
 /// An election proves that the records which its winner lacks were never acknowledged, unless two disks lost data, a
 /// sole voter did, or the operator forced something wrongly. Fails if the follower's own headers show that.
 pub fn check_discarded_tail(
     replica: &Replica,
-    Snapshot { manifest, tip: latest_tip, .. }: &Snapshot,
+    FileSet { manifest, tip: latest_tip, .. }: &FileSet,
 ) -> Result<()> {
     let Some((directory, Some(tip))) = replica.get_log() else { return Ok(()) };
     let is_lost =

@@ -1,4 +1,4 @@
-//! One incarnation of a node's store: its snapshots, and the leases under which backups read them.
+//! One incarnation of a node's store: its file sets, and the leases under which backups read them.
 
 use std::{
     collections::BTreeMap,
@@ -15,9 +15,9 @@ use xalog_log::{LogError, LogTip, Manifest, PinHolder};
 use crate::{
     control::StoredState,
     error::{ReplicationError, Result, fail},
+    file_set::{FileSet, InstalledSegments, StoreFiles},
     protocol::{Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
     replicator::LeaderReplicator,
-    snapshot::{InstalledSegments, Snapshot, StoreFiles},
     state::{ReplicaState, Role},
     tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
 };
@@ -45,7 +45,7 @@ fn describe_pinned_store(
     tip: LogTip,
     checkpoint: Option<Bytes>,
     installed: Option<&InstalledSegments>,
-) -> Result<Snapshot> {
+) -> Result<FileSet> {
     manifest.raise_active_format(engine.get_log().get_active_format());
     files.describe_increment(engine.get_log().get_identity(), manifest, tip, checkpoint, installed)
 }
@@ -130,17 +130,17 @@ impl OpenStore {
         Link::new(LocalPeer::create(&self.files.environment, handler), 0)
     }
 
-    async fn pin_snapshot(
+    async fn pin_file_set(
         &self,
         holder: PinHolder,
         installed: Option<InstalledSegments>,
-    ) -> Result<(StorePin, Snapshot)> {
+    ) -> Result<(StorePin, FileSet)> {
         loop {
             let (engine, files, installed) = (self.engine.clone(), self.files.clone(), installed.clone());
             let job = move || {
                 let Some(pin) = engine.pin_store(holder)? else { return Ok(None) };
                 let (manifest, tip) = (pin.segments.get_manifest().clone(), engine.get_log().get_tip());
-                let snapshot = describe_pinned_store(
+                let file_set = describe_pinned_store(
                     &engine,
                     &files,
                     manifest,
@@ -148,7 +148,7 @@ impl OpenStore {
                     pin.checkpoint.clone(),
                     installed.as_ref(),
                 )?;
-                Ok(Some((pin, snapshot)))
+                Ok(Some((pin, file_set)))
             };
             match run_blocking(&self.files.environment, job).await? {
                 Some(pinned) => return Ok(pinned),
@@ -157,14 +157,14 @@ impl OpenStore {
         }
     }
 
-    /// A snapshot without an index would make a follower delete its own, including its copy of the lost table.
-    pub async fn pin_snapshot_for_follower(
+    /// A file set without an index would make a follower delete its own, including its copy of the lost table.
+    pub async fn pin_file_set_for_follower(
         &self,
         installed: Option<InstalledSegments>,
-    ) -> Result<(StorePin, Snapshot)> {
-        let (pin, mut snapshot) = self.pin_snapshot(PinHolder::Follower, installed).await?;
-        pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
-        Ok((pin, snapshot))
+    ) -> Result<(StorePin, FileSet)> {
+        let (pin, mut file_set) = self.pin_file_set(PinHolder::Follower, installed).await?;
+        pin.checkpoint.iter().try_for_each(|checkpoint| file_set.add_incomplete_index(checkpoint))?;
+        Ok((pin, file_set))
     }
 
     /// A failover must not take back a record of the backup, and a replaced node must make none.
@@ -182,8 +182,8 @@ impl OpenStore {
 
     async fn open_lease(self: &Arc<Self>) -> Result<Response> {
         self.sync_committed_records().await?;
-        let (pin, snapshot) = self.pin_snapshot(PinHolder::Backup, None).await?;
-        self.confirm_tip(snapshot.tip).await?;
+        let (pin, file_set) = self.pin_file_set(PinHolder::Backup, None).await?;
+        self.confirm_tip(file_set.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
         let store = Arc::downgrade(self);
@@ -200,7 +200,7 @@ impl OpenStore {
                 sleep_until(next_check_time).await;
             }
         });
-        Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
+        Ok(Response::FileSet { file_set: Box::new(file_set), lease })
     }
 
     /// Renews the lease.
@@ -240,9 +240,9 @@ impl OpenStore {
             self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
         let (engine, files) = (self.engine.clone(), self.files.clone());
         let job = move || describe_pinned_store(&engine, &files, manifest, tip, checkpoint, None);
-        let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
+        let file_set = Box::new(run_blocking(&self.files.environment, job).await?);
         self.confirm_tip(tip).await?;
-        Ok(Response::Cut { snapshot, hold_duration })
+        Ok(Response::Cut { file_set, hold_duration })
     }
 
     /// `None` also after the engine has stopped.
@@ -253,11 +253,11 @@ impl OpenStore {
     /// The epoch of a backup's call is its lease.
     pub async fn answer_call(self: Arc<Self>, Call { epoch: lease, request, .. }: Call) -> Reply {
         match request {
-            Request::OpenSnapshot => return Ok((self.open_lease().await?, Bytes::new())),
+            Request::OpenFileSet => return Ok((self.open_lease().await?, Bytes::new())),
             Request::TakeCut => return Ok((self.take_cut(lease).await?, Bytes::new())),
             Request::HoldCommits { timeout } => self.hold_commits(lease, timeout)?,
             Request::CheckTable { name } => self.engine.check_table(name).await,
-            Request::CloseSnapshot => drop(self.leases.lock().remove(&lease)),
+            Request::CloseFileSet => drop(self.leases.lock().remove(&lease)),
             request @ Request::ReadFile { .. } => {
                 self.renew_lease(lease)?;
                 let data = self.connect().call(request).await;

@@ -21,7 +21,7 @@ pub fn open_in_role(
     let replica = Replica::create(environment, data_directory)?;
     let state = match ReplicaState::read(environment, data_directory)? {
         // A rewritten file has the current format, and the release that wrote a backup must be able to restore it
-        // until a snapshot replaces it. `StoreBackup::copy_snapshot` repairs the files then.
+        // until a file set replaces it. `StoreBackup::copy_file_set` repairs the files then.
         Some(state) if state.role == role && role == Role::Backup => state,
         Some(state) if state.role == role => {
             state.repair_files(environment, data_directory).map(|()| state)?

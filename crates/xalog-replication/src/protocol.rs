@@ -14,7 +14,7 @@ use crate::{
     error::{ReplicationError, Result},
 };
 pub use crate::{
-    snapshot::{FileEntry, Snapshot},
+    file_set::{FileEntry, FileSet},
     space_report::SpaceReport,
 };
 
@@ -94,9 +94,9 @@ pub enum Request {
     ReadBatch {
         location: Location,
     },
-    /// A leader keeps the snapshot's files for calls whose epoch is the returned lease.
-    OpenSnapshot,
-    CloseSnapshot,
+    /// A leader keeps the file set's files for calls whose epoch is the returned lease.
+    OpenFileSet,
+    CloseFileSet,
     ReadFile {
         name: String,
         offset: u64,
@@ -106,7 +106,7 @@ pub enum Request {
         identity: Identity,
         tip: LogTip,
         files: Vec<FileEntry>,
-        /// See [`Snapshot::is_incremental`]. A receiver that needs every entry answers this, or the `Install`, with
+        /// See [`FileSet::is_incremental`]. A receiver that needs every entry answers this, or the `Install`, with
         /// [`ReplicationError::Incomplete`].
         is_incremental: bool,
     },
@@ -118,7 +118,7 @@ pub enum Request {
         checks: FileChecks,
     },
     Install {
-        snapshot: Box<Snapshot>,
+        file_set: Box<FileSet>,
         /// Of the only process that may install it. `None` within one process.
         process_id: Option<u64>,
     },
@@ -132,11 +132,11 @@ pub enum Request {
     DiscardCopy {
         token: u64,
     },
-    /// For a lease: delays the leader's votes and commits until `TakeCut`, `CloseSnapshot` or the timeout.
+    /// For a lease: delays the leader's votes and commits until `TakeCut`, `CloseFileSet` or the timeout.
     HoldCommits {
         timeout: Duration,
     },
-    /// Extends the lease's snapshot to the current tip, and ends the hold. Fails if that has ended already.
+    /// Extends the lease's file set to the current tip, and ends the hold. Fails if that has ended already.
     TakeCut,
     /// Is answered once the requests that were running have ended, so a stalled disk differs from a slow network.
     WaitForWrites,
@@ -153,14 +153,14 @@ pub enum Response {
     Done,
     Status(ReplicaStatus),
     Tip(LogTip),
-    Snapshot {
-        snapshot: Box<Snapshot>,
+    FileSet {
+        file_set: Box<FileSet>,
         lease: u64,
     },
     MissingFiles(Vec<FileEntry>),
     Space(SpaceReport),
     Cut {
-        snapshot: Box<Snapshot>,
+        file_set: Box<FileSet>,
         hold_duration: Duration,
     },
     Control(ControlResponse),
@@ -208,7 +208,7 @@ pub trait Peer: Send + Sync + 'static {
 pub trait Transport: Send + Sync {
     /// Each peer has a connection of its own, made on demand. Fails only for a malformed address.
     fn connect(&self, address: &str) -> Result<Arc<dyn Peer>>;
-    /// The same for the files of a snapshot, which must not delay the calls of other peers.
+    /// The same for the files of a file set, which must not delay the calls of other peers.
     fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>> {
         self.connect(address)
     }
@@ -315,19 +315,19 @@ impl Link {
         expect_response!(reply, Response::Space(report) => report)
     }
 
-    pub async fn open_snapshot(&self) -> Result<(Snapshot, u64)> {
-        let reply = self.send(Request::OpenSnapshot, Bytes::new());
-        expect_response!(reply, Response::Snapshot { snapshot, lease } => (*snapshot, lease))
+    pub async fn open_file_set(&self) -> Result<(FileSet, u64)> {
+        let reply = self.send(Request::OpenFileSet, Bytes::new());
+        expect_response!(reply, Response::FileSet { file_set, lease } => (*file_set, lease))
     }
 
-    pub async fn take_cut(&self) -> Result<(Snapshot, Duration)> {
+    pub async fn take_cut(&self) -> Result<(FileSet, Duration)> {
         let reply = self.send(Request::TakeCut, Bytes::new());
-        expect_response!(reply, Response::Cut { snapshot, hold_duration } => (*snapshot, hold_duration))
+        expect_response!(reply, Response::Cut { file_set, hold_duration } => (*file_set, hold_duration))
     }
 
-    pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {
-        let Snapshot { identity, tip, .. } = *snapshot;
-        let (files, is_incremental) = (snapshot.files.clone(), snapshot.is_incremental());
+    pub async fn list_missing_files(&self, file_set: &FileSet) -> Result<Vec<FileEntry>> {
+        let FileSet { identity, tip, .. } = *file_set;
+        let (files, is_incremental) = (file_set.files.clone(), file_set.is_incremental());
         let request = Request::ListMissingFiles { identity, tip, files, is_incremental };
         expect_response!(self.send(request, Bytes::new()), Response::MissingFiles(files) => files)
     }

@@ -18,9 +18,9 @@ use xalog_platform::file_system::ReadMode;
 use crate::{
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
+    file_set::{MAX_CHUNK_SIZE, catch_file_damage, find_readable_header},
     protocol::{Request, run_blocking},
     replicator::{FollowerState, LeaderReplicator, RepairRequest, ReplicatorState},
-    snapshot::{MAX_CHUNK_SIZE, catch_file_damage, find_readable_header},
     tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 

@@ -27,13 +27,13 @@ pub use self::damage::LogScanner;
 use self::{
     damage::Damage,
     repair_requests::RepairRequests,
-    space::{DiscardOffer, SnapshotFiles},
+    space::{DiscardOffer, FileSetFiles},
 };
 use crate::{
     error::{Result, fail},
     exhaustion::block_while_exhausted,
+    file_set::{FileEntry, FileSet, MAX_CHUNK_SIZE, SegmentEntry, StoreFiles, catch_file_damage},
     protocol::{Link, LocalPeer, Reply, Request, Response},
-    snapshot::{FileEntry, MAX_CHUNK_SIZE, SegmentEntry, Snapshot, StoreFiles, catch_file_damage},
     staging::{Installation, Staging},
 };
 
@@ -47,7 +47,7 @@ enum Content {
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     pub staging: Staging,
-    /// Segments and tables that a snapshot must replace, although their versions match.
+    /// Segments and tables that a file set must replace, although their versions match.
     pub damaged_names: Mutex<BTreeSet<String>>,
     pub(crate) repair_requests: Mutex<RepairRequests>,
     content: Mutex<Content>,
@@ -136,7 +136,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// For a directory that is about to serve, and so receives no snapshot that would do this.
+    /// For a directory that is about to serve, and so receives no file set that would do this.
     pub fn delete_staged_files(&self) -> Result<()> {
         let _guard = self.removed_segments.lock();
         self.staging.create_directories()?;
@@ -274,9 +274,9 @@ impl Replica {
                 _ => Bytes::new(),
             },
             Request::ReadBatch { location } => self.read_batch_for_repair(location)?,
-            Request::OpenSnapshot => {
-                let snapshot = Box::new(self.describe_store()?);
-                return Ok((Response::Snapshot { snapshot, lease: 0 }, Bytes::new()));
+            Request::OpenFileSet => {
+                let file_set = Box::new(self.describe_store()?);
+                return Ok((Response::FileSet { file_set, lease: 0 }, Bytes::new()));
             }
             Request::ReadFile { name, offset, length } => self.files.read_chunk(&name, offset, length)?,
             Request::ListMissingFiles { identity, tip, files, is_incremental } => {
@@ -290,9 +290,9 @@ impl Replica {
                 }
                 let mut missing_files = absent_files.clone();
                 missing_files.retain(|file| !self.staging.is_staged(file));
-                let snapshot =
-                    SnapshotFiles { tip, all_files: &files, absent_files: &absent_files, is_incremental };
-                self.ensure_free_space(&snapshot, &missing_files, 0)?;
+                let file_set =
+                    FileSetFiles { tip, all_files: &files, absent_files: &absent_files, is_incremental };
+                self.ensure_free_space(&file_set, &missing_files, 0)?;
                 return Ok((Response::MissingFiles(missing_files), Bytes::new()));
             }
             Request::WriteFile { salt, file, offset, checks } => {
@@ -302,8 +302,8 @@ impl Replica {
                 return Ok((Response::Space(self.report_space(reserve, segments_digest)?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
-            Request::Install { snapshot, .. } => {
-                self.install_snapshot(*snapshot)?;
+            Request::Install { file_set, .. } => {
+                self.install_file_set(*file_set)?;
                 self.get_manifest()
                     .inspect(|manifest| self.repair_requests.lock().retain_listed_segments(manifest));
                 self.report_installation();
@@ -314,7 +314,7 @@ impl Replica {
         Ok((Response::Done, data))
     }
 
-    pub fn describe_store(&self) -> Result<Snapshot> {
+    pub fn describe_store(&self) -> Result<FileSet> {
         let _guard = self.removed_segments.lock();
         let (directory, tip) = self.require_log()?;
         let checkpoint = self.files.read_checkpoint()?.map(|(bytes, _)| bytes);
@@ -332,7 +332,7 @@ impl Replica {
         own_tip.filter(|own_tip| own_tip.incarnation == tip.incarnation && *own_tip >= tip).map(|_| directory)
     }
 
-    /// Returns those of a snapshot's `files` that are not part of this copy, and the copy's segments.
+    /// Returns those of a file set's `files` that are not part of this copy, and the copy's segments.
     fn list_absent_files(
         &self,
         identity: Identity,
@@ -376,8 +376,8 @@ impl Replica {
         Ok((files.iter().filter(|file| !is_present(file)).cloned().collect(), own_segments))
     }
 
-    /// A snapshot that ends at `tip` cannot supply the later batches, up to `own_tip`. If `own_segments` lacks one of
-    /// their segments, the copy is damaged: it stops confirming, and accepts only a snapshot that has them all.
+    /// A file set that ends at `tip` cannot supply the later batches, up to `own_tip`. If `own_segments` lacks one of
+    /// their segments, the copy is damaged: it stops confirming, and accepts only a file set that has them all.
     fn check_tail_files(
         &self,
         tip: LogTip,
@@ -399,37 +399,37 @@ impl Replica {
         Ok(())
     }
 
-    fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+    fn install_file_set(&self, file_set: FileSet) -> Result<()> {
         let mut removed_segments = self.removed_segments.lock();
-        let covering_log = self.get_covering_log(snapshot.tip);
-        let is_incremental = snapshot.is_incremental();
+        let covering_log = self.get_covering_log(file_set.tip);
+        let is_incremental = file_set.is_incremental();
         let (mut staged_files, own_segments) =
-            self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files, is_incremental)?;
+            self.list_absent_files(file_set.identity, file_set.tip, &file_set.files, is_incremental)?;
         if is_incremental {
-            check_omitted_segments(&snapshot, &own_segments)?;
+            check_omitted_segments(&file_set, &own_segments)?;
         }
         if let Some(file) = staged_files.iter().find(|file| !self.staging.is_staged(file)) {
-            fail!(Refused, "the snapshot's {} has not arrived", file.name);
+            fail!(Refused, "the file set's {} has not arrived", file.name);
         }
-        let mut repaired_files = self.list_damaged_files(&snapshot.files, &staged_files);
+        let mut repaired_files = self.list_damaged_files(&file_set.files, &staged_files);
         repaired_files.retain(|file| self.staging.is_staged(file));
         // Head segments differ in length between copies, so the log would not open with its own manifest.
         let repairs_head = repaired_files.iter().filter_map(FileEntry::get_segment).any(SegmentId::is_head);
         let interrupts_appends = repairs_head && covering_log.is_some();
         let covering_log = covering_log.filter(|_| !repairs_head);
         staged_files.extend(repaired_files);
-        let files = SnapshotFiles {
-            tip: snapshot.tip,
-            all_files: &snapshot.files,
+        let files = FileSetFiles {
+            tip: file_set.tip,
+            all_files: &file_set.files,
             absent_files: &staged_files,
             is_incremental,
         };
         self.ensure_free_space(
             &files,
             &[],
-            snapshot.checkpoint.as_ref().map_or(0, |bytes| bytes.len() as u64),
+            file_set.checkpoint.as_ref().map_or(0, |bytes| bytes.len() as u64),
         )?;
-        let mut installation = Installation { snapshot, staged_files, keeps_tail: covering_log.is_some() };
+        let mut installation = Installation { file_set, staged_files, keeps_tail: covering_log.is_some() };
         let reuses_name = |directory: &LogDirectory| {
             let manifest = directory.get_manifest();
             let mut segments = installation.staged_files.iter().filter_map(FileEntry::get_segment);
@@ -455,8 +455,8 @@ impl Replica {
             return result.map_err(convert_to_final_error);
         }
         let mut content = self.content.lock();
-        let (tip, reached_tip) = (installation.snapshot.tip, content.get_reached_tip());
-        // The batches after the snapshot may have been confirmed, also if the copy was damaged since.
+        let (tip, reached_tip) = (installation.file_set.tip, content.get_reached_tip());
+        // The batches after the file set may have been confirmed, also if the copy was damaged since.
         let replaces_tail = !installation.keeps_tail
             || installation
                 .staged_files
@@ -465,11 +465,11 @@ impl Replica {
         if replaces_tail && reached_tip > Some(tip) {
             if interrupts_appends {
                 fail!(
-                    SnapshotNeeded,
+                    FileSetNeeded,
                     "it repairs a head segment, which needs a transfer without concurrent appends"
                 );
             }
-            fail!(Refused, "this copy of the log is ahead of the snapshot, or was before it was damaged");
+            fail!(Refused, "this copy of the log is ahead of the file set, or was before it was damaged");
         }
         self.staging.commit_installation(&mut installation)?;
         let error = LogError::from_corruption(&self.files.log_directory, 0u64, "an installation has failed");
@@ -512,17 +512,17 @@ fn find_segment(entries: &[SegmentEntry], segment: SegmentId) -> Option<usize> {
     entries.binary_search_by_key(&segment, |entry| entry.segment).ok()
 }
 
-/// Fails unless each segment of the snapshot's manifest is among its files or `own_segments`.
-fn check_omitted_segments(snapshot: &Snapshot, own_segments: &[SegmentEntry]) -> Result<()> {
-    let described_segments = BTreeSet::from_iter(snapshot.files.iter().filter_map(FileEntry::get_segment));
-    let pairs = snapshot
+/// Fails unless each segment of the file set's manifest is among its files or `own_segments`.
+fn check_omitted_segments(file_set: &FileSet, own_segments: &[SegmentEntry]) -> Result<()> {
+    let described_segments = BTreeSet::from_iter(file_set.files.iter().filter_map(FileEntry::get_segment));
+    let pairs = file_set
         .manifest
         .segments
         .keys()
         .merge_join_by(own_segments, |segment, own| (*segment).cmp(&own.segment));
     let mut absent_segments = pairs.filter(|pair| pair.is_left()).filter_map(EitherOrBoth::left);
     match absent_segments.find(|segment| !described_segments.contains(segment)) {
-        Some(segment) => fail!(Incomplete, "the snapshot omits {segment}, which this copy lacks"),
+        Some(segment) => fail!(Incomplete, "the file set omits {segment}, which this copy lacks"),
         None => Ok(()),
     }
 }
@@ -531,7 +531,7 @@ fn check_omitted_segments(snapshot: &Snapshot, own_segments: &[SegmentEntry]) ->
 /// volume must not read as an error without effect.
 fn convert_to_final_error(error: crate::ReplicationError) -> crate::ReplicationError {
     let cause = Arc::new(io::Error::other(error));
-    LogError::Io { action: IoAction::Install, path: "a snapshot".into(), cause }.into()
+    LogError::Io { action: IoAction::Install, path: "a file set".into(), cause }.into()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The leader's side of the protocol with one follower. A session lasts until a call fails.
 
 mod catch_up;
-mod snapshots;
+mod file_sets;
 
 use std::{convert::Infallible, pin::pin, sync::Arc};
 
@@ -14,9 +14,9 @@ use xalog_log::{LogError, LogTip, PinHolder, SegmentId, SegmentPin};
 use crate::{
     append_stream::{AppendSender, AppendStream},
     error::{ReplicationError, Result, fail},
+    file_set::MAX_CHUNK_SIZE,
     protocol::{ControlRequest, Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
     replicator::{FollowerState, LeaderReplicator, ReplicatorState},
-    snapshot::MAX_CHUNK_SIZE,
     tuning::{
         CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
         SESSION_RETRY_DELAY, extend_timeout,
@@ -112,10 +112,10 @@ impl Session<'_> {
     }
 
     async fn run_repeatedly(&self) -> Infallible {
-        let (mut last_message, mut needs_snapshot) = (None, false);
+        let (mut last_message, mut needs_file_set) = (None, false);
         loop {
-            let Err(error) = self.run(needs_snapshot).await;
-            needs_snapshot = matches!(error, ReplicationError::SnapshotNeeded(_));
+            let Err(error) = self.run(needs_file_set).await;
+            needs_file_set = matches!(error, ReplicationError::FileSetNeeded(_));
             let message = Some(error.to_string());
             // An error that repeats is logged again only after a session that streamed batches.
             if message != last_message || self.inspect(|follower| follower.confirmed_tip.is_some()) {
@@ -123,7 +123,7 @@ impl Session<'_> {
                 tracing::warn!(address = self.address, %error, "cannot use a follower");
             }
             self.update(|follower| (follower.session_error, follower.confirmed_tip) = (message, None));
-            needs_snapshot |= self.recover_from(&error).await;
+            needs_file_set |= self.recover_from(&error).await;
         }
     }
 
@@ -141,7 +141,7 @@ impl Session<'_> {
         if let Some(name) = name.filter(|name| is_table_file_name(name)) {
             engine.check_table(name.into()).await;
             sleep(CHECKPOINT_INTERVAL).await;
-            // A snapshot lists the repaired table only after a checkpoint. If that fails, the next refusal repeats it.
+            // A file set lists the repaired table only after a checkpoint. If that fails, the next refusal repeats it.
             let _ = timeout(CHECKPOINT_INTERVAL, engine.write_checkpoint()).await;
         }
         match segment.zip(engine.get_log().get_replicator()) {
@@ -153,7 +153,7 @@ impl Session<'_> {
         segment.is_some_and(|segment| !engine.list_lost_offsets(segment).is_empty())
     }
 
-    async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
+    async fn run(&self, needs_file_set: bool) -> Result<Infallible> {
         let (replicator, link) = (self.replicator, self.replicator.connect(self.address)?);
         let status = self.report_if_slow("handshake", self.run_handshake(&link)).await?;
         // Taken first, so that every batch after the follower's tip stays until it is sent.
@@ -161,11 +161,11 @@ impl Session<'_> {
         let (directory, own_tip) =
             (replicator.engine.get_log().get_directory().clone(), replicator.get_sent_tip());
         let is_near = move |tip: &LogTip| {
-            !needs_snapshot
+            !needs_file_set
                 && tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
                     >= own_tip.next_batch.segment.get_number()
         };
-        // A snapshot is right for any follower, so an unreadable header only costs time.
+        // A file set is right for any follower, so an unreadable header only costs time.
         let is_prefix = move |tip: &LogTip| directory.verify_prefix(*tip, own_tip).unwrap_or(false);
         let job = move || Ok(status.tip.filter(is_near).filter(is_prefix));
         let (tip, pin) = match run_blocking(&replicator.member.environment, job).await?.zip(Some(pin)) {
@@ -177,11 +177,11 @@ impl Session<'_> {
             None => {
                 // The cleaner does not wait for a follower that may need a copy of the whole store.
                 self.update(|follower| {
-                    follower.cleaning_budget = follower.cleaning_budget.filter(|_| needs_snapshot)
+                    follower.cleaning_budget = follower.cleaning_budget.filter(|_| needs_file_set)
                 });
                 tokio::select! {
                     biased;
-                    result = self.send_catch_up_snapshots(&link) => result?,
+                    result = self.send_catch_up_file_sets(&link) => result?,
                     error = self.watch_writes(&link) => return error,
                 }
             }
@@ -206,7 +206,7 @@ impl Session<'_> {
         step.await
     }
 
-    /// Returns once a follower that receives a snapshot has stalled. The snapshot's pin would fill the leader's volume.
+    /// Returns once a follower that receives a file set has stalled. The file set's pin would fill the leader's volume.
     async fn watch_writes(&self, link: &Link) -> Result<Infallible> {
         let write_timeout =
             extend_timeout(HEARTBEAT_TIMEOUT, self.inspect(|follower| follower.write_timeout_count));

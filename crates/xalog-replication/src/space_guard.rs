@@ -1,8 +1,8 @@
-//! Keeps a follower from filling its volume with batches while its snapshots are late.
+//! Keeps a follower from filling its volume with batches while its file sets are late.
 //!
-//! Only a snapshot frees a follower's space, and it first needs room for the cleaner's output. So batches
-//! may take half of the space that the last snapshot left, and then the leader must send the next, at full speed.
-//! That applies only to a follower that every commit needs. Otherwise the leader would go on meanwhile, and the snapshot
+//! Only a file set frees a follower's space, and it first needs room for the cleaner's output. So batches
+//! may take half of the space that the last file set left, and then the leader must send the next, at full speed.
+//! That applies only to a follower that every commit needs. Otherwise the leader would go on meanwhile, and the file set
 //! might then fit only if this copy were discarded.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,32 +17,32 @@ use crate::{
     replica::Replica,
 };
 
-/// The leader leaves half of the reserved inodes to snapshots, so a report may exceed the truth by this many.
+/// The leader leaves half of the reserved inodes to file sets, so a report may exceed the truth by this many.
 const INODE_REPORT_TOLERANCE: u64 = RESERVED_INODE_COUNT / 8;
 
 pub struct SpaceGuard {
     /// The `available_inode_count` of the last report, or 0 once the leader has been told that it is outdated.
     reported_inode_count: AtomicU64,
-    /// The number of the head segment in which the last snapshot ends.
-    snapshot_head_number: AtomicU64,
+    /// The number of the head segment in which the last file set ends.
+    file_set_head_number: AtomicU64,
 }
 
 impl SpaceGuard {
-    /// After a restart, the checkpoint stands for the last snapshot.
+    /// After a restart, the checkpoint stands for the last file set.
     pub fn new(replica: &Replica) -> Self {
-        // Without it, the first snapshot is at worst requested late.
+        // Without it, the first file set is at worst requested late.
         let checkpoint = replica.files.read_checkpoint().ok().flatten();
         let checkpoint_batch = checkpoint.map(|(_, header)| header.position.batch);
         let batch = checkpoint_batch.or(replica.get_tip().map(|tip| tip.last_batch));
         Self {
             reported_inode_count: AtomicU64::new(0),
-            snapshot_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into(),
+            file_set_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into(),
         }
     }
 
-    /// [`Replica::execute`], unless `request` opens a head segment that must wait for a snapshot.
+    /// [`Replica::execute`], unless `request` opens a head segment that must wait for a file set.
     pub fn execute(&self, replica: &Replica, request: Request, data: Bytes, is_required: bool) -> Reply {
-        let mut snapshot_head = None;
+        let mut file_set_head = None;
         match &request {
             Request::Append { previous, .. } if previous.next_batch.offset == 0 && !data.is_empty() => {
                 self.check_inodes(replica)?;
@@ -50,19 +50,19 @@ impl SpaceGuard {
                     self.check_space(replica, previous.next_batch.segment)?;
                 }
             }
-            Request::Install { snapshot, .. } => snapshot_head = Some(snapshot.tip.last_batch.segment),
+            Request::Install { file_set, .. } => file_set_head = Some(file_set.tip.last_batch.segment),
             _ => {}
         }
         let is_append = matches!(request, Request::Append { .. });
         let reply = replica.execute(request, data).map_err(|error| match error {
-            // Background snapshots wait for the batches, so only one in place of the batches can free space.
+            // Background file sets wait for the batches, so only one in place of the batches can free space.
             ReplicationError::Store(cause) if is_append && cause.is_storage_full() => {
-                ReplicationError::SnapshotNeeded(cause.to_string())
+                ReplicationError::FileSetNeeded(cause.to_string())
             }
             error => error,
         })?;
-        if let Some(head) = snapshot_head {
-            self.snapshot_head_number.store(head.get_number(), Ordering::Relaxed);
+        if let Some(head) = file_set_head {
+            self.file_set_head_number.store(head.get_number(), Ordering::Relaxed);
         }
         if let (Response::Space(report), _) = &reply {
             self.reported_inode_count.store(report.available_inode_count, Ordering::Relaxed);
@@ -88,26 +88,26 @@ impl SpaceGuard {
         // This segment and the spare ones must leave enough for an installation, which may be running.
         if count <= Replica::INSTALLATION_INODE_COUNT + SPARE_SEGMENT_COUNT {
             fail!(
-                SnapshotNeeded,
+                FileSetNeeded,
                 "its volume has only {count} free inodes; delete other files on that volume"
             );
         }
         Ok(())
     }
 
-    /// Counts only whole segments after the snapshot, so the append that follows one is never refused.
+    /// Counts only whole segments after the file set, so the append that follows one is never refused.
     fn check_space(&self, replica: &Replica, next_head: SegmentId) -> Result<()> {
         let Some((directory, _)) = replica.get_log() else { return Ok(()) };
         let manifest = directory.get_manifest();
-        let numbers = self.snapshot_head_number.load(Ordering::Relaxed) + 1..next_head.get_number();
+        let numbers = self.file_set_head_number.load(Ordering::Relaxed) + 1..next_head.get_number();
         let lengths =
             numbers.filter_map(|number| manifest.segments.get(&SegmentId::from_head_number(number)));
         let appended_bytes: u64 = lengths.map(|length| u64::from(*length)).sum();
         let available_bytes = replica.measure_available_bytes()?;
         if appended_bytes > available_bytes {
             fail!(
-                SnapshotNeeded,
-                "it needs a snapshot to free space: it has appended {appended_bytes} bytes since the last, and \
+                FileSetNeeded,
+                "it needs a file set to free space: it has appended {appended_bytes} bytes since the last, and \
                  its volume has {available_bytes} bytes free"
             );
         }

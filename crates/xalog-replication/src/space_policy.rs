@@ -16,8 +16,8 @@ use crate::{
     tuning::FREE_BYTES_PER_OUTPUT_BYTE,
 };
 
-/// How much the cleaner may write after the last snapshot that a follower installed. The follower must
-/// stage all of it before the next snapshot frees anything.
+/// How much the cleaner may write after the last file set that a follower installed. The follower must
+/// stage all of it before the next file set frees anything.
 #[derive(Clone, Copy)]
 pub struct CleaningBudget {
     first_unsent_segment: SegmentId,
@@ -50,7 +50,7 @@ impl CleaningBudget {
 /// A copy of what the leader knows, so that an estimate holds no lock that the writer needs.
 pub struct FollowerSpace {
     report: Arc<SpaceReport>,
-    has_snapshot_failed: bool,
+    has_file_set_failed: bool,
 }
 
 impl FollowerSpace {
@@ -74,7 +74,7 @@ impl VoterSpaces {
     /// The space of the fullest follower in the write quorum with the most.
     pub fn estimate_least_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
         let mut ranking = Vec::from_iter(self.followers.iter().map(|follower| {
-            (follower, follower.report.estimate_space(manifest, index_bytes, follower.has_snapshot_failed))
+            (follower, follower.report.estimate_space(manifest, index_bytes, follower.has_file_set_failed))
         }));
         ranking.sort_by_key(|(follower, space)| follower.compute_rank(space));
         Some(ranking.get(ranking.len().saturating_sub(self.required_count))?.1)
@@ -106,7 +106,7 @@ impl ReplicatorState {
         let describe_follower = |follower: &FollowerState| {
             Some(FollowerSpace {
                 report: follower.space_report.clone()?,
-                has_snapshot_failed: follower.checkpoint_error.is_some(),
+                has_file_set_failed: follower.checkpoint_error.is_some(),
             })
         };
         let followers = self.list_voters().filter(|follower| follower.can_confirm() || !has_quorum);

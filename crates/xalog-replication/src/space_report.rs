@@ -80,7 +80,7 @@ impl SpaceReport {
         &self,
         manifest: &Manifest,
         index_bytes: u64,
-        has_snapshot_failed: bool,
+        has_file_set_failed: bool,
     ) -> ReplicaSpace {
         // A follower deletes its old tables first if the new ones do not fit beside them.
         let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
@@ -122,7 +122,7 @@ impl SpaceReport {
                 .available_inode_count
                 .saturating_add(removed_count)
                 .saturating_sub(missing_count),
-            has_snapshot_failed,
+            has_file_set_failed,
         }
     }
 }

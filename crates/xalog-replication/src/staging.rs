@@ -1,6 +1,6 @@
-//! Receiving a snapshot without endangering the copy that a directory already has.
+//! Receiving a file set without endangering the copy that a directory already has.
 //!
-//! Files arrive under staged names. Writing `log/install` commits the snapshot, and the steps after
+//! Files arrive under staged names. Writing `log/install` commits the file set, and the steps after
 //! it can be repeated, so a crash at any point leaves the old copy or the new one. The exception is a copy
 //! that was discarded for lack of space, which `log/incomplete` marks.
 
@@ -28,9 +28,9 @@ use xalog_platform::file_system::{File, FileSystem};
 
 use crate::{
     error::{ReplicationError, Result, fail},
+    file_set::{FileEntry, FileSet, StoreFiles},
     protocol::FileChecks,
     repair::find_next_header_offset,
-    snapshot::{FileEntry, Snapshot, StoreFiles},
 };
 
 const INSTALL_FILE_NAME: &str = "install";
@@ -40,9 +40,9 @@ const INCOMPLETE_FILE_NAME: &str = "incomplete";
 #[derive(Serialize, Deserialize)]
 pub struct Installation {
     /// Its checkpoint, if any, is empty here and staged.
-    pub snapshot: Snapshot,
+    pub file_set: FileSet,
     pub staged_files: Vec<FileEntry>,
-    /// The directory's log contains the snapshot's, and keeps its later batches.
+    /// The directory's log contains the file set's, and keeps its later batches.
     pub keeps_tail: bool,
 }
 
@@ -236,7 +236,7 @@ impl Staging {
             .collect()
     }
 
-    /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.
+    /// Deletes the staged files that are not among `files`, and so belong to an abandoned file set.
     pub fn delete_staged_except(&self, files: &[FileEntry]) -> Result<()> {
         let kept_paths = self.delete_written_except(files)?;
         self.delete_files(|path, name| is_staged_file_name(name) && !kept_paths.contains(path))
@@ -309,7 +309,7 @@ impl Staging {
     }
 
     pub fn create_incomplete_error(&self) -> LogError {
-        let reason = "the copy is incomplete, because a snapshot has begun to replace it";
+        let reason = "the copy is incomplete, because a file set has begun to replace it";
         LogError::from_corruption(&self.get_incomplete_path(), 0u64, reason)
     }
 
@@ -321,9 +321,9 @@ impl Staging {
         metadata_file::read(self.get_file_system(), &self.get_install_path())
     }
 
-    /// The point after which the snapshot replaces the directory's copy, whatever happens.
+    /// The point after which the file set replaces the directory's copy, whatever happens.
     pub fn commit_installation(&self, installation: &mut Installation) -> Result<(), LogError> {
-        if let Some(bytes) = &mut installation.snapshot.checkpoint {
+        if let Some(bytes) = &mut installation.file_set.checkpoint {
             let path = self.files.get_checkpoint_path().with_extension("staged");
             metadata_file::replace(self.get_file_system(), &path, &std::mem::take(bytes))?;
         }
@@ -331,7 +331,7 @@ impl Staging {
         metadata_file::replace(
             self.get_file_system(),
             &self.get_install_path(),
-            &metadata_file::encode(installation.snapshot.manifest.get_active_format(), installation),
+            &metadata_file::encode(installation.file_set.manifest.get_active_format(), installation),
         )
     }
 
@@ -349,7 +349,7 @@ impl Staging {
             rename(&self.get_staged_path(file)?, &self.files.get_path(&file.name)?)?;
         }
         let path = self.files.get_checkpoint_path();
-        if installation.snapshot.checkpoint.is_some() {
+        if installation.file_set.checkpoint.is_some() {
             rename(&path.with_extension("staged"), &path)?;
         } else {
             ignore_not_found(self.get_file_system().remove_file(&path)).with_path(IoAction::Delete, &path)?;
@@ -365,7 +365,7 @@ impl Staging {
     ) -> Result<BTreeMap<SegmentId, u32>, LogError> {
         let staged: BTreeSet<_> =
             installation.staged_files.iter().filter_map(FileEntry::get_segment).collect();
-        let synced_end = installation.snapshot.tip.next_batch;
+        let synced_end = installation.file_set.tip.next_batch;
         let mut known_lengths = known_lengths.iter().peekable();
         let measure = |(&segment, &source_length): (&SegmentId, &u32)| {
             while known_lengths.next_if(|(known, _)| **known < segment).is_some() {}
@@ -390,7 +390,7 @@ impl Staging {
             }
             Ok((segment, length))
         };
-        installation.snapshot.manifest.segments.iter().map(measure).collect()
+        installation.file_set.manifest.segments.iter().map(measure).collect()
     }
 
     /// For an installation that keeps the tail.
@@ -400,12 +400,12 @@ impl Staging {
         directory: &LogDirectory,
     ) -> Result<(), LogError> {
         let lengths = self.measure_segments(installation, &directory.get_manifest().segments)?;
-        directory.adopt_manifest(&installation.snapshot.manifest, lengths)
+        directory.adopt_manifest(&installation.file_set.manifest, lengths)
     }
 
     /// For an installation that replaces the log, which must be closed.
     pub fn replace_manifest(&self, installation: &Installation) -> Result<()> {
-        let mut manifest = installation.snapshot.manifest.clone();
+        let mut manifest = installation.file_set.manifest.clone();
         *manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
         let keeps_history =
             self.files.history_retention.get().is_some_and(|retention| retention.is_enabled());
@@ -421,7 +421,7 @@ impl Staging {
         replace(MANIFEST_FILE_NAME, manifest.encode_file())?;
         replace(
             IDENTITY_FILE_NAME,
-            metadata_file::encode(manifest.get_active_format(), &installation.snapshot.identity),
+            metadata_file::encode(manifest.get_active_format(), &installation.file_set.identity),
         )?;
         // Batches of a discarded history must not survive in a file that is recycled. The history recycles none
         // that it finds at a start.
@@ -435,7 +435,7 @@ impl Staging {
 
     pub fn finish_installation(&self, installation: &Installation) -> Result<()> {
         let incomplete_path = self.get_incomplete_path();
-        let names: BTreeSet<&str> = installation.snapshot.files.iter().map(|file| &*file.name).collect();
+        let names: BTreeSet<&str> = installation.file_set.files.iter().map(|file| &*file.name).collect();
         self.delete_files_in(&self.files.index_directory, |_, name| {
             is_table_file_name(name) && !names.contains(name)
         })?;
@@ -460,22 +460,22 @@ mod tests {
     use super::*;
     use crate::replica::Replica;
 
-    async fn create_replica() -> (SimulatedDisk, Arc<Replica>, Snapshot) {
+    async fn create_replica() -> (SimulatedDisk, Arc<Replica>, FileSet) {
         let (disk, path) = (SimulatedDisk::new(1), Path::new("/data"));
         let environment = SimulatedScheduler::new(1).create_environment(&disk);
         create_store(&environment, path).unwrap();
         let progress = RecoveryProgress::default();
         Engine::open(environment.clone(), path, EngineOptions::default(), &progress).unwrap().close().await;
         let replica = Replica::open(&environment, path).unwrap();
-        let (snapshot, _) = replica.connect().open_snapshot().await.unwrap();
-        (disk, replica, snapshot)
+        let (file_set, _) = replica.connect().open_file_set().await.unwrap();
+        (disk, replica, file_set)
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_interrupted_installation_completes_without_the_index_directory() {
-        let (disk, replica, snapshot) = create_replica().await;
-        let (environment, tip) = (&replica.files.environment, snapshot.tip);
-        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        let (disk, replica, file_set) = create_replica().await;
+        let (environment, tip) = (&replica.files.environment, file_set.tip);
+        let mut installation = Installation { file_set, staged_files: Vec::new(), keeps_tail: true };
         Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
         let log_copy = Path::new("/copy/log");
         environment.file_system.create_directory(log_copy).unwrap();
@@ -487,10 +487,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_installation_removes_the_copy_of_the_previous_checkpoint() {
-        let (disk, replica, snapshot) = create_replica().await;
+        let (disk, replica, file_set) = create_replica().await;
         let copy_path = replica.files.index_directory.join(CHECKPOINT_COPY_FILE_NAME);
         disk.write_file(&copy_path, b"checkpoint");
-        let installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        let installation = Installation { file_set, staged_files: Vec::new(), keeps_tail: true };
         Staging::new(replica.files.clone()).rename_files(&installation).unwrap();
         assert!(!disk.list_files("/data/index").contains(&copy_path));
     }
@@ -498,11 +498,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_interrupted_installation_that_has_lost_a_segment_leaves_a_damaged_copy() {
         for keeps_tail in [false, true] {
-            let (_disk, replica, mut snapshot) = create_replica().await;
-            let segment = SegmentId::from_sealed_number(snapshot.manifest.next_sealed_number);
-            snapshot.manifest.next_sealed_number += 1;
-            snapshot.manifest.segments.insert(segment, BLOCK_SIZE as u32);
-            let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail };
+            let (_disk, replica, mut file_set) = create_replica().await;
+            let segment = SegmentId::from_sealed_number(file_set.manifest.next_sealed_number);
+            file_set.manifest.next_sealed_number += 1;
+            file_set.manifest.segments.insert(segment, BLOCK_SIZE as u32);
+            let mut installation = Installation { file_set, staged_files: Vec::new(), keeps_tail };
             Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
             replica.close();
             let reopened = Replica::open(&replica.files.environment, Path::new("/data")).unwrap();
@@ -513,9 +513,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_interrupted_installation_completes_after_failed_reads() {
-        let (disk, replica, mut snapshot) = create_replica().await;
-        snapshot.manifest.properties.insert("name".into(), "value".into());
-        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        let (disk, replica, mut file_set) = create_replica().await;
+        file_set.manifest.properties.insert("name".into(), "value".into());
+        let mut installation = Installation { file_set, staged_files: Vec::new(), keeps_tail: true };
         Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
         replica.close();
         let open_replica = || Replica::open(&replica.files.environment, Path::new("/data"));
@@ -527,16 +527,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_listed_length_has_only_whole_blocks_that_are_synced() {
-        let (disk, replica, snapshot) = create_replica().await;
-        let Location { segment, offset: synced_length } = snapshot.tip.next_batch;
+        let (disk, replica, file_set) = create_replica().await;
+        let Location { segment, offset: synced_length } = file_set.tip.next_batch;
         let file_length = synced_length as usize + BLOCK_SIZE + 100;
         disk.write_file(format!("/data/log/{segment}"), &vec![0; file_length]);
 
-        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        let mut installation = Installation { file_set, staged_files: Vec::new(), keeps_tail: true };
         let staging = Staging::new(replica.files.clone());
         let measure = |installation: &_| staging.measure_segments(installation, &BTreeMap::new()).unwrap();
         assert_eq!(measure(&installation)[&segment], synced_length);
-        installation.snapshot.tip.next_batch = Location { segment: segment.get_successor(), offset: 0 };
+        installation.file_set.tip.next_batch = Location { segment: segment.get_successor(), offset: 0 };
         assert_eq!(measure(&installation)[&segment], synced_length + BLOCK_SIZE as u32);
     }
 }

@@ -1,4 +1,4 @@
-//! Copies a snapshot from one peer to another: only the files that the destination lacks.
+//! Copies a file set from one peer to another: only the files that the destination lacks.
 
 mod rate_limiter;
 
@@ -12,8 +12,8 @@ use xalog_engine::Engine;
 use self::rate_limiter::RateLimiter;
 use crate::{
     error::{ReplicationError, Result},
+    file_set::{FileEntry, FileSet, MAX_CHUNK_SIZE},
     protocol::{FileChecks, Link, Request},
-    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
     tuning::TARGET_CHUNK_COUNT,
 };
 
@@ -54,7 +54,7 @@ pub struct Transfer {
     min_chunk_size: u32,
     is_urgent: AtomicBool,
     pub rate_limiter: RateLimiter,
-    /// Of the only process that may install the snapshot. See [`Request::Install`].
+    /// Of the only process that may install the file set. See [`Request::Install`].
     pub destination_process_id: Option<u64>,
     /// Set if the source is a leader, which repairs the files that the destination refuses.
     pub source_engine: Option<Engine>,
@@ -78,24 +78,24 @@ impl Transfer {
         self.is_urgent.store(is_urgent, Ordering::Relaxed);
     }
 
-    pub async fn copy_snapshot(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
-        self.copy_files(&snapshot, progress).await?;
-        self.install_snapshot(snapshot).await
+    pub async fn copy_file_set(&self, file_set: FileSet, progress: &TransferProgress) -> Result<()> {
+        self.copy_files(&file_set, progress).await?;
+        self.install_file_set(file_set).await
     }
 
-    pub async fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+    pub async fn install_file_set(&self, file_set: FileSet) -> Result<()> {
         let request =
-            Request::Install { snapshot: Box::new(snapshot), process_id: self.destination_process_id };
+            Request::Install { file_set: Box::new(file_set), process_id: self.destination_process_id };
         self.links[0].1.call(request).await.map(drop)
     }
 
-    pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {
-        self.links[0].1.list_missing_files(snapshot).await
+    pub async fn list_missing_files(&self, file_set: &FileSet) -> Result<Vec<FileEntry>> {
+        self.links[0].1.list_missing_files(file_set).await
     }
 
-    pub async fn copy_files(&self, snapshot: &Snapshot, progress: &TransferProgress) -> Result<()> {
-        let files = self.list_missing_files(snapshot).await?;
-        self.stage_files(snapshot.identity.salt, files, progress, |_| true).await.map(drop)
+    pub async fn copy_files(&self, file_set: &FileSet, progress: &TransferProgress) -> Result<()> {
+        let files = self.list_missing_files(file_set).await?;
+        self.stage_files(file_set.identity.salt, files, progress, |_| true).await.map(drop)
     }
 
     /// Skips a file for which `is_retained` is false after a read, because the source may have deleted or recycled it.
@@ -121,15 +121,15 @@ impl Transfer {
         Ok(!results.await?.contains(&false))
     }
 
-    /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_snapshot`].
+    /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_file_set`].
     pub async fn discard_copy(&self, token: u64) -> Result<()> {
         self.links[0].1.call(Request::DiscardCopy { token }).await.map(drop)
     }
 
-    /// [`Self::copy_snapshot`] to a destination whose copy is of no use, and is discarded if both do not fit.
-    pub async fn overwrite_copy(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
+    /// [`Self::copy_file_set`] to a destination whose copy is of no use, and is discarded if both do not fit.
+    pub async fn overwrite_copy(&self, file_set: FileSet, progress: &TransferProgress) -> Result<()> {
         loop {
-            match self.copy_snapshot(snapshot.clone(), progress).await {
+            match self.copy_file_set(file_set.clone(), progress).await {
                 Err(ReplicationError::DiscardNeeded { token, .. }) => self.discard_copy(token).await?,
                 result => return result,
             }

@@ -51,7 +51,7 @@ pub const APPEND_BUFFER_SIZE: usize = 256 << 10;
 /// Of HTTP/2, whose default of 16 KiB would split each file chunk into hundreds of frames.
 pub const MAX_FRAME_SIZE: u32 = 1 << 20;
 
-// Snapshots and backups
+// File sets and backups
 
 /// Chunks grow beyond their minimum size to keep a transfer at about this many, so a follower whose
 /// checkpoint falls behind gets more bandwidth.
@@ -59,7 +59,7 @@ pub const TARGET_CHUNK_COUNT: u64 = 512;
 /// The cleaner's output may take one byte in this many of a follower's free space. An only follower's batches may take half
 /// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
 pub const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
-/// A backup that reads nothing for this long loses its snapshot.
+/// A backup that reads nothing for this long loses its file set.
 pub const LEASE_DURATION: Duration = Duration::from_secs(60);
 /// Bounds the time for which a fleet backup that has crashed delays commits.
 pub const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -80,7 +80,7 @@ pub const RECONNECTION_INTERVAL: Duration = Duration::from_millis(500);
 pub const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// For each of the successor's session, its catch-up while the leader still serves, and its election.
 pub const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.
+/// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a file set.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 // Elections

@@ -8,7 +8,7 @@ use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
 use xalog_replication::control::{MemberList, MemberSummary};
 
 use crate::{
-    metrics::Snapshot,
+    metrics::MetricsReading,
     node::{ServerState, check_metadata},
     status_code::{convert_to_status, create_error, create_stopping_error},
     tuning::DEFAULT_BRANCH_LIMIT,
@@ -18,7 +18,7 @@ pub(crate) struct AdminService(pub Arc<ServerState>);
 
 impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {
-        let Snapshot { state, engine_status, metrics } = Snapshot::collect(&self.0).await;
+        let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
         Response::new(NodeStatus {
             timeline: engine_status.as_ref().map(|status| status.timeline.clone()),
             stop_objection: self.0.member.find_stop_objection().unwrap_or_default(),

@@ -16,7 +16,7 @@ pub(crate) struct Metric {
     pub value: f64,
 }
 
-pub(crate) struct Snapshot {
+pub(crate) struct MetricsReading {
     pub state: NodeState,
     /// `None` until recovery has finished.
     pub engine_status: Option<EngineStatus>,
@@ -31,7 +31,7 @@ macro_rules! list_metrics {
 
 pub(crate) use list_metrics;
 
-impl Snapshot {
+impl MetricsReading {
     /// Runs off the request threads, because the engine visits every prepared branch and segment.
     pub async fn collect(node: &ServerState) -> Self {
         let phase = node.get_phase();

@@ -22,7 +22,7 @@ use xalog_proto::{NodeState, OverloadLimit};
 use crate::{
     diagnostics::{LIMITS, PHASE_NAMES, get_limit_name},
     listener::BoundedListener,
-    metrics::{Metric, Snapshot},
+    metrics::{Metric, MetricsReading},
     node::ServerState,
     request_metrics::{Call, LATENCY_BOUNDS_US},
     tuning::METRICS_DESCRIPTOR_DIVISOR,
@@ -67,7 +67,7 @@ async fn check_safe_to_stop(State(node): State<Arc<ServerState>>) -> impl IntoRe
 }
 
 async fn get_metrics(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
-    let collector = Scrape { snapshot: Snapshot::collect(&node).await, node };
+    let collector = Scrape { reading: MetricsReading::collect(&node).await, node };
     let mut registry = Registry::with_prefix("xalog");
     registry.register_collector(Box::new(collector));
     let mut body = String::new();
@@ -76,7 +76,7 @@ async fn get_metrics(State(node): State<Arc<ServerState>>) -> impl IntoResponse 
 }
 
 struct Scrape {
-    snapshot: Snapshot,
+    reading: MetricsReading,
     node: Arc<ServerState>,
 }
 
@@ -131,9 +131,9 @@ fn encode_diagnostics(node: &ServerState, encoder: &mut DescriptorEncoder<'_>) -
 
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        encode_metrics(&self.snapshot.metrics, &mut encoder)?;
+        encode_metrics(&self.reading.metrics, &mut encoder)?;
         encode_diagnostics(&self.node, &mut encoder)?;
-        if let Some(status) = &self.snapshot.engine_status {
+        if let Some(status) = &self.reading.engine_status {
             let help = "Time to write and sync one batch of the log";
             let histogram =
                 encoder.encode_descriptor("sync_duration_seconds", help, None, MetricType::Histogram)?;

@@ -80,7 +80,7 @@ impl From<&ReplicationError> for ExitStatus {
         match error {
             ReplicationError::Unreachable(_) => Self::Unreachable,
             ReplicationError::Refused(_)
-            | ReplicationError::SnapshotNeeded(_)
+            | ReplicationError::FileSetNeeded(_)
             | ReplicationError::HandshakeNeeded
             | ReplicationError::DiscardNeeded { .. }
             | ReplicationError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,

@@ -263,7 +263,7 @@ async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
 }
 
 #[tokio::test]
-async fn replace_member_returns_if_every_snapshot_fails() {
+async fn replace_member_returns_if_every_file_set_fails() {
     let mut group = TestGroup::create(4);
     group.start_members().await;
     group.transfer_leadership(0).await;

@@ -1,4 +1,4 @@
-//! Copies a snapshot's files into a backup or a restored directory, and reads every one of them back.
+//! Copies a file set's files into a backup or a restored directory, and reads every one of them back.
 //!
 //! A member has a scrub and a live source. These directories have neither, so a run checks both the files
 //! that it keeps and those that it receives, before it installs any.
@@ -13,9 +13,9 @@ use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::parallel::run_jobs;
 use xalog_replication::{
     error::{ReplicationError, Result},
+    file_set::{FileEntry, FileSet, StoreFiles},
     protocol::run_blocking,
     replica::Replica,
-    snapshot::{FileEntry, Snapshot, StoreFiles},
     transfer::{Transfer, TransferProgress},
 };
 
@@ -34,14 +34,14 @@ pub enum FileOrigin {
 /// Reads each of `entries` from the device. Blocks.
 fn check_files(
     replica: &Replica,
-    snapshot: &Snapshot,
+    file_set: &FileSet,
     entries: Vec<FileEntry>,
     origin: FileOrigin,
 ) -> Result<Vec<FileEntry>> {
     let files = StoreFiles::new(&create_overlay(&replica.files.environment), &replica.files.data_directory);
     let file_system = &*files.environment.file_system;
     let header =
-        snapshot.checkpoint.as_ref().map(|bytes| metadata_file::decode(bytes, &files.get_checkpoint_path()));
+        file_set.checkpoint.as_ref().map(|bytes| metadata_file::decode(bytes, &files.get_checkpoint_path()));
     let tables = header
         .transpose()?
         .map(|header| TableChecker::new(&files.environment, &files.index_directory, header))
@@ -57,9 +57,9 @@ fn check_files(
         file.drop_cache().with_path(IoAction::Evict, &path)?;
         match (entry.get_segment(), tables.as_ref().zip(table_numbers.get(&entry.name))) {
             (Some(segment), _) => {
-                let mut reader = files.open_segment(path, segment, snapshot.identity.salt)?;
+                let mut reader = files.open_segment(path, segment, file_set.identity.salt)?;
                 // Every segment but the last one must have the batch that ends it.
-                let end = snapshot.tip.next_batch;
+                let end = file_set.tip.next_batch;
                 match is_segment_intact(
                     &mut reader,
                     if segment == end.segment { end.offset } else { u32::MAX },
@@ -84,43 +84,43 @@ fn check_files(
     Ok(results.into_iter().flatten().collect())
 }
 
-/// Returns those of the snapshot's files that are damaged, among the ones of `origin`.
+/// Returns those of the file set's files that are damaged, among the ones of `origin`.
 pub async fn find_damaged_files(
     replica: &Arc<Replica>,
-    snapshot: &Snapshot,
+    file_set: &FileSet,
     origin: FileOrigin,
     excluded_files: &[FileEntry],
 ) -> Result<Vec<FileEntry>> {
     let excluded_names: BTreeSet<&str> = excluded_files.iter().map(|file| &*file.name).collect();
-    let mut entries = snapshot.files.clone();
+    let mut entries = file_set.files.clone();
     entries.retain(|file| !excluded_names.contains(&*file.name));
-    let (job_replica, snapshot) = (replica.clone(), snapshot.clone());
+    let (job_replica, file_set) = (replica.clone(), file_set.clone());
     let job = move || {
         job_replica.staging.retain_files(&mut entries, origin != FileOrigin::Installed)?;
-        check_files(&job_replica, &snapshot, entries, origin)
+        check_files(&job_replica, &file_set, entries, origin)
     };
     run_blocking(&replica.files.environment, job).await
 }
 
-/// Makes the next copy of `snapshot` replace the damaged files that it would keep or resume with. Returns the
+/// Makes the next copy of `file_set` replace the damaged files that it would keep or resume with. Returns the
 /// names of the former.
-pub async fn mark_damaged_files(replica: &Arc<Replica>, snapshot: &Snapshot) -> Result<Vec<String>> {
-    let missing_files = replica.connect().list_missing_files(snapshot).await?;
-    let damaged_files = find_damaged_files(replica, snapshot, FileOrigin::Installed, &missing_files).await?;
+pub async fn mark_damaged_files(replica: &Arc<Replica>, file_set: &FileSet) -> Result<Vec<String>> {
+    let missing_files = replica.connect().list_missing_files(file_set).await?;
+    let damaged_files = find_damaged_files(replica, file_set, FileOrigin::Installed, &missing_files).await?;
     let names: Vec<String> = damaged_files.into_iter().map(|file| file.name).collect();
     replica.damaged_names.lock().extend(names.iter().cloned());
     // What an interrupted run has staged says nothing about the source's present copy.
-    let staged_files = find_damaged_files(replica, snapshot, FileOrigin::StagedEarlier, &[]).await?;
-    discard_staged_files(replica, snapshot, &staged_files)?;
+    let staged_files = find_damaged_files(replica, file_set, FileOrigin::StagedEarlier, &[]).await?;
+    discard_staged_files(replica, file_set, &staged_files)?;
     Ok(names)
 }
 
-/// Deletes the staged copies of `files`, which are among those of `snapshot`.
-pub fn discard_staged_files(replica: &Replica, snapshot: &Snapshot, files: &[FileEntry]) -> Result<()> {
+/// Deletes the staged copies of `files`, which are among those of `file_set`.
+pub fn discard_staged_files(replica: &Replica, file_set: &FileSet, files: &[FileEntry]) -> Result<()> {
     if files.is_empty() {
         return Ok(());
     }
-    let mut kept_files = snapshot.files.clone();
+    let mut kept_files = file_set.files.clone();
     kept_files.retain(|file| !files.contains(file));
     replica.staging.delete_staged_except(&kept_files)
 }
@@ -129,19 +129,19 @@ pub fn discard_staged_files(replica: &Replica, snapshot: &Snapshot, files: &[Fil
 pub async fn stage_files(
     replica: &Arc<Replica>,
     transfer: &Transfer,
-    snapshot: &Snapshot,
+    file_set: &FileSet,
     progress: &TransferProgress,
 ) -> Result<Vec<FileEntry>> {
     replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
-    transfer.copy_files(snapshot, progress).await?;
-    find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &[]).await
+    transfer.copy_files(file_set, progress).await?;
+    find_damaged_files(replica, file_set, FileOrigin::StagedNow, &[]).await
 }
 
 /// Stages `damaged_files` again after each of [`REREAD_DELAYS`], and returns those that are damaged every time.
 pub async fn restage_damaged_files(
     replica: &Arc<Replica>,
     transfer: &Transfer,
-    snapshot: &Snapshot,
+    file_set: &FileSet,
     mut damaged_files: Vec<FileEntry>,
 ) -> Result<Vec<FileEntry>> {
     for delay in REREAD_DELAYS {
@@ -149,17 +149,17 @@ pub async fn restage_damaged_files(
             break;
         }
         tokio::time::sleep(delay).await;
-        discard_staged_files(replica, snapshot, &damaged_files)?;
-        transfer.copy_files(snapshot, &TransferProgress::default()).await?;
-        let mut intact_files = snapshot.files.clone();
+        discard_staged_files(replica, file_set, &damaged_files)?;
+        transfer.copy_files(file_set, &TransferProgress::default()).await?;
+        let mut intact_files = file_set.files.clone();
         intact_files.retain(|file| !damaged_files.contains(file));
-        damaged_files = find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &intact_files).await?;
+        damaged_files = find_damaged_files(replica, file_set, FileOrigin::StagedNow, &intact_files).await?;
     }
     Ok(damaged_files)
 }
 
-/// Leaves the index out of `snapshot`, and deletes its staged tables. Whoever serves the copy rebuilds it.
-pub async fn remove_index(replica: &Arc<Replica>, snapshot: &mut Snapshot) -> Result<()> {
-    snapshot.remove_index();
-    replica.connect().list_missing_files(snapshot).await.map(drop)
+/// Leaves the index out of `file_set`, and deletes its staged tables. Whoever serves the copy rebuilds it.
+pub async fn remove_index(replica: &Arc<Replica>, file_set: &mut FileSet) -> Result<()> {
+    file_set.remove_index();
+    replica.connect().list_missing_files(file_set).await.map(drop)
 }

@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 
 use xalog_engine::offline::find_earliest_log_end;
 use xalog_log::{LogError, LogPosition, Manifest, SegmentId};
-use xalog_replication::{error::Result, replica::Replica, snapshot::Snapshot};
+use xalog_replication::{error::Result, file_set::FileSet, replica::Replica};
 
 /// Whether the log has every record since its start. A cleaner drops values that only later records replace.
 fn has_whole_history(manifest: &Manifest) -> bool {
@@ -32,9 +32,9 @@ fn find_incomplete_segment(
     })
 }
 
-/// Returns the snapshot that ends before the damage, and a description of what it lacks. Returns `None` if the
-/// log is intact, or if no such snapshot is a state that the store has had. Blocks.
-pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(Snapshot, String)>> {
+/// Returns the file set that ends before the damage, and a description of what it lacks. Returns `None` if the
+/// log is intact, or if no such file set is a state that the store has had. Blocks.
+pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(FileSet, String)>> {
     let files = &replica.files;
     let (Some(identity), Some(manifest)) = (replica.get_identity(), replica.get_manifest()) else {
         return Ok(None);

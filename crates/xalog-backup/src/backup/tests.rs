@@ -16,7 +16,7 @@ use super::*;
 const DATA_DIRECTORY: &str = "/data";
 const BACKUP_DIRECTORY: &str = "/backup";
 
-/// Serves the snapshots of a stopped store.
+/// Serves the file sets of a stopped store.
 struct LocalTransport(Arc<Replica>);
 
 impl Transport for LocalTransport {
@@ -116,7 +116,7 @@ async fn a_backup_that_is_killed_at_any_step_passes_verification_unchanged() {
 
 /// A backup of release 0.2.0 has no `replica.copy`, and that release cannot read a rewritten `replica`.
 #[tokio::test(start_paused = true)]
-async fn a_backup_gets_the_copy_of_its_role_file_only_after_a_snapshot_is_installed() {
+async fn a_backup_gets_the_copy_of_its_role_file_only_after_a_file_set_is_installed() {
     let (source_disk, disk) = (create_source(10).await, SimulatedDisk::new(2));
     let old_source = open_source(&source_disk.fork(3));
     write_rows(&source_disk, "second", 10).await;

@@ -1,4 +1,4 @@
-//! Delays work for which the followers have room only after their next snapshot. `STORAGE_FULL` would ask for an
+//! Delays work for which the followers have room only after their next file set. `STORAGE_FULL` would ask for an
 //! operator who has nothing to do.
 
 use std::time::Duration;
@@ -16,17 +16,17 @@ use crate::{
 const MAX_FOLLOWER_SPACE_WAIT: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Whether the follower with the most space can take `byte_count` and stay above the floor: now, and after a snapshot
+    /// Whether the follower with the most space can take `byte_count` and stay above the floor: now, and after a file set
     /// that leaves `inode_count` inodes.
     fn check_follower_space(&self, byte_count: u64, inode_count: u64) -> Option<(bool, bool)> {
-        let ReplicaSpace { usable_bytes, eventual_bytes, eventual_inode_count, has_snapshot_failed, .. } =
+        let ReplicaSpace { usable_bytes, eventual_bytes, eventual_inode_count, has_file_set_failed, .. } =
             self.get_store_view().estimate_follower_space(&self.log.get_manifest())?;
         let required_bytes = byte_count + self.space.get_follower_reserve().spare_segment_floor;
         let fits_later = eventual_bytes >= required_bytes && eventual_inode_count >= inode_count;
-        Some((usable_bytes >= required_bytes, fits_later && !has_snapshot_failed))
+        Some((usable_bytes >= required_bytes, fits_later && !has_file_set_failed))
     }
 
-    async fn wait_for_snapshot(&self, timeout: Duration, must_wait: impl Fn() -> bool) {
+    async fn wait_for_file_set(&self, timeout: Duration, must_wait: impl Fn() -> bool) {
         let deadline = Instant::now() + timeout.min(MAX_FOLLOWER_SPACE_WAIT);
         while Instant::now() < deadline && !self.lifetime.is_stopped() && must_wait() {
             sleep(FOLLOWER_SPACE_POLL_INTERVAL).await;
@@ -35,7 +35,7 @@ impl Node {
 
     pub(crate) async fn wait_for_follower_limit(&self, remaining_time: Option<Duration>) {
         let must_wait = || self.space.has_outdated_follower_limit();
-        self.wait_for_snapshot(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
+        self.wait_for_file_set(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
     }
 
     pub(super) async fn wait_for_spare_segments_on_followers(&self, remaining_time: Option<Duration>) {
@@ -47,11 +47,11 @@ impl Node {
                     .check_follower_space(spare_bytes, BACKGROUND_INODE_COUNT + SPARE_SEGMENT_COUNT)
                     .is_some_and(|(_, fits_later)| fits_later)
         };
-        self.wait_for_snapshot(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
+        self.wait_for_file_set(remaining_time.unwrap_or(Duration::MAX), must_wait).await;
     }
 
     /// A large record extends its segment, so the limit on spare segments does not cover it. A follower that could
-    /// not take it would install no later snapshot either.
+    /// not take it would install no later file set either.
     pub(super) async fn admit_record_on_followers(
         &self,
         record_bytes: u64,
@@ -59,7 +59,7 @@ impl Node {
     ) -> Result<(), RequestError> {
         let check_space = || self.check_follower_space(self.log.get_pending_bytes() + record_bytes, 0);
         let timeout = deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(Instant::now()));
-        self.wait_for_snapshot(timeout, || check_space() == Some((false, true))).await;
+        self.wait_for_file_set(timeout, || check_space() == Some((false, true))).await;
         match check_space() {
             Some((false, _)) => Err(refuse_for_followers()),
             _ => Ok(()),

@@ -16,8 +16,10 @@ pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
 /// The first check of free space precedes the first request.
 pub fn start_monitor(node: &Arc<Node>) -> Result<(), LogError> {
-    let (index, segments) =
-        (node.checkpointer.get_published().index_pin.get_state(), node.state.segments.lock().to_snapshot());
+    let (index, segments) = (
+        node.checkpointer.get_published().index_pin.get_state(),
+        node.state.segments.lock().copy_for_checkpoint(),
+    );
     node.checkpointer.record_base_length(&index, &segments, &node.state.read_released());
     update_space(node, node.compute_space_needs())?;
     node.spawn_worker("monitor", |node| Box::pin(run_monitor(node)));

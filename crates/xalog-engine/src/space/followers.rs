@@ -76,7 +76,7 @@ pub fn limit_log_to_followers(
         eventual_bytes: u64::MAX,
         usable_inode_count: u64::MAX,
         eventual_inode_count: u64::MAX,
-        has_snapshot_failed: false,
+        has_file_set_failed: false,
     };
     let space = store.estimate_follower_space(&manifest).unwrap_or(unlimited_space);
     let spare_count = (space.usable_bytes.saturating_sub(floor) / segment_size)

@@ -453,7 +453,7 @@ impl DiskSpace {
         self.recycling_capacity.store(log.get_recycling_capacity(), Relaxed);
         // Read first, so that a record that is synced meanwhile counts twice and is never missed.
         let pending_bytes = log.get_pending_bytes();
-        // A follower that has no inode for a snapshot never frees one, so deletes leave it some in any case.
+        // A follower that has no inode for a file set never frees one, so deletes leave it some in any case.
         let inode_floor = if needs_deletes { BACKGROUND_INODE_COUNT / 2 } else { BACKGROUND_INODE_COUNT };
         let follower_change_count = self.follower_change_count.load(Acquire);
         let follower_space = limit_log_to_followers(store, floor, inode_floor, segment_size);
@@ -462,7 +462,7 @@ impl DiskSpace {
             RESERVED_INODE_COUNT.saturating_sub(follower_space.eventual_inode_count);
         let (follower_bytes, eventual_follower_bytes) =
             (follower_space.usable_bytes, follower_space.eventual_bytes);
-        if follower_space.has_snapshot_failed
+        if follower_space.has_file_set_failed
             && (follower_lacks_inodes || follower_bytes < floor + segment_size)
         {
             self.record_failed_work();
@@ -474,7 +474,7 @@ impl DiskSpace {
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
         let usable_bytes = self.measure_usable_bytes()?.saturating_sub(pending_bytes);
-        // A follower does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
+        // A follower does no work of its own beside its reserve, and needs less headroom. A late file set refuses no value.
         let follower_bytes_for_values = match missing_follower_inode_count {
             0 => eventual_follower_bytes.saturating_sub(reserve_size + headroom / 4),
             _ => 0,
@@ -486,7 +486,7 @@ impl DiskSpace {
         let least_bytes = usable_bytes.min(follower_bytes.saturating_sub(pending_bytes));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
         // Padding and the unused ends of segments take up to the other third, and the next update measures them.
-        // Records must fit before that snapshot too: in a spare segment, and above the floor.
+        // Records must fit before that file set too: in a spare segment, and above the floor.
         let follower_value_bytes = (follower_bytes_for_values - follower_bytes_for_values / 3)
             .min(follower_bytes.saturating_sub(floor).saturating_add(segment_size))
             .saturating_sub(pending_bytes);

@@ -67,7 +67,7 @@ pub fn is_expired(key: &[u8], time_unix_s: u32, expiry_unix_s: u32) -> bool {
         && OutcomeExpiry::from_format_id(get_format_id(key)) == OutcomeExpiry::AfterRetention
 }
 
-/// A snapshot of the rule for discarding outcomes.
+/// An immutable copy of the rule for discarding outcomes.
 #[derive(Clone)]
 pub struct OutcomeFilter {
     pub released: Arc<ReleasedRanges>,

@@ -206,7 +206,7 @@ impl SegmentTable {
     }
 
     /// The part that a checkpoint stores.
-    pub fn to_snapshot(&self) -> Self {
+    pub fn copy_for_checkpoint(&self) -> Self {
         Self {
             segments: self.segments.clone(),
             retired: self.retired.clone(),

@@ -365,10 +365,10 @@ async fn a_follower_is_promoted_while_it_fills_a_spare_segment() {
 
 /// A promotion replays nothing that the follower has appended, so only the follower can record that seed.
 #[tokio::test(start_paused = true)]
-async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapshot() {
+async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_file_set() {
     let (source, disk) = create_source_and_old_copy().await;
     let mut follower = open_follower(&disk).unwrap();
-    let snapshot_manifest = follower.get_directory().get_manifest();
+    let file_set_manifest = follower.get_directory().get_manifest();
     let mut payload = Box::new(LargePayload::new(100, SEGMENT_SIZE as usize));
     payload.append_bytes(&[7; SEGMENT_SIZE as usize]);
     source.stage_payload(&mut payload).unwrap();
@@ -386,8 +386,8 @@ async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapsh
     }
     let directory = follower.get_directory();
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the append");
-    directory.adopt_manifest(&snapshot_manifest, (*snapshot_manifest.segments).clone()).unwrap();
-    assert_eq!(directory.get_manifest().properties, expected_properties, "after the snapshot");
+    directory.adopt_manifest(&file_set_manifest, (*file_set_manifest.segments).clone()).unwrap();
+    assert_eq!(directory.get_manifest().properties, expected_properties, "after the file set");
 }
 
 #[tokio::test(start_paused = true)]
@@ -409,7 +409,7 @@ async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
         append_next_batch(&source, &mut follower).await.unwrap();
     }
     assert_eq!(read_format(), FORMAT_VERSION);
-    let (snapshot_manifest, tip) = (follower.get_directory().get_manifest(), follower.get_tip());
+    let (file_set_manifest, tip) = (follower.get_directory().get_manifest(), follower.get_tip());
     source.raise_active_format(TEST_FORMAT_VERSION).unwrap();
     source.wait_until_durable(source.append(&RecordBuffer::from_metadata(vec![7])).sequence).await.unwrap();
 
@@ -422,7 +422,7 @@ async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
     assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the append");
     follower
         .get_directory()
-        .adopt_manifest(&snapshot_manifest, (*snapshot_manifest.segments).clone())
+        .adopt_manifest(&file_set_manifest, (*file_set_manifest.segments).clone())
         .unwrap();
-    assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the earlier snapshot");
+    assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the earlier file set");
 }

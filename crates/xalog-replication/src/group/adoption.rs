@@ -70,10 +70,10 @@ impl GroupMember {
             destination.append_batches(tip, MIN_SEGMENT_SIZE, batches).await?;
         }
         if replica.get_tip().map(Tip::from) < Some(latest_tip) {
-            let (snapshot, _) = source.open_snapshot().await?;
+            let (file_set, _) = source.open_file_set().await?;
             let connect =
                 || Ok((Link::new(self.transport.connect_for_files(address)?, epoch), destination.clone()));
-            Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &self.progress).await?;
+            Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(file_set, &self.progress).await?;
         }
         Ok(())
     }

@@ -11,11 +11,11 @@ use crate::{
     control::{Action, Event, LogReport, MemberRole, ReplicationPlan, StoredState},
     error::{ReplicationError, Result},
     exhaustion::retry_while_exhausted,
+    file_set::StoreFiles,
     follower::Follower,
     open_store::OpenStore,
     protocol::run_blocking,
     replicator::{LeaderReplicator, describe_engine},
-    snapshot::StoreFiles,
     state::ReplicaState,
     tuning::{STORE_RETRY_TICKS, TICK_INTERVAL},
 };

@@ -1,4 +1,4 @@
-//! Sends the large checkpoint of a snapshot in chunks, because encoding one message copies it twice.
+//! Sends the large checkpoint of a file set in chunks, because encoding one message copies it twice.
 //!
 //! Each chunk is a frame with only data. The message follows them, with an empty checkpoint.
 
@@ -8,8 +8,8 @@ use tonic::Status;
 
 use super::{Frame, MAX_MESSAGE_SIZE};
 use crate::{
+    file_set::MAX_CHUNK_SIZE,
     protocol::{Call, Reply, Request, Response},
-    snapshot::MAX_CHUNK_SIZE,
 };
 
 pub(super) trait Message {
@@ -18,17 +18,17 @@ pub(super) trait Message {
 
 impl Message for Call {
     fn get_checkpoint(&mut self) -> Option<&mut Bytes> {
-        let Request::Install { snapshot, .. } = &mut self.request else { return None };
-        snapshot.checkpoint.as_mut()
+        let Request::Install { file_set, .. } = &mut self.request else { return None };
+        file_set.checkpoint.as_mut()
     }
 }
 
 impl Message for Reply {
     fn get_checkpoint(&mut self) -> Option<&mut Bytes> {
-        let Ok((Response::Snapshot { snapshot, .. } | Response::Cut { snapshot, .. }, _)) = self else {
+        let Ok((Response::FileSet { file_set, .. } | Response::Cut { file_set, .. }, _)) = self else {
             return None;
         };
-        snapshot.checkpoint.as_mut()
+        file_set.checkpoint.as_mut()
     }
 }
 

@@ -15,8 +15,8 @@ use xalog_engine::replication::ReserveTarget;
 use xalog_log::{Identity, LogError};
 
 use self::fields::{
-    FileMessage, LocationMessage, SnapshotMessage, SpaceMessage, TipMessage, convert_files, decode_identity,
-    decode_snapshot, encode_snapshot,
+    FileMessage, FileSetMessage, LocationMessage, SpaceMessage, TipMessage, convert_files, decode_file_set,
+    decode_identity, encode_file_set,
 };
 use crate::{
     error::{ReplicationError, Result},
@@ -54,8 +54,8 @@ enum CallKind {
     Append = 2,
     ReadAfter = 3,
     ReadBatch = 4,
-    OpenSnapshot = 5,
-    CloseSnapshot = 6,
+    OpenFileSet = 5,
+    CloseFileSet = 6,
     ReadFile = 7,
     ListMissingFiles = 8,
     WriteFile = 9,
@@ -102,7 +102,7 @@ struct CallMessage {
     #[prost(message, repeated, tag = 42)]
     files: Vec<FileMessage>,
     #[prost(message, optional, boxed, tag = 43)]
-    snapshot: Option<Box<SnapshotMessage>>,
+    file_set: Option<Box<FileSetMessage>>,
     #[prost(fixed64, optional, tag = 44)]
     process_id: Option<u64>,
     #[prost(uint64, tag = 45)]
@@ -135,8 +135,8 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
         Request::ReadBatch { location } => {
             CallMessage { location: Some(location.into()), ..create_message(CallKind::ReadBatch) }
         }
-        Request::OpenSnapshot => create_message(CallKind::OpenSnapshot),
-        Request::CloseSnapshot => create_message(CallKind::CloseSnapshot),
+        Request::OpenFileSet => create_message(CallKind::OpenFileSet),
+        Request::CloseFileSet => create_message(CallKind::CloseFileSet),
         Request::ReadFile { name, offset, length } => {
             CallMessage { name, offset, length, ..create_message(CallKind::ReadFile) }
         }
@@ -160,8 +160,8 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
                 ..create_message(CallKind::WriteFile)
             }
         }
-        Request::Install { snapshot, process_id } => CallMessage {
-            snapshot: encode_snapshot(*snapshot),
+        Request::Install { file_set, process_id } => CallMessage {
+            file_set: encode_file_set(*file_set),
             process_id,
             ..create_message(CallKind::Install)
         },
@@ -199,8 +199,8 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
         CallKind::Append => Request::Append { previous: tip?, segment_size },
         CallKind::ReadAfter => Request::ReadAfter { tip: tip? },
         CallKind::ReadBatch => Request::ReadBatch { location: require_field(message.location, "location")? },
-        CallKind::OpenSnapshot => Request::OpenSnapshot,
-        CallKind::CloseSnapshot => Request::CloseSnapshot,
+        CallKind::OpenFileSet => Request::OpenFileSet,
+        CallKind::CloseFileSet => Request::CloseFileSet,
         CallKind::ReadFile => Request::ReadFile { name, offset, length },
         CallKind::ListMissingFiles => Request::ListMissingFiles {
             identity: decode_identity(&message.store_id, salt)?,
@@ -213,7 +213,7 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
                 FileChecks { lost_offsets: message.lost_offsets, verifies_table: message.verifies_table };
             Request::WriteFile { salt, file: require_field(message.files.pop(), "files")?, offset, checks }
         }
-        CallKind::Install => Request::Install { snapshot: decode_snapshot(message.snapshot)?, process_id },
+        CallKind::Install => Request::Install { file_set: decode_file_set(message.file_set)?, process_id },
         CallKind::ReserveSpace => {
             let reserve = ReserveTarget {
                 length: message.reserve_length,
@@ -238,7 +238,7 @@ enum ReplyKind {
     Done = 1,
     Status = 2,
     Tip = 3,
-    Snapshot = 4,
+    FileSet = 4,
     MissingFiles = 5,
     Space = 6,
     Cut = 7,
@@ -247,7 +247,7 @@ enum ReplyKind {
     Refused = 34,
     Incomplete = 35,
     DamagedFile = 36,
-    SnapshotNeeded = 37,
+    FileSetNeeded = 37,
     DiscardNeeded = 38,
     HandshakeNeeded = 39,
 }
@@ -266,7 +266,7 @@ struct ReplyMessage {
     #[prost(fixed64, tag = 35)]
     process_id: u64,
     #[prost(message, optional, boxed, tag = 36)]
-    snapshot: Option<Box<SnapshotMessage>>,
+    file_set: Option<Box<FileSetMessage>>,
     #[prost(fixed64, tag = 37)]
     lease: u64,
     #[prost(message, repeated, tag = 38)]
@@ -297,19 +297,17 @@ pub(super) fn encode_response(response: Result<Response>) -> Bytes {
             ..create_message(ReplyKind::Status)
         },
         Ok(Response::Tip(tip)) => ReplyMessage { tip: Some(tip.into()), ..create_message(ReplyKind::Tip) },
-        Ok(Response::Snapshot { snapshot, lease }) => ReplyMessage {
-            snapshot: encode_snapshot(*snapshot),
-            lease,
-            ..create_message(ReplyKind::Snapshot)
-        },
+        Ok(Response::FileSet { file_set, lease }) => {
+            ReplyMessage { file_set: encode_file_set(*file_set), lease, ..create_message(ReplyKind::FileSet) }
+        }
         Ok(Response::MissingFiles(files)) => {
             ReplyMessage { files: convert_files(files), ..create_message(ReplyKind::MissingFiles) }
         }
         Ok(Response::Space(report)) => {
             ReplyMessage { space: Some(report.into()), ..create_message(ReplyKind::Space) }
         }
-        Ok(Response::Cut { snapshot, hold_duration }) => ReplyMessage {
-            snapshot: encode_snapshot(*snapshot),
+        Ok(Response::Cut { file_set, hold_duration }) => ReplyMessage {
+            file_set: encode_file_set(*file_set),
             hold_duration_ns: convert_to_nanoseconds(hold_duration),
             ..create_message(ReplyKind::Cut)
         },
@@ -319,7 +317,7 @@ pub(super) fn encode_response(response: Result<Response>) -> Bytes {
         Err(ReplicationError::Store(error)) => create_error(ReplyKind::Refused, error.to_string()),
         Err(ReplicationError::Incomplete(text)) => create_error(ReplyKind::Incomplete, text),
         Err(ReplicationError::DamagedFile(name)) => create_error(ReplyKind::DamagedFile, name),
-        Err(ReplicationError::SnapshotNeeded(text)) => create_error(ReplyKind::SnapshotNeeded, text),
+        Err(ReplicationError::FileSetNeeded(text)) => create_error(ReplyKind::FileSetNeeded, text),
         Err(ReplicationError::DiscardNeeded { message, token }) => {
             ReplyMessage { token, ..create_error(ReplyKind::DiscardNeeded, message) }
         }
@@ -330,7 +328,7 @@ pub(super) fn encode_response(response: Result<Response>) -> Bytes {
 
 pub(super) fn decode_response(bytes: &[u8]) -> Result<Result<Response>, DecodeError> {
     let message = ReplyMessage::decode(bytes)?;
-    let ReplyMessage { tip, reached_tip, process_id, snapshot, lease, error_text, token, .. } = message;
+    let ReplyMessage { tip, reached_tip, process_id, file_set, lease, error_text, token, .. } = message;
     Ok(match decode_kind(message.kind)? {
         ReplyKind::Control => Ok(Response::Control(require_field(message.control, "control")?)),
         ReplyKind::Done => Ok(Response::Done),
@@ -340,11 +338,11 @@ pub(super) fn decode_response(bytes: &[u8]) -> Result<Result<Response>, DecodeEr
             reached_tip: reached_tip.map(Into::into),
         })),
         ReplyKind::Tip => Ok(Response::Tip(require_field(tip, "tip")?)),
-        ReplyKind::Snapshot => Ok(Response::Snapshot { snapshot: decode_snapshot(snapshot)?, lease }),
+        ReplyKind::FileSet => Ok(Response::FileSet { file_set: decode_file_set(file_set)?, lease }),
         ReplyKind::MissingFiles => Ok(Response::MissingFiles(convert_files(message.files))),
         ReplyKind::Space => Ok(Response::Space(require_field(message.space, "space")?)),
         ReplyKind::Cut => Ok(Response::Cut {
-            snapshot: decode_snapshot(snapshot)?,
+            file_set: decode_file_set(file_set)?,
             hold_duration: Duration::from_nanos(message.hold_duration_ns),
         }),
         ReplyKind::Unreachable => Err(ReplicationError::Unreachable(error_text)),
@@ -352,7 +350,7 @@ pub(super) fn decode_response(bytes: &[u8]) -> Result<Result<Response>, DecodeEr
         ReplyKind::Refused => Err(ReplicationError::Refused(error_text)),
         ReplyKind::Incomplete => Err(ReplicationError::Incomplete(error_text)),
         ReplyKind::DamagedFile => Err(ReplicationError::DamagedFile(error_text)),
-        ReplyKind::SnapshotNeeded => Err(ReplicationError::SnapshotNeeded(error_text)),
+        ReplyKind::FileSetNeeded => Err(ReplicationError::FileSetNeeded(error_text)),
         ReplyKind::DiscardNeeded => Err(ReplicationError::DiscardNeeded { message: error_text, token }),
         ReplyKind::HandshakeNeeded => Err(ReplicationError::HandshakeNeeded),
     })

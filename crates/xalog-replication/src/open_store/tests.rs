@@ -30,8 +30,8 @@ async fn a_backup_that_keeps_only_index_tables_expires_and_releases_them() {
             .unwrap();
     overwrite_row(&engine, 0).await;
     let store = OpenStore::new(engine.clone(), StoreFiles::new(&environment, path));
-    let Ok(Response::Snapshot { snapshot, lease }) = store.open_lease().await else { panic!("no lease") };
-    let table = snapshot.files.iter().find(|file| is_table_file_name(&file.name)).unwrap();
+    let Ok(Response::FileSet { file_set, lease }) = store.open_lease().await else { panic!("no lease") };
+    let table = file_set.files.iter().find(|file| is_table_file_name(&file.name)).unwrap();
     let has_table = || disk.list_files("/data/index").iter().any(|path| path.ends_with(&table.name));
     for number in 1..10 {
         overwrite_row(&engine, number).await;

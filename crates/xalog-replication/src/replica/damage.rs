@@ -17,7 +17,7 @@ use xalog_log::{
 use super::{Content, Replica};
 use crate::{
     error::{ReplicationError, Result},
-    snapshot::{FileEntry, StoreFiles, catch_file_damage},
+    file_set::{FileEntry, StoreFiles, catch_file_damage},
 };
 
 pub(super) struct Damage {
@@ -225,7 +225,7 @@ impl Replica {
         Ok(catch_file_damage(check_replay())? != Some(true))
     }
 
-    /// Returns those of a snapshot's `files` that this copy has with damage.
+    /// Returns those of a file set's `files` that this copy has with damage.
     pub(super) fn list_damaged_files(
         &self,
         files: &[FileEntry],

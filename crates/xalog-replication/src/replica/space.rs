@@ -1,4 +1,4 @@
-//! Frees the space that a snapshot needs on a replica's volume.
+//! Frees the space that a file set needs on a replica's volume.
 //!
 //! Files that can be recomputed go first, and leave the copy complete. Segments go only at the request of
 //! the sender, who knows whether the store depends on this copy.
@@ -11,7 +11,7 @@ use xalog_log::{IoAction, IoContext, LogError, LogTip, SegmentId, batch::BLOCK_S
 use super::{Content, Damage, Replica};
 use crate::{
     error::{ReplicationError, Result, fail},
-    snapshot::FileEntry,
+    file_set::FileEntry,
     space_report::{ReportedSegments, SpaceReport},
     state::{ReplicaState, Role},
 };
@@ -23,8 +23,8 @@ const METADATA_ROUNDING_BYTES: u64 = 4 * BLOCK_SIZE as u64;
 /// A file system takes at most one byte in this many for the block maps of new files.
 const BLOCK_MAP_RATIO: u64 = 256;
 
-/// A snapshot's files, and those of them that the replica lacks.
-pub(super) struct SnapshotFiles<'a> {
+/// A file set's files, and those of them that the replica lacks.
+pub(super) struct FileSetFiles<'a> {
     pub tip: LogTip,
     pub all_files: &'a [FileEntry],
     pub absent_files: &'a [FileEntry],
@@ -32,7 +32,7 @@ pub(super) struct SnapshotFiles<'a> {
     pub is_incremental: bool,
 }
 
-impl SnapshotFiles<'_> {
+impl FileSetFiles<'_> {
     fn list_kept_names(&self) -> BTreeSet<String> {
         let list_names =
             |files: &[FileEntry]| BTreeSet::from_iter(files.iter().map(|file| file.name.clone()));
@@ -46,7 +46,7 @@ fn add_block_map_bytes(byte_count: u64) -> u64 {
 
 fn describe_shortage(directory: &Path, available_bytes: u64, required_bytes: u64) -> String {
     format!(
-        "the volume of {directory:?} has {available_bytes} bytes free, but a snapshot needs {required_bytes}"
+        "the volume of {directory:?} has {available_bytes} bytes free, but a file set needs {required_bytes}"
     )
 }
 
@@ -77,7 +77,7 @@ impl Replica {
     pub(super) fn report_space(&self, reserve: ReserveTarget, known_digest: u64) -> Result<SpaceReport> {
         let (directory, tip) = self.require_log()?;
         directory.set_free_space_floor(reserve.spare_segment_floor);
-        // Batches and a snapshot may take as much again before the next report.
+        // Batches and a file set may take as much again before the next report.
         directory.limit_history(2 * reserve.length)?;
         // A spare segment needs free space above the floor even if it recycles a file.
         let spare_bytes = self.measure_available_bytes()?.saturating_sub(reserve.spare_segment_floor);
@@ -99,7 +99,7 @@ impl Replica {
             },
             segments_digest,
             open_head_number: tip.next_batch.segment.get_number(),
-            // The next snapshot creates a lost `index/` again, and sends every table.
+            // The next file set creates a lost `index/` again, and sends every table.
             table_bytes: self.staging.measure_directory(index_directory, is_table_file_name).unwrap_or(0),
             available_inode_count: self
                 .count_available_inodes(&self.files.log_directory)?
@@ -119,11 +119,11 @@ impl Replica {
         Ok(self.files.environment.file_system.get_available_bytes(path).with_path(IoAction::Read, path)?)
     }
 
-    /// Frees enough to write `new_files` and `checkpoint_bytes` and to install `snapshot`, if the copy can stay
+    /// Frees enough to write `new_files` and `checkpoint_bytes` and to install `file_set`, if the copy can stay
     /// complete. The caller holds the lock on `removed_segments`.
     pub(super) fn ensure_free_space(
         &self,
-        snapshot: &SnapshotFiles<'_>,
+        file_set: &FileSetFiles<'_>,
         new_files: &[FileEntry],
         checkpoint_bytes: u64,
     ) -> Result<()> {
@@ -142,19 +142,19 @@ impl Replica {
             });
         if log_volume_id? == index_volume_id? {
             // Bytes come first, because the files that are deleted for them free inodes too.
-            self.ensure_log_space(snapshot, log_bytes + index_bytes, true)?;
+            self.ensure_log_space(file_set, log_bytes + index_bytes, true)?;
             return self.ensure_free_inodes(&self.files.log_directory, new_files.len());
         }
         let directory = &self.files.index_directory;
         let (available_bytes, required_bytes) =
             (self.measure_free_bytes(directory)?, add_block_map_bytes(index_bytes));
         if available_bytes < required_bytes
-            && !self.delete_obsolete_tables(snapshot, required_bytes - available_bytes)?
+            && !self.delete_obsolete_tables(file_set, required_bytes - available_bytes)?
         {
             let message = describe_shortage(directory, available_bytes, required_bytes);
             fail!(Refused, "{message}; free space on that volume, or enlarge it");
         }
-        self.ensure_log_space(snapshot, log_bytes, false)?;
+        self.ensure_log_space(file_set, log_bytes, false)?;
         let table_count = new_files.iter().filter(|file| is_table_file_name(&file.name)).count();
         self.ensure_free_inodes(directory, table_count)?;
         self.ensure_free_inodes(&self.files.log_directory, new_files.len() - table_count)
@@ -172,7 +172,7 @@ impl Replica {
         if available_count < required_count {
             fail!(
                 Refused,
-                "the volume of {directory:?} has {available_count} free inodes, but a snapshot needs {required_count}; \
+                "the volume of {directory:?} has {available_count} free inodes, but a file set needs {required_count}; \
                  delete other files on that volume"
             );
         }
@@ -190,12 +190,12 @@ impl Replica {
         }
     }
 
-    /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,
+    /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the file set is installed,
     /// whoever serves the copy has to rebuild the index.
-    fn delete_obsolete_tables(&self, snapshot: &SnapshotFiles<'_>, missing_bytes: u64) -> Result<bool> {
+    fn delete_obsolete_tables(&self, file_set: &FileSetFiles<'_>, missing_bytes: u64) -> Result<bool> {
         // A leader waits for its follower, whereas a backup must stay whole until its successor is complete.
         let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
-        let kept_names = snapshot.list_kept_names();
+        let kept_names = file_set.list_kept_names();
         let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
         if state.is_some_and(|state| state.role == Role::Backup)
             || self.staging.measure_files(is_obsolete_table)? < missing_bytes
@@ -210,21 +210,16 @@ impl Replica {
     }
 
     /// `has_tables` says that the volume of `log/` holds `index/` too.
-    fn ensure_log_space(
-        &self,
-        snapshot: &SnapshotFiles<'_>,
-        byte_count: u64,
-        has_tables: bool,
-    ) -> Result<()> {
-        let own_manifest = self.get_manifest().filter(|_| snapshot.is_incremental);
+    fn ensure_log_space(&self, file_set: &FileSetFiles<'_>, byte_count: u64, has_tables: bool) -> Result<()> {
+        let own_manifest = self.get_manifest().filter(|_| file_set.is_incremental);
         let file_count =
-            snapshot.all_files.len() + own_manifest.map_or(0, |manifest| manifest.segments.len());
+            file_set.all_files.len() + own_manifest.map_or(0, |manifest| manifest.segments.len());
         let metadata_bytes = METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * file_count as u64;
         let required_bytes = add_block_map_bytes(byte_count) + metadata_bytes;
         if self.measure_free_bytes(&self.files.log_directory)? >= required_bytes {
             return Ok(());
         }
-        if snapshot.is_incremental {
+        if file_set.is_incremental {
             fail!(Incomplete, "a copy that must free space needs the entry of each file");
         }
         // Some file systems report freed blocks late, so the sums do not measure again.
@@ -233,25 +228,25 @@ impl Replica {
         if available_bytes >= required_bytes {
             return Ok(self.staging.sync_directories()?);
         }
-        if has_tables && self.delete_obsolete_tables(snapshot, required_bytes - available_bytes)? {
+        if has_tables && self.delete_obsolete_tables(file_set, required_bytes - available_bytes)? {
             return Ok(());
         }
         let message = describe_shortage(&self.files.data_directory, available_bytes, required_bytes);
-        let kept_names = snapshot.list_kept_names();
+        let kept_names = file_set.list_kept_names();
         let obsolete_bytes = self.staging.measure_files(|name| {
             is_obsolete(&kept_names, name) && (has_tables || !is_table_file_name(name))
         })?;
         // A copy without a tip cannot identify its last head segment, and receives that one again.
-        let last_head = snapshot.all_files.iter().rfind(|file| {
+        let last_head = file_set.all_files.iter().rfind(|file| {
             kept_names.contains(&file.name) && file.get_segment().is_some_and(SegmentId::is_head)
         });
         if available_bytes + obsolete_bytes < required_bytes + last_head.map_or(0, |file| file.length) {
             fail!(Refused, "{message}; free space on that volume, or enlarge it");
         }
         let token = self.files.environment.scheduler.generate_random();
-        // The batches after the snapshot may have been confirmed. The sender needs a later snapshot.
+        // The batches after the file set may have been confirmed. The sender needs a later file set.
         let content = self.content.lock();
-        if !matches!(&*content, Content::Intact(log) if log.get_tip() > Some(snapshot.tip)) {
+        if !matches!(&*content, Content::Intact(log) if log.get_tip() > Some(file_set.tip)) {
             *self.discard_offer.lock() = Some(DiscardOffer { token, kept_names });
         }
         Err(ReplicationError::DiscardNeeded { message, token })
@@ -271,19 +266,19 @@ impl Replica {
         }
     }
 
-    /// Deletes the files that the offer's snapshot lacks. Until a snapshot is installed, the copy is
+    /// Deletes the files that the offer's file set lacks. Until a file set is installed, the copy is
     /// treated as a damaged one, also after a crash: it has no tip, and cannot be promoted.
     pub(super) fn discard_copy(&self, token: u64) -> Result<()> {
         let _guard = self.removed_segments.lock();
         let mut content = self.content.lock();
         let Some(offer) = self.discard_offer.lock().take_if(|offer| offer.token == token) else {
-            fail!(Refused, "the copy has changed since the snapshot for which it was to be discarded")
+            fail!(Refused, "the copy has changed since the file set for which it was to be discarded")
         };
         self.staging.mark_incomplete()?;
         *content = Content::Damaged(content.describe_damage(self.staging.create_incomplete_error()));
         drop(content);
         self.close_standby_files();
-        tracing::warn!("the volume is too small for two copies; replacing the old one with a snapshot");
+        tracing::warn!("the volume is too small for two copies; replacing the old one with a file set");
         let result = self.staging.delete_files(|_, name| is_obsolete(&offer.kept_names, name));
         self.files.forget_headers();
         result.and_then(|()| Ok(self.staging.sync_directories()?))
@@ -301,7 +296,7 @@ mod tests {
     use crate::transfer::{Pace, Transfer, TransferProgress};
 
     #[tokio::test(start_paused = true)]
-    async fn a_snapshot_that_lacks_inodes_fails_before_the_commit_of_its_installation() {
+    async fn a_file_set_that_lacks_inodes_fails_before_the_commit_of_its_installation() {
         check_first_copy_with_few_inodes(false).await;
         check_first_copy_with_few_inodes(true).await;
     }
@@ -324,13 +319,13 @@ mod tests {
             disk.set_max_file_count(disk.list_files("/").len() as u64 + free_inode_count);
             let transfer =
                 Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), copy.connect()))).unwrap();
-            let snapshot = source.describe_store().unwrap();
-            let Err(error) = transfer.copy_snapshot(snapshot, &TransferProgress::default()).await else {
+            let file_set = source.describe_store().unwrap();
+            let Err(error) = transfer.copy_file_set(file_set, &TransferProgress::default()).await else {
                 assert!(free_inode_count > 0);
                 return;
             };
             assert!(!disk.list_files("/copy").iter().any(|path| path.ends_with("install")), "{error}");
         }
-        panic!("no snapshot was installed");
+        panic!("no file set was installed");
     }
 }

@@ -38,8 +38,8 @@ impl Replica {
 
     /// Precedes [`Self::execute`]. It may replay a long tail, so the caller holds no lock that a vote needs.
     pub fn prepare_standby(&self, request: &Request) {
-        if let (Some(standby), Request::Install { snapshot, .. }) = (self.standby.get(), request)
-            && let (Some(checkpoint), Some(_)) = (&snapshot.checkpoint, self.get_covering_log(snapshot.tip))
+        if let (Some(standby), Request::Install { file_set, .. }) = (self.standby.get(), request)
+            && let (Some(checkpoint), Some(_)) = (&file_set.checkpoint, self.get_covering_log(file_set.tip))
         {
             standby.stage_checkpoint(checkpoint);
         }

@@ -5,17 +5,17 @@ use xalog_proto::{Completion, ExecuteRequest, Operation, Put, Xid, operation::Ki
 use super::*;
 use crate::{
     ReplicationError,
-    snapshot::InstalledSegments,
+    file_set::InstalledSegments,
     transfer::{Pace, Transfer, TransferProgress},
 };
 
 async fn copy_store(source: &Arc<Replica>, destination: &Arc<Replica>) -> Result<()> {
     let transfer = Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), destination.connect())))?;
-    transfer.copy_snapshot(source.describe_store()?, &TransferProgress::default()).await
+    transfer.copy_file_set(source.describe_store()?, &TransferProgress::default()).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_copy_accepts_only_a_snapshot_that_reaches_its_former_tip() {
+async fn a_damaged_copy_accepts_only_a_file_set_that_reaches_its_former_tip() {
     let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
     let environment = SimulatedScheduler::new(1).create_environment(&disk);
     create_store(&environment, path).unwrap();
@@ -35,13 +35,13 @@ async fn a_damaged_copy_accepts_only_a_snapshot_that_reaches_its_former_tip() {
     assert_eq!(replica.get_tip(), None);
 
     let error = copy_store(&copies[0], &replica).await.unwrap_err();
-    assert!(error.to_string().contains("ahead of the snapshot"), "{error}");
+    assert!(error.to_string().contains("ahead of the file set"), "{error}");
     copy_store(&copies[1], &replica).await.unwrap();
     assert_eq!(replica.get_tip(), Some(tip));
 }
 
-/// A store of many segments with a copy, and the snapshot that the copy has installed.
-async fn create_copied_store() -> (SimulatedDisk, Arc<Replica>, Arc<Replica>, Snapshot) {
+/// A store of many segments with a copy, and the file set that the copy has installed.
+async fn create_copied_store() -> (SimulatedDisk, Arc<Replica>, Arc<Replica>, FileSet) {
     let (disk, path) = (SimulatedDisk::new(1), Path::new("/data"));
     let environment = SimulatedScheduler::new(1).create_environment(&disk);
     create_store(&environment, path).unwrap();
@@ -66,33 +66,33 @@ async fn create_copied_store() -> (SimulatedDisk, Arc<Replica>, Arc<Replica>, Sn
     let source = Replica::open(&environment, path).unwrap();
     let copy = Replica::create(&environment, Path::new("/copy")).unwrap();
     copy_store(&source, &copy).await.unwrap();
-    let snapshot = source.describe_store().unwrap();
-    (disk, source, copy, snapshot)
+    let file_set = source.describe_store().unwrap();
+    (disk, source, copy, file_set)
 }
 
-async fn copy_increment(source: &Arc<Replica>, copy: &Arc<Replica>, installed: &Snapshot) -> Result<()> {
-    let Snapshot { identity, tip, manifest, checkpoint, .. } = source.describe_store()?;
-    let installed = InstalledSegments::from_snapshot(installed);
+async fn copy_increment(source: &Arc<Replica>, copy: &Arc<Replica>, installed: &FileSet) -> Result<()> {
+    let FileSet { identity, tip, manifest, checkpoint, .. } = source.describe_store()?;
+    let installed = InstalledSegments::from_file_set(installed);
     let increment = source.files.describe_increment(identity, manifest, tip, checkpoint, Some(&installed))?;
     assert_eq!(increment.files.iter().filter_map(FileEntry::get_segment).count(), 1);
     let transfer = Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), copy.connect())))?;
-    transfer.copy_snapshot(increment, &TransferProgress::default()).await
+    transfer.copy_file_set(increment, &TransferProgress::default()).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_incremental_snapshot_keeps_the_omitted_segments_and_deletes_abandoned_files() {
-    let (disk, source, copy, snapshot) = create_copied_store().await;
-    let (paths, salt) = (disk.list_files("/copy"), snapshot.identity.salt);
+async fn an_incremental_file_set_keeps_the_omitted_segments_and_deletes_abandoned_files() {
+    let (disk, source, copy, file_set) = create_copied_store().await;
+    let (paths, salt) = (disk.list_files("/copy"), file_set.identity.salt);
     let abandoned_file =
         FileEntry { name: SegmentId::from_sealed_number(99).to_string(), length: 9, version: (1, 9) };
     copy.staging.write_chunk(salt, &abandoned_file, 0, &[0], &Default::default()).unwrap();
-    copy_increment(&source, &copy, &snapshot).await.unwrap();
+    copy_increment(&source, &copy, &file_set).await.unwrap();
     assert_eq!(disk.list_files("/copy"), paths);
-    assert_eq!(copy.describe_store().unwrap().files, snapshot.files);
+    assert_eq!(copy.describe_store().unwrap().files, file_set.files);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_lacks_a_file_or_space_or_has_damage_refuses_an_incremental_snapshot() {
+async fn a_copy_that_lacks_a_file_or_space_or_has_damage_refuses_an_incremental_file_set() {
     let faults: [fn(&SimulatedDisk, &Replica); 4] = [
         |disk, copy| {
             disk.delete_file(format!("/copy/log/{}", SegmentId::from_head_number(3)));
@@ -103,10 +103,10 @@ async fn a_copy_that_lacks_a_file_or_space_or_has_damage_refuses_an_incremental_
         |_, copy| copy.report_damage(LogError::from_corruption(Path::new("file"), 0u64, "damage")),
     ];
     for (index, inject_fault) in faults.into_iter().enumerate() {
-        let (disk, source, copy, snapshot) = create_copied_store().await;
+        let (disk, source, copy, file_set) = create_copied_store().await;
         inject_fault(&disk, &copy);
         let paths = disk.list_files("/copy");
-        let result = copy_increment(&source, &copy, &snapshot).await;
+        let result = copy_increment(&source, &copy, &file_set).await;
         assert!(matches!(result, Err(ReplicationError::Incomplete(_))), "fault {index}: {result:?}");
         assert_eq!(disk.list_files("/copy"), paths, "fault {index}");
     }

@@ -9,12 +9,12 @@ use xalog_log::{LogTip, SegmentPin};
 
 use super::{
     Session,
-    snapshots::{SLOW_FOLLOWER_MESSAGE, repeat_periodically},
+    file_sets::{SLOW_FOLLOWER_MESSAGE, repeat_periodically},
 };
 use crate::{
     error::{ReplicationError, Result, fail},
+    file_set::{FileEntry, FileSet},
     protocol::Link,
-    snapshot::{FileEntry, Snapshot},
     transfer::{Pace, Transfer},
     tuning::{HEARTBEAT_INTERVAL, MAX_STREAMED_SEGMENT_COUNT},
 };
@@ -36,9 +36,9 @@ struct Progress {
 }
 
 /// The segments among `files` that no longer grow, in the order in which the cleaner is least likely to remove them.
-fn list_full_segments(files: &[FileEntry], snapshot: &Snapshot) -> Vec<FileEntry> {
+fn list_full_segments(files: &[FileEntry], file_set: &FileSet) -> Vec<FileEntry> {
     let is_full = |file: &&FileEntry| {
-        file.get_segment().is_some_and(|segment| segment != snapshot.tip.next_batch.segment)
+        file.get_segment().is_some_and(|segment| segment != file_set.tip.next_batch.segment)
     };
     let mut segments = Vec::from_iter(files.iter().rev().filter(is_full).cloned());
     segments.sort_by_key(|file| file.get_segment().is_some_and(|segment| segment.is_head()));
@@ -47,8 +47,8 @@ fn list_full_segments(files: &[FileEntry], snapshot: &Snapshot) -> Vec<FileEntry
 
 impl Session<'_> {
     /// Returns the follower's new tip, and a pin of the batches after it.
-    pub(super) async fn send_catch_up_snapshots(&self, link: &Link) -> Result<(LogTip, SegmentPin)> {
-        tracing::info!(address = self.address, "sending a snapshot to a follower");
+    pub(super) async fn send_catch_up_file_sets(&self, link: &Link) -> Result<(LogTip, SegmentPin)> {
+        tracing::info!(address = self.address, "sending a file set to a follower");
         let transfer = self.connect_transfer(Pace::CATCH_UP)?;
         let mut progress = Progress { missing_bytes: u64::MAX, rate_factor: 1, omits_index: false };
         loop {
@@ -92,12 +92,12 @@ impl Session<'_> {
         progress: &mut Progress,
     ) -> Result<Option<(LogTip, SegmentPin)>> {
         let (log, transfer_progress) = (self.replicator.engine.get_log(), &self.replicator.member.progress);
-        let (pin, mut snapshot) = self.replicator.store.pin_snapshot_for_follower(None).await?;
+        let (pin, mut file_set) = self.replicator.store.pin_file_set_for_follower(None).await?;
         if progress.omits_index {
-            snapshot.remove_index();
+            file_set.remove_index();
         }
-        let files = self.limit_pin_during(&pin, transfer.list_missing_files(&snapshot)).await?;
-        let segments = list_full_segments(&files, &snapshot);
+        let files = self.limit_pin_during(&pin, transfer.list_missing_files(&file_set)).await?;
+        let segments = list_full_segments(&files, &file_set);
         let missing_bytes = segments.iter().map(|file| file.length).sum();
         let previous_bytes = std::mem::replace(&mut progress.missing_bytes, missing_bytes);
         tracing::debug!(address = self.address, missing_bytes, "starting a round of a catch-up");
@@ -113,17 +113,17 @@ impl Session<'_> {
                 return self.stage_files(transfer, segments, None, transfer_progress).await.map(|_| None);
             }
         }
-        let install_snapshot = async {
+        let install_file_set = async {
             if !self.stage_files(transfer, files, Some(&pin.segments), transfer_progress).await? {
                 fail!(Refused, "{SLOW_FOLLOWER_MESSAGE}");
             }
-            transfer.install_snapshot(snapshot.clone()).await?;
-            self.renew_cleaning_budget(link, snapshot.manifest.next_sealed_number).await
+            transfer.install_file_set(file_set.clone()).await?;
+            self.renew_cleaning_budget(link, file_set.manifest.next_sealed_number).await
         };
-        self.limit_pin_during(&pin, install_snapshot).await?;
-        // The store must not come to depend on a new follower whose next snapshot may not fit.
+        self.limit_pin_during(&pin, install_file_set).await?;
+        // The store must not come to depend on a new follower whose next file set may not fit.
         let has_caught_up = self.inspect(|follower| follower.is_counting) || self.has_cleaning_budget();
-        Ok(has_caught_up.then(|| (snapshot.tip, pin.release_tables())))
+        Ok(has_caught_up.then(|| (file_set.tip, pin.release_tables())))
     }
 
     /// Returns false if the store depends on the follower's copy. A follower in a catch-up confirms nothing, so two never

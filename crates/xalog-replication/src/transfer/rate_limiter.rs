@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::snapshot::MAX_CHUNK_SIZE;
+use crate::file_set::MAX_CHUNK_SIZE;
 
 const MIN_PACED_CHUNK_SIZE: u32 = 256 << 10;
 

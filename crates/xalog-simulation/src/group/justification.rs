@@ -86,7 +86,7 @@ impl FaultHistory {
     pub fn record_received_damage(&mut self, address: &str, disk: &SimulatedDisk, network: &Network) {
         let is_damaged_source =
             |(sender, source): &(String, String)| sender == address && self.has_table_damage(source);
-        let has_adopted = network.0.lock().snapshot_requests.iter().any(is_damaged_source);
+        let has_adopted = network.0.lock().file_set_requests.iter().any(is_damaged_source);
         let tables = if has_adopted { &self.damaged_tables } else { &self.unverified_tables };
         if !tables.is_empty()
             && !self.has_table_damage(address)

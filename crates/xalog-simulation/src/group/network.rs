@@ -71,8 +71,8 @@ pub struct NetworkState {
     pub max_delays_ms: BTreeMap<String, u64>,
     /// Applies to the calls outside a stream.
     pub is_call_lost: CallFilter,
-    /// The sender and the address of each `OpenSnapshot`. A member sends one only to adopt a voter's files.
-    pub snapshot_requests: BTreeSet<(String, String)>,
+    /// The sender and the address of each `OpenFileSet`. A member sends one only to adopt a voter's files.
+    pub file_set_requests: BTreeSet<(String, String)>,
     /// The addresses that resolve to another one. A connection keeps its destination.
     pub connection_routes: BTreeMap<String, String>,
     /// The same for a stream, which has its own connection and lookup.
@@ -91,7 +91,7 @@ impl Network {
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             is_call_lost: |_, _| false,
-            snapshot_requests: BTreeSet::new(),
+            file_set_requests: BTreeSet::new(),
             connection_routes: BTreeMap::new(),
             stream_routes: BTreeMap::new(),
         })))
@@ -180,8 +180,8 @@ impl Peer for Connection {
         if (self.network.0.lock().is_call_lost)(&self.address, &call.request) {
             return Box::pin(report_loss());
         }
-        if matches!(call.request, Request::OpenSnapshot) {
-            self.network.0.lock().snapshot_requests.insert((self.sender.name.clone(), self.address.clone()));
+        if matches!(call.request, Request::OpenFileSet) {
+            self.network.0.lock().file_set_requests.insert((self.sender.name.clone(), self.address.clone()));
         }
         let connection = self.clone();
         Box::pin(async move {

@@ -11,11 +11,11 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
-use xalog_backup::{CopyReport, StoreBackup, open_indexed_snapshot, restore_rehearsal_store, restore_store};
+use xalog_backup::{CopyReport, StoreBackup, open_indexed_file_set, restore_rehearsal_store, restore_store};
 use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
-    ReplicationError, SnapshotSummary, TransferProgress, accept_data_loss, grpc::GrpcTransport,
+    FileSetSummary, ReplicationError, TransferProgress, accept_data_loss, grpc::GrpcTransport,
 };
 
 use super::{
@@ -82,7 +82,7 @@ async fn run_copy(
 ) -> Result<(String, CopyReport)> {
     let progress = TransferProgress::default();
     let report = run_with_progress_bar(std::slice::from_ref(&progress), copy(&progress)).await?;
-    let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes, .. } = report.summary;
+    let FileSetSummary { store_id, incarnation, last_sequence, total_bytes, .. } = report.summary;
     let copied_bytes = progress.get_completed_bytes();
     let description = if json {
         json!({
@@ -141,8 +141,8 @@ pub async fn run_backup(
         let mut backup =
             StoreBackup::new(&environment, &transport, &address, connection.timeout, &backup_directory)?;
         let result = async {
-            open_indexed_snapshot(&mut backup, &address, &transport.0).await?;
-            backup.copy_snapshot(progress).await
+            open_indexed_file_set(&mut backup, &address, &transport.0).await?;
+            backup.copy_file_set(progress).await
         };
         let result = result.await;
         backup.close().await;

@@ -1,4 +1,4 @@
-//! A link on which a handshake succeeds and every snapshot fails, so that a mirror's error appears only at intervals.
+//! A link on which a handshake succeeds and every file set fails, so that a mirror's error appears only at intervals.
 
 use tokio::{
     io::{AsyncReadExt, copy},
@@ -9,7 +9,7 @@ use tokio::{
 
 use super::{LONG_TIMEOUT, run_xalog};
 
-/// A value of twice this length is in no snapshot that arrives.
+/// A value of twice this length is in no file set that arrives.
 pub const MAX_FORWARDED_BYTES: usize = 16 << 10;
 
 /// Returns the address of a proxy that closes each connection once it has sent [`MAX_FORWARDED_BYTES`] to `destination`.

@@ -8,7 +8,7 @@ use xalog_log::{Identity, Location, LogTip, SegmentId, StoreId, metadata_file};
 
 use super::{DecodeError, require_field};
 use crate::{
-    protocol::{FileEntry, Snapshot, SpaceReport},
+    protocol::{FileEntry, FileSet, SpaceReport},
     space_report::ReportedSegments,
 };
 
@@ -151,7 +151,7 @@ pub fn decode_identity(store_id: &[u8], salt: u64) -> Result<Identity, DecodeErr
 }
 
 #[derive(Message)]
-pub struct SnapshotMessage {
+pub struct FileSetMessage {
     #[prost(bytes = "vec", tag = 1)]
     store_id: Vec<u8>,
     #[prost(fixed64, tag = 2)]
@@ -167,9 +167,9 @@ pub struct SnapshotMessage {
     files: Vec<FileMessage>,
 }
 
-pub fn encode_snapshot(snapshot: Snapshot) -> Option<Box<SnapshotMessage>> {
-    let Snapshot { identity: Identity { store_id, salt }, tip, manifest, checkpoint, files } = snapshot;
-    Some(Box::new(SnapshotMessage {
+pub fn encode_file_set(file_set: FileSet) -> Option<Box<FileSetMessage>> {
+    let FileSet { identity: Identity { store_id, salt }, tip, manifest, checkpoint, files } = file_set;
+    Some(Box::new(FileSetMessage {
         store_id: store_id.0.into(),
         salt,
         tip: Some(tip.into()),
@@ -179,9 +179,9 @@ pub fn encode_snapshot(snapshot: Snapshot) -> Option<Box<SnapshotMessage>> {
     }))
 }
 
-pub fn decode_snapshot(message: Option<Box<SnapshotMessage>>) -> Result<Box<Snapshot>, DecodeError> {
-    let message = *message.ok_or(DecodeError::InvalidField("snapshot"))?;
-    Ok(Box::new(Snapshot {
+pub fn decode_file_set(message: Option<Box<FileSetMessage>>) -> Result<Box<FileSet>, DecodeError> {
+    let message = *message.ok_or(DecodeError::InvalidField("file_set"))?;
+    Ok(Box::new(FileSet {
         identity: decode_identity(&message.store_id, message.salt)?,
         tip: require_field(message.tip, "tip")?,
         manifest: metadata_file::decode(&message.manifest, Path::new("the store"))?,

@@ -2,7 +2,7 @@ use xalog_log::{Location, LogTip, Manifest, SegmentId, StoreId};
 
 use super::*;
 use crate::{
-    protocol::{FileEntry, Snapshot, SpaceReport},
+    protocol::{FileEntry, FileSet, SpaceReport},
     space_report::ReportedSegments,
 };
 
@@ -21,9 +21,9 @@ fn create_file() -> FileEntry {
     FileEntry { name: "file".into(), length: 9, version: (10, 11) }
 }
 
-fn create_snapshot(checkpoint: Option<&'static str>) -> Box<Snapshot> {
+fn create_file_set(checkpoint: Option<&'static str>) -> Box<FileSet> {
     let (manifest, checkpoint) = (Manifest::new(IDENTITY.store_id), checkpoint.map(Bytes::from));
-    Box::new(Snapshot { identity: IDENTITY, tip: TIP, manifest, checkpoint, files: vec![create_file()] })
+    Box::new(FileSet { identity: IDENTITY, tip: TIP, manifest, checkpoint, files: vec![create_file()] })
 }
 
 #[test]
@@ -35,8 +35,8 @@ fn every_request_keeps_its_fields() {
         Request::Append { previous: TIP, segment_size: 12 },
         Request::ReadAfter { tip: TIP },
         Request::ReadBatch { location: Location { segment: SegmentId(0), offset: 0 } },
-        Request::OpenSnapshot,
-        Request::CloseSnapshot,
+        Request::OpenFileSet,
+        Request::CloseFileSet,
         Request::ReadFile { name: "name".into(), offset: 12, length: 13 },
         Request::ListMissingFiles {
             identity: IDENTITY,
@@ -50,8 +50,8 @@ fn every_request_keeps_its_fields() {
             offset: 13,
             checks: FileChecks { lost_offsets: vec![4096], verifies_table: true },
         },
-        Request::Install { snapshot: create_snapshot(None), process_id: None },
-        Request::Install { snapshot: create_snapshot(Some("")), process_id: Some(0) },
+        Request::Install { file_set: create_file_set(None), process_id: None },
+        Request::Install { file_set: create_file_set(Some("")), process_id: Some(0) },
         Request::ReserveSpace {
             reserve: ReserveTarget { length: 12, spare_segment_floor: 13, recycling_capacity: 15 },
             segments_digest: 14,
@@ -89,10 +89,10 @@ fn every_response_and_error_keeps_its_fields() {
         Response::Status(ReplicaStatus { process_id: 12, tip: None, reached_tip: Some(TIP) }),
         Response::Status(ReplicaStatus { process_id: 12, tip: Some(TIP), reached_tip: None }),
         Response::Tip(TIP),
-        Response::Snapshot { snapshot: create_snapshot(Some("checkpoint")), lease: 12 },
+        Response::FileSet { file_set: create_file_set(Some("checkpoint")), lease: 12 },
         Response::MissingFiles(vec![create_file()]),
         Response::Space(space),
-        Response::Cut { snapshot: create_snapshot(None), hold_duration: Duration::new(12, 13) },
+        Response::Cut { file_set: create_file_set(None), hold_duration: Duration::new(12, 13) },
     ];
     let errors = [
         ReplicationError::Unreachable,
@@ -100,7 +100,7 @@ fn every_response_and_error_keeps_its_fields() {
         ReplicationError::Refused,
         ReplicationError::Incomplete,
         ReplicationError::DamagedFile,
-        ReplicationError::SnapshotNeeded,
+        ReplicationError::FileSetNeeded,
         |message| ReplicationError::DiscardNeeded { message, token: 12 },
         |_| ReplicationError::HandshakeNeeded,
     ];

@@ -54,7 +54,7 @@ fn successor_serves_the_rows_of_a_damaged_cleaner_output() {
         let (response, election_count) = read_rows(&mut fixture).await;
         let Response::Read(response) = response else { panic!("seed {}: {response:?}", fixture.seed) };
         assert!(response.results.iter().all(|result| result.value == Some(vec![1; 7000])));
-        // With some seeds, a snapshot has preceded the damage.
+        // With some seeds, a file set has preceded the damage.
         has_election.set(has_election.get() || election_count > 0);
     });
     assert!(has_election.get());

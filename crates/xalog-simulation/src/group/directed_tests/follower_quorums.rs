@@ -87,7 +87,7 @@ fn backup_and_its_cut_have_the_commits_that_the_leader_has_not_synced() {
         let stall = fixture.stall_leader_syncs().await;
         fixture.commit_without_leader_sync("first").await;
         let expected_sequence = log.get_committed_sequence();
-        let (summary, ()) = tokio::join!(backup.open_snapshot(), sleep(STALL_DURATION).map(|()| drop(stall)));
+        let (summary, ()) = tokio::join!(backup.open_file_set(), sleep(STALL_DURATION).map(|()| drop(stall)));
         assert!(summary.unwrap().last_sequence >= expected_sequence);
 
         let stall = fixture.stall_leader_syncs().await;
@@ -95,7 +95,7 @@ fn backup_and_its_cut_have_the_commits_that_the_leader_has_not_synced() {
         let expected_sequence = log.get_committed_sequence();
         backup.hold_commits(call_timeout).await.unwrap();
         tokio::join!(backup.take_cut(), sleep(STALL_DURATION).map(|()| drop(stall))).0.unwrap();
-        let report = backup.copy_snapshot(&TransferProgress::default()).await.unwrap();
+        let report = backup.copy_file_set(&TransferProgress::default()).await.unwrap();
         assert!(report.summary.last_sequence >= expected_sequence);
     });
 }

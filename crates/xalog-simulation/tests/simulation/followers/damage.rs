@@ -1,4 +1,4 @@
-//! Snapshots and repairs when files are unreadable or damaged, or a disk stalls.
+//! File sets and repairs when files are unreadable or damaged, or a disk stalls.
 
 use std::{
     path::{Path, PathBuf},
@@ -22,9 +22,9 @@ use xalog_simulation::{
 use super::fixture::{CAPACITY, START_TIMEOUT, Setup, start_idle_store};
 
 #[test]
-fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
+fn a_file_set_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
     build_runtime().block_on(async {
-        // The first head segment has arrived in a snapshot, so its listed length would not reveal the loss.
+        // The first head segment has arrived in a file set, so its listed length would not reveal the loss.
         let mut setup = Setup::start(1, CAPACITY).await;
         sleep(Duration::from_secs(60)).await;
         setup.network.lock().file_delay = Duration::from_millis(200);
@@ -180,15 +180,15 @@ fn a_damaged_checkpoint_of_the_leader_does_not_delete_the_index_of_its_follower(
         setup.get_engine().write_checkpoint().await.unwrap();
         let path = PathBuf::from("/data/index/checkpoint");
         let has_checkpoint = || setup.follower_disks[0].list_files("/data/index").contains(&path);
-        setup.wait_until("the snapshot", has_checkpoint).await;
+        setup.wait_until("the file set", has_checkpoint).await;
         setup.leader_disk.flip_bit(&path, 20, 0);
-        // Any change of the manifest sends a snapshot.
+        // Any change of the manifest sends a file set.
         setup.get_engine().get_log().set_property("name", Some("value")).unwrap();
         let has_property = || {
             assert!(has_checkpoint());
             setup.follower_disks[0].read_file("/data/log/manifest").windows(5).any(|bytes| bytes == b"value")
         };
-        setup.wait_until("the next snapshot", has_property).await;
+        setup.wait_until("the next file set", has_property).await;
     });
 }
 
@@ -523,7 +523,7 @@ fn a_bad_sector_after_the_first_batch_of_a_segment_is_repaired() {
 
 /// No repair rewrites that block, because it belongs to no batch.
 #[test]
-fn a_bad_sector_after_the_last_batch_of_a_segment_does_not_stop_a_snapshot() {
+fn a_bad_sector_after_the_last_batch_of_a_segment_does_not_stop_a_file_set() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store(2).await;
         // The second value does not fit into the rest of its segment.

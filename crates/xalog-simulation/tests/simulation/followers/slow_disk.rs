@@ -1,4 +1,4 @@
-//! One of two followers is slow to begin a session, or confirms batches while its snapshots are late.
+//! One of two followers is slow to begin a session, or confirms batches while its file sets are late.
 
 use std::time::Duration;
 
@@ -69,7 +69,7 @@ async fn overwrite_beyond_capacity(setup: &Setup) {
 }
 
 #[test]
-fn values_are_accepted_while_the_first_snapshot_to_one_of_two_followers_stalls() {
+fn values_are_accepted_while_the_first_file_set_to_one_of_two_followers_stalls() {
     build_runtime().block_on(async {
         let mut setup = start_on_equal_volumes().await;
         setup.crash_leader();

@@ -1,4 +1,4 @@
-//! Followers whose volumes are too small for two copies of the store, or whose snapshots are late.
+//! Followers whose volumes are too small for two copies of the store, or whose file sets are late.
 
 use std::{path::Path, time::Duration};
 
@@ -49,7 +49,7 @@ async fn check_copy_survives_full_volume(setup: &Setup) {
 }
 
 #[test]
-fn a_follower_with_late_snapshots_delays_the_leader_and_never_fills_its_volume() {
+fn a_follower_with_late_file_sets_delays_the_leader_and_never_fills_its_volume() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, 1 << 20).await;
         setup.network.lock().file_delay = Duration::from_secs(1);
@@ -360,8 +360,8 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_follower() {
     });
 }
 
-/// Another process fills the only follower `fill_delay` after the last write. Snapshots are slow until then.
-fn check_deletes_after_fill_during_late_snapshot(cleans_log: bool, fill_delay: Duration) {
+/// Another process fills the only follower `fill_delay` after the last write. File sets are slow until then.
+fn check_deletes_after_fill_during_late_file_set(cleans_log: bool, fill_delay: Duration) {
     build_runtime().block_on(async {
         let (mut setup, row_count) = (Setup::start(1, 100 * CAPACITY).await, count_rows(60));
         setup.write_rows(0..row_count, Some(1)).await;
@@ -385,12 +385,12 @@ fn check_deletes_after_fill_during_late_snapshot(cleans_log: bool, fill_delay: D
 #[test]
 #[should_panic(expected = "a commit hangs")]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ahead() {
-    check_deletes_after_fill_during_late_snapshot(true, Duration::from_millis(1600));
+    check_deletes_after_fill_during_late_file_set(true, Duration::from_millis(1600));
 }
 
 #[test]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes() {
-    check_deletes_after_fill_during_late_snapshot(false, Duration::from_millis(100));
+    check_deletes_after_fill_during_late_file_set(false, Duration::from_millis(100));
 }
 
 /// Writes rows as fast as the store admits them, until it has refused them for 3 s. Returns their number.
@@ -450,7 +450,7 @@ fn a_large_record_waits_until_the_follower_has_removed_the_segments_that_the_lea
 }
 
 #[test]
-fn late_snapshots_interrupt_neither_of_two_followers() {
+fn late_file_sets_interrupt_neither_of_two_followers() {
     build_runtime().block_on(async {
         let setup = start_idle_store(2).await;
         setup.network.lock().file_delay = Duration::from_millis(300);
@@ -467,7 +467,7 @@ fn late_snapshots_interrupt_neither_of_two_followers() {
 }
 
 #[test]
-fn a_follower_with_slow_snapshots_and_no_room_for_two_copies_delays_no_write() {
+fn a_follower_with_slow_file_sets_and_no_room_for_two_copies_delays_no_write() {
     for interval_ms in [5, 20] {
         let measure_writes = |file_delay_ms| {
             measure_writes_beside_slow_follower(
@@ -676,7 +676,7 @@ async fn assert_follower_recovers_inodes(setup: &Setup) {
 /// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
 #[should_panic(expected = "the follower lacks inodes for good")]
-fn the_only_follower_keeps_inodes_for_a_snapshot_if_the_leader_opens_hundreds_of_segments_a_second() {
+fn the_only_follower_keeps_inodes_for_a_file_set_if_the_leader_opens_hundreds_of_segments_a_second() {
     build_runtime().block_on(async {
         let setup = start_with_inode_reserve().await;
         let (disk, engine, client) = (&setup.follower_disks[0], setup.get_engine(), "client".into());
@@ -701,8 +701,8 @@ fn the_only_follower_keeps_inodes_for_a_snapshot_if_the_leader_opens_hundreds_of
 
 /// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "free inodes, but a snapshot needs")]
-fn the_only_follower_installs_a_snapshot_that_has_more_new_files_than_its_reserve_has_inodes() {
+#[should_panic(expected = "free inodes, but a file set needs")]
+fn the_only_follower_installs_a_file_set_that_has_more_new_files_than_its_reserve_has_inodes() {
     build_runtime().block_on(async {
         let mut setup = start_with_inode_reserve().await;
         setup.write_rows(0..1000, Some(1)).await;
@@ -723,7 +723,7 @@ fn the_only_follower_installs_a_snapshot_that_has_more_new_files_than_its_reserv
 /// The deleted reserve stands for inodes that another process takes after the follower has counted them, and the open
 /// handles for those that it frees later. An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "cannot install a snapshot")]
+#[should_panic(expected = "cannot install a file set")]
 fn a_follower_that_loses_its_last_inode_during_an_installation_keeps_running() {
     build_runtime().block_on(async {
         let mut setup = start_with_inode_reserve().await;
@@ -810,7 +810,7 @@ fn the_store_answers_after_fast_writes_before_the_only_follower_reports_its_lack
 }
 
 #[test]
-fn an_empty_follower_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_running() {
+fn an_empty_follower_that_lacks_inodes_refuses_its_first_file_set_and_keeps_running() {
     for free_inode_count in 0..12 {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(1).await;
@@ -831,7 +831,7 @@ fn an_empty_follower_that_lacks_inodes_refuses_its_first_snapshot_and_keeps_runn
 /// Shows the effect of a process that takes each inode which the follower releases, and not that race. See
 /// `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "the follower refuses batches and snapshots")]
+#[should_panic(expected = "the follower refuses batches and file sets")]
 fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_follower() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, 100 * CAPACITY).await;
@@ -854,7 +854,7 @@ fn rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_th
                 let error = setup.list_followers().remove(0).last_error.unwrap_or_default();
                 assert!(
                     !error.contains("free inodes"),
-                    "the follower refuses batches and snapshots: {error}"
+                    "the follower refuses batches and file sets: {error}"
                 );
                 panic!("the delete of row {number} has timed out: {error}");
             }

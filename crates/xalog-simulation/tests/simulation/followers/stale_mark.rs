@@ -28,8 +28,8 @@ async fn present_later_point(engine: &Engine) {
     assert!(is_refused_as_stale(engine, Request::GetStoreInfo(request)).await);
 }
 
-/// No snapshot takes the manifest's property to a follower.
-async fn start_without_snapshots(follower_count: usize) -> Setup {
+/// No file set takes the manifest's property to a follower.
+async fn start_without_file_sets(follower_count: usize) -> Setup {
     let setup = start_idle_store(follower_count).await;
     setup.network.lock().file_delay = 100 * START_TIMEOUT;
     sleep(Duration::from_secs(2)).await;
@@ -37,9 +37,9 @@ async fn start_without_snapshots(follower_count: usize) -> Setup {
 }
 
 #[test]
-fn a_follower_is_stale_although_it_has_received_no_snapshot() {
+fn a_follower_is_stale_although_it_has_received_no_file_set() {
     build_runtime().block_on(async {
-        let setup = start_without_snapshots(1).await;
+        let setup = start_without_file_sets(1).await;
         present_later_point(setup.get_engine()).await;
         assert!(is_stale(&setup.open_follower_copy().unwrap()).await, "the successor serves");
     });
@@ -49,7 +49,7 @@ fn a_follower_is_stale_although_it_has_received_no_snapshot() {
 fn an_old_leader_disk_gets_the_mark_from_either_follower() {
     for stopped_index in 0..2 {
         build_runtime().block_on(async {
-            let mut setup = start_without_snapshots(2).await;
+            let mut setup = start_without_file_sets(2).await;
             let image = setup.leader_disk.fork(1);
             setup.stop_follower(stopped_index);
             present_later_point(setup.get_engine()).await;

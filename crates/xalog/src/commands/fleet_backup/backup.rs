@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_backup::{StoreBackup, open_indexed_snapshot};
+use xalog_backup::{StoreBackup, open_indexed_file_set};
 use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
-use xalog_replication::{SnapshotSummary, TransferProgress, grpc::GrpcTransport};
+use xalog_replication::{FileSetSummary, TransferProgress, grpc::GrpcTransport};
 
 use super::{
     ages::{FleetAges, query_vote_ages},
@@ -65,7 +65,7 @@ fn check_no_store_omitted(previous: &FleetManifest, store_ids: &[String]) -> Res
     )))
 }
 
-fn check_has_index(summary: &SnapshotSummary) -> Result<()> {
+fn check_has_index(summary: &FileSetSummary) -> Result<()> {
     let message = "its index is damaged or being rebuilt, so its branches in doubt could not be read from the backup; try \
                    again once the node has repaired it";
     if summary.has_checkpoint { Ok(()) } else { Err(ExitStatus::Refused.with_message(message.to_string())) }
@@ -146,8 +146,8 @@ pub async fn back_up_fleet(
     }
     let progress: Vec<TransferProgress> = stores.iter().map(|_| TransferProgress::default()).collect();
     let result = async {
-        let open_snapshot = async |(backup, store): (&mut StoreBackup<'_>, &SourceStore<'_>)| {
-            let summary = open_indexed_snapshot(backup, &store.leader_address, &transport.0).await?;
+        let open_file_set = async |(backup, store): (&mut StoreBackup<'_>, &SourceStore<'_>)| {
+            let summary = open_indexed_file_set(backup, &store.leader_address, &transport.0).await?;
             ensure!(
                 summary.store_id.to_string() == store.store_id,
                 "it now serves store {}",
@@ -155,15 +155,15 @@ pub async fn back_up_fleet(
             );
             check_has_index(&summary)
         };
-        run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
-        // A node that is replaced after this check loses its snapshot, which fails the cut.
+        run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_file_set)).await?;
+        // A node that is replaced after this check loses its file set, which fails the cut.
         let inspection_time = Instant::now();
         let ages = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let time_until_cut = inspection_time.elapsed();
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
-            let report = backup.copy_snapshot(progress).await?;
+            let report = backup.copy_file_set(progress).await?;
             check_has_index(&report.summary).map(|()| report)
         });
         anyhow::Ok((

@@ -20,7 +20,7 @@ async fn run_under_hold(
     let mut backup =
         StoreBackup::new(&Environment::from_os(), &transport, &endpoint, LONG_TIMEOUT, directory.path())
             .unwrap();
-    backup.open_snapshot().await.unwrap();
+    backup.open_file_set().await.unwrap();
     backup.hold_commits(hold_timeout).await.unwrap();
     action(&mut backup).await;
 }

@@ -57,7 +57,7 @@ async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
 
     let operator = authority.issue_with_unit("alice", "xalog-operator");
     for (arguments, expected_call) in [
-        (&backup[..], "Snapshot"),
+        (&backup[..], "FileSet"),
         (&["checkpoint"], "/xalog.v1.Admin/WriteCheckpoint"),
         (&HEURISTIC_COMMIT, "heuristic Commit of 1:stuck:: line 1\nline 2"),
     ] {

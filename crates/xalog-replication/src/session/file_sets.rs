@@ -1,4 +1,4 @@
-//! The snapshots that a session sends beside its batches, and the steps that a catch-up shares.
+//! The file sets that a session sends beside its batches, and the steps that a catch-up shares.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -9,8 +9,8 @@ use xalog_log::SegmentPin;
 use super::Session;
 use crate::{
     error::{ReplicationError, Result, fail},
+    file_set::{FileEntry, InstalledSegments},
     protocol::Link,
-    snapshot::{FileEntry, InstalledSegments},
     space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
     tuning::{CHECKPOINT_INTERVAL, SESSION_RETRY_DELAY},
@@ -21,7 +21,7 @@ const UNPINNED_SEGMENT_COUNT: u64 = 12;
 /// A follower that the store can spare gets an error, for the operator, once its transfer has taken this long.
 const SLOW_TRANSFER_DURATION: Duration = Duration::from_secs(10);
 pub(super) const SLOW_FOLLOWER_MESSAGE: &str =
-    "it receives snapshots too slowly, and the store does not wait for it";
+    "it receives file sets too slowly, and the store does not wait for it";
 
 pub(super) async fn repeat_periodically(action: impl Fn()) -> Infallible {
     loop {
@@ -50,7 +50,7 @@ impl Session<'_> {
         self.inspect(|follower| follower.has_cleaning_budget(&manifest))
     }
 
-    /// A follower without a report can still confirm batches. Its next snapshot names the cause of the failure.
+    /// A follower without a report can still confirm batches. Its next file set names the cause of the failure.
     pub(super) async fn refresh_space_report(&self, link: &Link) {
         if let Err(error) = self.reserve_space(link).await {
             tracing::debug!(address = self.address, %error, "a follower has not reported its space");
@@ -86,7 +86,7 @@ impl Session<'_> {
         loop {
             let request_count = self.replicator.member.get_repair_request_count(self.address);
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest(), request_count));
-            // Only a snapshot ends the error of a follower that was left behind.
+            // Only a file set ends the error of a follower that was left behind.
             if state == sent_state && self.inspect(|follower| follower.checkpoint_error.is_none()) {
                 // Another process may have taken or freed space.
                 self.refresh_space_report(link).await;
@@ -102,11 +102,11 @@ impl Session<'_> {
                     Err(ReplicationError::DiscardNeeded { message, .. })
                         if self.replicator.state.lock().permits_discard(self.address, &manifest, 0) =>
                     {
-                        return Err(ReplicationError::SnapshotNeeded(message));
+                        return Err(ReplicationError::FileSetNeeded(message));
                     }
-                    Err(
-                        error @ (ReplicationError::HandshakeNeeded | ReplicationError::SnapshotNeeded(_)),
-                    ) => return Err(error),
+                    Err(error @ (ReplicationError::HandshakeNeeded | ReplicationError::FileSetNeeded(_))) => {
+                        return Err(error);
+                    }
                     Err(error) => {
                         self.report_checkpoint_error(&error);
                         self.refresh_space_report(link).await;
@@ -116,7 +116,7 @@ impl Session<'_> {
                     }
                 }
             }
-            // A cleaner that has used its budget waits for the next snapshot, as does one that lacks space.
+            // A cleaner that has used its budget waits for the next file set, as does one that lacks space.
             let deadline = Instant::now() + CHECKPOINT_INTERVAL;
             sleep(SESSION_RETRY_DELAY).await;
             while Instant::now() < deadline
@@ -190,7 +190,7 @@ impl Session<'_> {
         repeat_periodically(check_budget).await
     }
 
-    /// Only a snapshot that directly follows an installation is incremental.
+    /// Only a file set that directly follows an installation is incremental.
     async fn send_checkpoint(
         &self,
         link: &Link,
@@ -208,31 +208,31 @@ impl Session<'_> {
         self.renew_cleaning_budget(link, next_sealed_number).await
     }
 
-    /// Continues with a later snapshot whenever an expired pin has lost a file. The follower keeps what it has staged.
-    /// Also returns the snapshot's `next_sealed_number`.
+    /// Continues with a later file set whenever an expired pin has lost a file. The follower keeps what it has staged.
+    /// Also returns the file set's `next_sealed_number`.
     async fn install_checkpoint(
         &self,
         transfer: &Transfer,
         mut installed: Option<InstalledSegments>,
     ) -> Result<(InstalledSegments, u64)> {
         loop {
-            let (pin, snapshot) = self.replicator.store.pin_snapshot_for_follower(installed.take()).await?;
+            let (pin, file_set) = self.replicator.store.pin_file_set_for_follower(installed.take()).await?;
             if pin.has_lost_checkpoint {
-                // Without one, the snapshot would make every follower delete its index.
+                // Without one, the file set would make every follower delete its index.
                 self.replicator.engine.write_checkpoint().await?;
                 fail!(Refused, "the leader's checkpoint was damaged or missing, and it has written another");
             }
             let stage_files = async {
-                self.wait_for_confirmation(snapshot.tip).await;
-                let files = transfer.list_missing_files(&snapshot).await?;
+                self.wait_for_confirmation(file_set.tip).await;
+                let files = transfer.list_missing_files(&file_set).await?;
                 self.stage_files(transfer, files, Some(&pin.segments), &TransferProgress::default()).await
             };
             if self.limit_pin_during(&pin, stage_files).await? {
                 let result =
-                    (InstalledSegments::from_snapshot(&snapshot), snapshot.manifest.next_sealed_number);
+                    (InstalledSegments::from_file_set(&file_set), file_set.manifest.next_sealed_number);
                 drop(pin);
                 let _guard = self.replicator.installation_lock.read().await;
-                return transfer.install_snapshot(snapshot).await.map(|()| result);
+                return transfer.install_file_set(file_set).await.map(|()| result);
             }
         }
     }

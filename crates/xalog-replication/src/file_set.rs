@@ -1,4 +1,4 @@
-//! A snapshot describes a store at one log tip, as files whose versions identify their content.
+//! A file set describes a store at one log tip, as files whose versions identify their content.
 
 use std::{
     path::{Path, PathBuf},
@@ -68,8 +68,8 @@ impl From<SegmentEntry> for FileEntry {
     }
 }
 
-/// The segments of a snapshot that one process of a follower has installed in the current epoch. A leader reuses no
-/// name within its epoch, so its later snapshots for that process may omit their entries.
+/// The segments of a file set that one process of a follower has installed in the current epoch. A leader reuses no
+/// name within its epoch, so its later file sets for that process may omit their entries.
 #[derive(Clone)]
 pub struct InstalledSegments {
     segments: SegmentLengths,
@@ -78,8 +78,8 @@ pub struct InstalledSegments {
 }
 
 impl InstalledSegments {
-    pub fn from_snapshot(snapshot: &Snapshot) -> Self {
-        Self { segments: snapshot.manifest.segments.clone(), last_head: snapshot.tip.last_batch.segment }
+    pub fn from_file_set(file_set: &FileSet) -> Self {
+        Self { segments: file_set.manifest.segments.clone(), last_head: file_set.tip.last_batch.segment }
     }
 
     /// `entries` are in ascending order.
@@ -93,7 +93,7 @@ impl InstalledSegments {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct FileSet {
     pub identity: Identity,
     pub tip: LogTip,
     /// Lists no head segment after the tip's.
@@ -113,7 +113,7 @@ fn deserialize_checkpoint<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct SnapshotSummary {
+pub struct FileSetSummary {
     pub store_id: StoreId,
     pub incarnation: u64,
     pub last_sequence: u64,
@@ -141,7 +141,7 @@ pub fn find_readable_header(reader: &mut SegmentReader) -> Result<Option<BatchHe
     reader.read_headers().find_map(|header| catch_file_damage(header).transpose()).transpose()
 }
 
-impl Snapshot {
+impl FileSet {
     /// Whether `files` omits [`InstalledSegments`], which `manifest` still lists.
     pub fn is_incremental(&self) -> bool {
         self.files.iter().filter_map(FileEntry::get_segment).count() < self.manifest.segments.len()
@@ -165,8 +165,8 @@ impl Snapshot {
         self.files.retain(|file| file.get_segment().is_some());
     }
 
-    pub fn summarize(&self) -> SnapshotSummary {
-        SnapshotSummary {
+    pub fn summarize(&self) -> FileSetSummary {
+        FileSetSummary {
             store_id: self.identity.store_id,
             incarnation: self.tip.incarnation,
             last_sequence: self.tip.sequence,
@@ -392,7 +392,7 @@ impl StoreFiles {
         }
     }
 
-    /// Whether `own`, a file in this directory, has the content that a snapshot lists as `file`.
+    /// Whether `own`, a file in this directory, has the content that a file set lists as `file`.
     pub fn has_content(&self, own: &FileEntry, file: &FileEntry) -> bool {
         let has_checksum_version = file.get_segment().is_some() && file.version.0 == 0;
         file.is_satisfied_by(own)
@@ -408,7 +408,7 @@ impl StoreFiles {
         manifest: Manifest,
         tip: LogTip,
         checkpoint: Option<Bytes>,
-    ) -> Result<Snapshot> {
+    ) -> Result<FileSet> {
         self.describe_increment(identity, manifest, tip, checkpoint, None)
     }
 
@@ -420,7 +420,7 @@ impl StoreFiles {
         tip: LogTip,
         checkpoint: Option<Bytes>,
         installed: Option<&InstalledSegments>,
-    ) -> Result<Snapshot> {
+    ) -> Result<FileSet> {
         let last_head = tip.last_batch.segment;
         let new_heads = (manifest.next_head_number..=last_head.get_number()).map(SegmentId::from_head_number);
         manifest.segments.extend(new_heads.map(|segment| (segment, 0)));
@@ -448,6 +448,6 @@ impl StoreFiles {
             header.map(|header| self.list_tables(&header)).transpose()?.unwrap_or_default();
         files.extend(tables.into_iter().filter(|_| is_complete));
         let checkpoint = checkpoint.filter(|_| is_complete);
-        Ok(Snapshot { identity, tip, manifest, checkpoint, files })
+        Ok(FileSet { identity, tip, manifest, checkpoint, files })
     }
 }

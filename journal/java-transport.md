@@ -39,6 +39,8 @@ C took as much CPU time as B: 474 against 475 µs at 800 bookings/s on the busy 
 
 A channel has one call at a time, which is all that the leader search, `Multiplex` and the change feed need. So it has no stream scheduler, load balancer or reconnection. `NodeChannelTest` runs it against grpc-java's server, and the other tests against the node's. It also ran with the Netty of gRPC 1.80.
 
+A model's review found that the socket was read before its handlers were added. A node waits for the client's first byte, but a proxy may send its `SETTINGS` first. A busy event loop then discarded them, and the stream stopped after 64 KiB. Reading now starts with the handlers.
+
 ## Holding replies
 
 Nobody waits for the reply to a deferred commit, so `7f24bb6f` held it for up to 25 ms, to share a packet with the stream's next reply. With the load above, that took 1,449, 1,474 and 1,383 µs, against 1,399 and 1,408 without. A third run without it stalled and fell behind; its cause was not found. The counts of TCP segments for each booking were within 5%. `f76a26ac` removes it.

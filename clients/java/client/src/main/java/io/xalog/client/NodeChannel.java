@@ -60,6 +60,8 @@ final class NodeChannel extends io.grpc.Channel {
         }
         ChannelFuture attempt = new Bootstrap().group(eventLoop).channel(NioSocketChannel.class)
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                // Before addHandlers, a read would discard the SETTINGS of a peer that sends first.
+                .option(ChannelOption.AUTO_READ, false)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(addresses.next(), endpoint.getPort());
         socket = attempt.channel();
@@ -96,6 +98,7 @@ final class NodeChannel extends io.grpc.Channel {
             socket.pipeline().addLast(tlsHandler);
         }
         socket.pipeline().addLast(handler);
+        socket.config().setAutoRead(true);
     }
 
     /** The previous call must have sent its last message. The rest of its response is discarded. */

@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.BindableService;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.xalog.v1.ChangeFeedGrpc;
@@ -21,12 +24,15 @@ import io.xalog.v1.ResourceManagerGrpc;
 import io.xalog.v1.SubscribeRequest;
 import io.xalog.v1.SubscribeResponse;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,9 +79,13 @@ class NodeChannelTest {
         }
     }
 
-    private NodeChannel connectToService(BindableService service, int windowSize) throws IOException {
+    private void startServer(BindableService service, int windowSize) throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(service)
                 .flowControlWindow(windowSize).maxInboundMessageSize(Integer.MAX_VALUE).build().start();
+    }
+
+    private NodeChannel connectToService(BindableService service, int windowSize) throws IOException {
+        startServer(service, windowSize);
         return factory.createChannel("node:" + server.getPort());
     }
 
@@ -100,6 +110,52 @@ class NodeChannelTest {
         MultiplexStream stream = new MultiplexStream(connectToService(new EchoService(), windowSize));
         IntStream sizes = IntStream.concat(IntStream.of(0, 1, 12 << 20), IntStream.range(16_350, 16_400));
         assertTrue(sizes.parallel().allMatch(size -> isEchoed(stream, size)));
+    }
+
+    /** Unlike a node, this server sends its SETTINGS before the client's preface, as a proxy does. */
+    @Test
+    void settingsThatArriveBeforeTheEventLoopsNextTaskAreKept() throws Exception {
+        startServer(new EchoService(), 4 << 20);
+        EventLoop eventLoop = factory.getEventLoops().next();
+        // A busy event loop also reads its sockets between two tasks.
+        InvocationHandler delayTasks = (proxy, method, arguments) -> method.getName().equals("execute")
+                ? eventLoop.schedule((Runnable) arguments[0], 200, TimeUnit.MILLISECONDS)
+                : method.invoke(eventLoop, arguments);
+        NodeChannel channel = new NodeChannel(HostAndPort.fromParts("node", server.getPort()), null, new Metadata(),
+                (EventLoop) Proxy.newProxyInstance(
+                        EventLoop.class.getClassLoader(), new Class<?>[] {EventLoop.class}, delayTasks));
+        channel.startConnection(CompletableFuture.completedFuture(List.of(InetAddress.getByName("127.0.0.1"))));
+        assertTrue(isEchoed(new MultiplexStream(channel), 1 << 20));
+    }
+
+    @Test
+    void callContinuesAfterGoawayAndFailsWhenTheServerCloses() throws Exception {
+        MultiplexStream stream = new MultiplexStream(connectToService(new EchoService(), 1 << 20));
+        assertTrue(isEchoed(stream, 1));
+        server.shutdown();
+        assertTrue(IntStream.range(0, 20).allMatch(index -> isEchoed(stream, 100_000)));
+        server.shutdownNow();
+        waitUntil("the stream is closed", stream::isClosed);
+        assertThrows(CompletionException.class, () -> isEchoed(stream, 1));
+    }
+
+    @Test
+    void closeEndsEveryConcurrentRequest() throws Exception {
+        startServer(new EchoService(), 10_000);
+        for (int closeIndex = 0; closeIndex < 100; closeIndex++) {
+            NodeChannel channel = factory.createChannel("node:" + server.getPort());
+            MultiplexStream stream = new MultiplexStream(channel);
+            int finalCloseIndex = closeIndex;
+            CompletableFuture<?>[] responses = IntStream.range(0, 100).parallel().mapToObj(index -> {
+                if (index == finalCloseIndex) {
+                    channel.close();
+                }
+                return stream.sendRequest(MultiplexRequest.newBuilder()
+                        .setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance())).exceptionally(failure -> null);
+            }).toArray(CompletableFuture[]::new);
+            CompletableFuture.allOf(responses).get(1, TimeUnit.MINUTES);
+            waitUntil("the stream is closed", stream::isClosed);
+        }
     }
 
     @Test

@@ -32,6 +32,9 @@ use crate::{
 /// Paces a client whose cursor cannot advance yet.
 const BUSY_DELAY: Duration = Duration::from_millis(2);
 
+/// Bounds the bytes of an encoded [`Cursor`] beside its key: a tag and at most four variable-length integers.
+pub const MAX_CURSOR_OVERHEAD: usize = 32;
+
 /// Clients hold cursors, so none of their fields is trusted.
 #[derive(Clone, Serialize, Deserialize)]
 enum Cursor {

@@ -43,7 +43,10 @@ pub fn estimate_request_memory(operations: &[Operation]) -> usize {
         Some(Kind::Add(add)) => add.key.len(),
         Some(Kind::Increment(increment)) => increment.key.len(),
         Some(Kind::Check(check)) => check.key.len() + check.expected_value.as_ref().map_or(0, Vec::len),
-        Some(Kind::Scan(scan)) => scan.start_key.len() + scan.end_key.len(),
+        Some(Kind::Scan(scan)) => {
+            let cursor_length = scan.log_order.as_ref().map_or(0, |request| request.cursor.len());
+            scan.start_key.len() + scan.end_key.len() + cursor_length
+        }
         None => 0,
     };
     let overhead = size_of::<Operation>() + size_of::<OperationResult>();

@@ -12,6 +12,7 @@ use crate::{
     },
     operations::{
         OperationExecutor,
+        log_order_scan::MAX_CURSOR_OVERHEAD,
         scan_plan::{ScanPlan, ScanQuery},
         scan_values::PlannedRow,
         snapshot_read::Selection,
@@ -37,6 +38,8 @@ impl OperationExecutor<'_> {
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
         if let Some(request) = scan.log_order {
+            let max_cursor_length = max_bound_length + MAX_CURSOR_OVERHEAD;
+            RequestError::check_limit("cursor length", request.cursor.len(), max_cursor_length)?;
             return Box::pin(self.scan_in_log_order(scan.snapshot_id, query, &request.cursor)).await;
         } else if scan.snapshot_id != 0 {
             return Box::pin(self.read_snapshot(scan.snapshot_id, query, Selection::AllKeys)).await;

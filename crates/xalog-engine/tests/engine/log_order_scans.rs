@@ -166,3 +166,41 @@ async fn invalid_requests_are_refused_and_return_no_row_outside_the_range() {
     }
     assert!(refusal_count > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_cannot_exceed_the_limit_of_a_key() {
+    let node = load_scattered_rows(20).await;
+    let scan = build_range(create_snapshot(&node).await, "", "");
+    // The variant `ChangedKeys`, with a key of 2^20 bytes.
+    let cursor = [&[1, 0x80, 0x80, 0x40], &vec![b'k'; 1 << 20][..]].concat();
+    let error = read_page(&node, &scan, &cursor).await.unwrap_err();
+    assert!(error.message.contains("cursor length"), "{error:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_and_cleaning_between_pages_change_no_row() {
+    let node = load_scattered_rows(20).await;
+    let overwrite_rows = async |round: usize| {
+        let indexes = (round % 3..ROW_COUNT).step_by(3);
+        let operations = indexes.map(|index| put(&build_key(index), build_value(round))).collect();
+        node.start(&format!("round {round}"), operations, Commit).await.unwrap();
+        node.engine.clean_log().await.unwrap();
+    };
+    // The snapshot then also has values that the cleaner has moved.
+    overwrite_rows(0).await;
+    let scan = Scan { limit: 500, ..build_range(create_snapshot(&node).await, "", "") };
+    let expected_rows = scan_in_key_order(&node, &scan).await;
+    let (mut cursors, mut rows) = (vec![Vec::new()], Vec::new());
+    for round in 1.. {
+        let Some(cursor) = cursors.pop() else { break };
+        let page = read_page(&node, &scan, &cursor).await.unwrap();
+        if !page.rows.is_empty() {
+            overwrite_rows(round).await;
+        }
+        cursors.extend(page.log_order.unwrap().next_cursors);
+        rows.extend(page.rows);
+    }
+    rows.sort_by(|left, right| left.key.cmp(&right.key));
+    assert!(rows.len() == ROW_COUNT && rows == expected_rows, "{} rows", rows.len());
+    assert!(node.engine.get_status().retained_segment_bytes > 0);
+}

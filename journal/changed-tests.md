@@ -216,3 +216,17 @@ A model that wrote none of the first three changes checked them by reading.
 | `assessment.rs` expects no decision for a foreign transaction whose stores are both `prepared expired`, where it expected a presumed abort | That [could split a transaction](bugs/expired-sibling-on-same-store.md) |
 | The archive's tests restore with `plan-restore` and `restore --plan` instead of `extract-backup`. The branch `late` must now be absent until its commit, where the test used to commit it by hand | The command is gone. The rows must still equal the store's |
 | The archive's unit tests expect a complete round to be restorable by itself, one round earlier, and prune by running time | [A round has its own horizons](restore.md#the-horizon) |
+
+## Verdicts on damaged tables, forced removals and the restore
+
+A model that wrote none of these changes read the old and the new version of each test. It ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `OVERLOADED` only where a disk holds a failed leader's damaged table (030a4324) | Stricter: the tolerance covered every member, whatever its tables |
+| `OVERLOADED` on the winner of an election (a5b1cf88) | Wider than before, by a case that the design intends. It needs a table that a fault damaged, byte for byte, and changes no check of a response's content. A request for a voter's files never expires, so such a member may later get a damaged table from any source unnoticed |
+| The operator tries each member in turn (030a4324) | As strict: each member is still asked, with the same timeout. The order is fixed, and one random draw is gone, so a seed with a lost ID has another schedule |
+| The two tests of a forced removal (0990952a) | The test of one side is stricter, because it requires `Refused`. The other no longer asserts that a leader's first attempt fails, which was a step of the old design. Its results and final members are the same |
+| `assessment.rs` (522bde1e) | As strict: one exact expectation, now the safe one |
+| `plan-restore` in the archive's tests (690ee4bc) | Stricter: the restore must decide `late` itself, and an error must name the damaged file. The assertion that a failed extraction leaves no directory is gone, because a restore resumes. `a_restore_that_is_killed_at_any_time_…` checks an unfinished directory, but after a kill, not after damage |
+| The archive's unit tests (690ee4bc) | As strict for points, pruning and verification, whose expectations stay exact. The test of a base now compares the concatenated parts, so only the tests on real stores check the files' names and boundaries |

@@ -57,7 +57,7 @@ There is one control message. At every tick, and at once after a change, each me
 ### One voter
 
 17. A store without `log/replica` is a group of one. It elects itself, writes no state file and attaches no replicator. Until it has had another member, its ID follows from its store, timeline and last epoch.
-18. `SOLE_VOTER_PEERS`. With `--peer`, the sole voter of the new side campaigns only while every listed peer answers, none has a later version, and none that it does not list has a later tip. It lists them as joining, and acknowledges nothing until the change to several voters has ended. A process forgets `--peer` once it is admitted among several voters.
+18. `SOLE_VOTER_PEERS`. With `--peer`, the sole voter of the new side campaigns only while every listed peer answers, none has a later version, and none has a later tip unless one of the two lists the other. It lists them as joining, and acknowledges nothing until the change to several voters has ended. A process forgets `--peer` once it is admitted among several voters.
 19. `remove-member --accept-split-brain-risk` makes a member without a leader a candidate, if it is in every write quorum (`FORCED_NECESSITY`). The operator vouches for its disk, as with `admit-member`.
     - Its quorum is n - w + 1 voters of each side (`FORCED_QUORUM`): itself, and others that are admitted (`FORCED_ADMISSION`). Outside a change, it is that quorum alone.
     - It confirms the votes, adopts their latest log (`FORCED_ADOPTION`) and renews the version, as any winner does, but serves nothing.

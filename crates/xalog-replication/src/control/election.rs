@@ -111,8 +111,10 @@ impl Machine {
         let objection = self
             .find_name_objection(address, peer)
             .or(self.find_foreign_history(peer).filter(|_| !is_listed));
+        // A removed member may have a batch that this one has sent but not synced. Only its version shows an old disk.
+        let is_of_group = is_listed || peer.stored.membership.contains_id(self.stored.id);
         let is_later = peer.stored.membership.version > self.stored.membership.version
-            || (!is_listed && peer.tip > self.log.tip);
+            || (!is_of_group && peer.tip > self.log.tip);
         objection.or_else(|| {
             is_later.then(|| "it has a later state than the sole voter, whose disk may be old".into())
         })

@@ -283,6 +283,24 @@ fn an_image_from_before_a_time_as_the_sole_voter_waits_for_its_peers() {
     cluster.wait_until_healthy();
 }
 
+/// A leader sends a batch before its own sync, and then loses power.
+#[test]
+fn a_sole_voter_starts_beside_a_removed_peer_that_has_an_unacknowledged_batch() {
+    for knows_of_removal in [true, false] {
+        let mut cluster = Cluster::new(1, 2, 2);
+        let old_membership = cluster.nodes[1].disk.stored.membership.clone();
+        cluster.run_command(Command::RemoveMember { address: "1".into() }).unwrap();
+        cluster.wait_until_healthy();
+        let disk = cluster.nodes[0].disk.clone();
+        cluster.nodes[1].disk.log = [&disk.log[..], &[disk.stored.promised_epoch]].concat();
+        cluster.nodes[1].disk.stored.membership =
+            if knows_of_removal { disk.stored.membership } else { old_membership };
+        cluster.nodes[0].config.peer_addresses = vec!["1".into()];
+        (0..2).for_each(|index| cluster.restart_node(index));
+        cluster.wait_until_healthy();
+    }
+}
+
 #[test]
 fn an_emptied_voter_does_not_lower_the_write_quorum() {
     let mut cluster = Cluster::new(1, 4, 4);

@@ -27,24 +27,34 @@ impl JobDirectory {
         self.directory.path()
     }
 
-    /// First removes the directories of archivers that have stopped during a job.
+    /// First removes the directories of processes that have stopped during a job.
     pub fn create(staging_directory: &Path) -> Result<Self> {
         let create_directory = || -> io::Result<Self> {
             for entry in fs::read_dir(staging_directory)? {
                 let entry = entry?;
                 if entry.file_name().to_string_lossy().starts_with(DIRECTORY_PREFIX)
                     && entry.file_type()?.is_dir()
-                    && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
+                    && let Ok(lock) = File::open(entry.path())
+                    && lock.try_lock().is_ok()
                 {
-                    // It may be another user's.
+                    // It may be another user's. `lock` is held until the removal has ended.
                     let _ = fs::remove_dir_all(entry.path());
                 }
             }
             let mut builder = tempfile::Builder::new();
             builder.prefix(DIRECTORY_PREFIX).permissions(Permissions::from_mode(0o700));
-            let directory = builder.tempdir_in(staging_directory)?;
-            let lock = File::open(directory.path())?;
-            lock.lock().map(|()| Self { directory, _lock: lock })
+            // Until it is locked, another process may take the new directory for a stopped job's, and remove it.
+            loop {
+                let directory = builder.tempdir_in(staging_directory)?;
+                let lock = match File::open(directory.path()) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    lock => lock?,
+                };
+                lock.lock()?;
+                if directory.path().try_exists()? {
+                    return Ok(Self { directory, _lock: lock });
+                }
+            }
         };
         create_directory().map_err(ArchiveError::for_file(staging_directory))
     }
@@ -89,4 +99,29 @@ pub(crate) async fn take_base(
     backup.close().await;
     let (base, file_set) = result?;
     archive.upload_base(&base, &file_set, &backup_directory).await.map(|()| base)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_jobs_keep_their_directories() {
+        let staging_directory = tempfile::tempdir().unwrap();
+        let run_jobs = || {
+            for _ in 0..300 {
+                let directory = JobDirectory::create(staging_directory.path()).unwrap();
+                let path = directory.get_path().join("index");
+                fs::write(&path, "").unwrap();
+                std::thread::yield_now();
+                assert!(path.exists(), "another job has removed {path:?}");
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(run_jobs);
+            }
+        });
+        assert_eq!(fs::read_dir(staging_directory.path()).unwrap().count(), 0);
+    }
 }

@@ -286,3 +286,26 @@ async fn invalid_arguments_are_named() {
         .assert_failure(2, expected_message);
     }
 }
+
+#[tokio::test]
+async fn a_pruned_plan_and_a_wrong_directory_are_not_called_damage() {
+    let (node, archive, empty_archive) = (TestNode::start(), TestArchive::create(), TestArchive::create());
+    let arguments = ["--retention", "1s", "--base-interval", "1s"];
+    let (endpoints, data_directory) = ([node.process.get_endpoint()], node.directory.path().join("copy"));
+    let archiver = archive.start_archiver(&endpoints, &[]);
+    let point = archive.wait_for_restore_point().await;
+    archive.run_plan(point.round.unix_time_ms).assert_success();
+    drop(archiver);
+
+    empty_archive.run_plan(point.round.unix_time_ms).assert_failure(3, "has no rounds");
+    fs::copy(archive.get_plan_path(), empty_archive.get_plan_path()).unwrap();
+    empty_archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(3, "has no rounds");
+
+    let _archiver = archive.start_archiver(&endpoints, &arguments);
+    let paths = compute_file_checksums(Path::new(&archive.url)).into_keys();
+    let part_path = paths.filter(|path| path.extension().is_some_and(|extension| extension == "part")).min();
+    wait_until("the plan's base is pruned", async || !part_path.as_ref().unwrap().exists()).await;
+    archive
+        .run_restore(&data_directory, &["--rehearsal"])
+        .assert_failure(3, "has been pruned; the earliest restorable time is");
+}

@@ -51,18 +51,19 @@ pub struct PlanArguments {
     plan: PathBuf,
 }
 
-fn describe_miss(
-    unix_time_ms: u64,
-    PointSearchMiss { previous_point, next_point, gaps }: PointSearchMiss,
-) -> String {
+fn describe_alternatives(miss: &PointSearchMiss) -> String {
     let format_point = |point: RestorePoint| format_unix_time(point.round.unix_time_ms);
-    let alternatives = match (previous_point.map(format_point), next_point.map(format_point)) {
+    match (miss.previous_point.map(format_point), miss.next_point.map(format_point)) {
         (Some(previous), Some(next)) => format!("the nearest restorable times are {previous} and {next}"),
         (Some(previous), None) => format!("the latest restorable time is {previous}"),
         (None, Some(next)) => format!("the earliest restorable time is {next}"),
         (None, None) => "no time is restorable".into(),
-    };
-    let causes = String::from_iter(gaps.iter().map(|gap| describe_gap(gap) + "; "));
+    }
+}
+
+fn describe_miss(unix_time_ms: u64, miss: PointSearchMiss) -> String {
+    let alternatives = describe_alternatives(&miss);
+    let causes = String::from_iter(miss.gaps.iter().map(|gap| describe_gap(gap) + "; "));
     format!("--until {} is not restorable: {causes}{alternatives}", format_unix_time(unix_time_ms))
 }
 
@@ -78,9 +79,35 @@ async fn find_point(archive: &Archive, until: RestoreTime) -> Result<RestorePoin
     point.map_err(|message| ExitStatus::NotFound.with_message(message))
 }
 
-/// If `error` is a damaged object, adds the times that remain restorable.
-async fn add_restorable_times(archive: &Archive, error: anyhow::Error) -> anyhow::Error {
+/// Refuses a `url` that no archiver has written to, because a wrong path would otherwise look like a lost archive.
+async fn open_archive(url: &str) -> Result<Archive> {
+    let archive = Archive::open(url)?;
+    if archive.find_round_numbers().await?.is_empty() {
+        return Err(ExitStatus::NotFound.with_message(format!(
+            "no time is restorable, because {url:?} has no rounds; expected the --archive of `xalog archive`"
+        )));
+    }
+    Ok(archive)
+}
+
+/// Returns an error if pruning has begun to delete what the point of round `round_number` needs.
+async fn find_pruning_error(archive: &Archive, round_number: u64) -> Option<anyhow::Error> {
+    let point = archive.read_round(round_number).await.ok().and_then(|round| round.restore_point);
+    let first_number = *archive.find_round_numbers().await.ok()?.start();
+    if point.map_or(round_number, |point| point.base_round_number) >= first_number {
+        return None;
+    }
+    let alternatives = describe_alternatives(&archive.find_restore_point(0).await.ok()?.err()?);
+    let message = format!("the plan's time is outside --retention, and has been pruned; {alternatives}");
+    Some(ExitStatus::NotFound.with_message(message))
+}
+
+/// If `error` is a damaged or pruned object of round `round_number`'s point, adds the times that remain restorable.
+async fn add_restorable_times(archive: &Archive, round_number: u64, error: anyhow::Error) -> anyhow::Error {
     if !error.chain().any(|cause| matches!(cause.downcast_ref(), Some(ArchiveError::Damaged { .. }))) {
+        return error;
+    }
+    if let Some(error) = find_pruning_error(archive, round_number).await {
         return error;
     }
     eprintln!("note: {error:#}; reading the whole archive to find the times that remain restorable");
@@ -178,7 +205,7 @@ pub async fn run_plan(
         read_plan(&plan).context("refusing to overwrite a file")?;
     }
     raise_open_file_limit();
-    let archive = Archive::open(&url)?;
+    let archive = open_archive(&url).await?;
     let point = find_point(&archive, until).await?;
     let bar = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{spinner} {bytes} {bytes_per_sec}")?);
@@ -193,7 +220,7 @@ pub async fn run_plan(
     bar.finish_and_clear();
     let (restore_plan, round) = match result {
         Ok(result) => result,
-        Err(error) => return Err(add_restorable_times(&archive, error).await),
+        Err(error) => return Err(add_restorable_times(&archive, point.round.number, error).await),
     };
     // `restore` may run in another directory.
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
@@ -213,9 +240,9 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
         )));
     }
     let url = url.unwrap_or(&entry.url);
-    let archive = Archive::open(url)?;
+    let (archive, round_number) = (open_archive(url).await?, manifest.cut_number);
     let restore = async {
-        let round = archive.read_round(manifest.cut_number).await?;
+        let round = archive.read_round(round_number).await?;
         if format!("{:016x}", round.id) != entry.round_id {
             return Err(ExitStatus::Refused
                 .with_message(format!("{plan_path:?} is a plan of another archive than {url:?}")));
@@ -234,7 +261,7 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
         restore_stores(plan_path, manifest, options, get_total_bytes, restore_store).await
     };
     match restore.await {
-        Err(error) => Err(add_restorable_times(&archive, error).await),
+        Err(error) => Err(add_restorable_times(&archive, round_number, error).await),
         result => result,
     }
 }

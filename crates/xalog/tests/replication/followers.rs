@@ -31,6 +31,11 @@ async fn a_successor_has_the_fence_of_a_branch_and_rebuilds_no_index() {
     let client = group.create_client();
     fill_store(&client).await;
     group.run_command(0, &["checkpoint"]).assert_success();
+    // A leader sends its checkpoints once a second, and a new store may have had none at the first transfer.
+    let read_checkpoint =
+        |index: usize| fs::read(group.members[index].data_directory.join("index/checkpoint")).ok();
+    let is_copied = async || (1..3).all(|index| read_checkpoint(index) == read_checkpoint(0));
+    wait_until("the followers have the checkpoint", is_copied).await;
     assert_fenced(&client, RollbackCondition::UnlessVoted).await;
     group.lose_disk(0);
     let client = group.connect_to_leader().await;

@@ -230,3 +230,10 @@ A model that wrote none of these changes read the old and the new version of eac
 | `assessment.rs` (522bde1e) | As strict: one exact expectation, now the safe one |
 | `plan-restore` in the archive's tests (690ee4bc) | Stricter: the restore must decide `late` itself, and an error must name the damaged file. The assertion that a failed extraction leaves no directory is gone, because a restore resumes. `a_restore_that_is_killed_at_any_time_…` checks an unfinished directory, but after a kill, not after damage |
 | The archive's unit tests (690ee4bc) | As strict for points, pruning and verification, whose expectations stay exact. The test of a base now compares the concatenated parts, so only the tests on real stores check the files' names and boundaries |
+
+## Thread packing, and a race with the first checkpoint
+
+| Change | Reason |
+|---|---|
+| `busy_connections_get_a_thread_each_despite_idle_ones` replaces the test of `ThreadBalancer` | That type [is gone](thread-packing.md) |
+| `a_successor_has_the_fence_of_a_branch_and_rebuilds_no_index` waits until both followers have the leader's checkpoint | It failed once: the group was 1.3 s old, and its successor rebuilt its index. A leader sends checkpoints once a second, so the follower probably had none yet. The assertions are unchanged |

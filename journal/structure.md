@@ -15,6 +15,42 @@ Moving those dissolved it. The measure misses calls between the `impl Node` bloc
 
 A separate type for the state machine was rejected without a trial: it needs nearly every field of `Node`.
 
+## The circle came back
+
+Snapshots, timelines, access rules and the watermark each put a component's type in one file with an `impl Node` block. `Node` imports the type, and the block imports `Node`, so 59 files were one circle again.
+
+| | Before | After |
+|---|---|---|
+| Files with `impl Node` | 26 | 15 |
+| Methods of `Node` | 122 | 85 |
+| Files that import `Node` | 34 | 22 |
+| Files in the largest import circle | 59 | 12 |
+
+The circle is the largest strongly connected component of the engine's `use` lines and qualified paths, outside tests.
+
+| Part | What it takes instead of `Node` |
+|---|---|
+| Appending an update record | `RecordWriter`: the log, the state, the locks, contention, admission and space |
+| The stale mark, XID claims, known timelines and vote fences | Their own state, and a `RecordWriter` to log a row |
+| Access rules | `XidClaims` |
+| The watermark, epoch gaps, a snapshot's evidence and the waits for followers' space | `StoreView` |
+| A snapshot's cut | The log and the state |
+| Recovery | Nothing: it returns a `RecoveredStore`, from which `Node::new` builds the node |
+
+Checkpoints, the cleaner, the scrub, index repair and space took a `StoreView` already. Five upward imports kept them in the circle, such as a checkpoint's import of recovery for `SealedIdentity`. Those items moved down.
+
+What remains, and why:
+
+- The other `impl Node` blocks are the XA state machine, admission, cold reads, the steps of a snapshot's creation, and `GetTransaction`. Most move an `Arc<Node>` into a blocking job or use most of its fields.
+- The monitor and `collect_status` take `Node`, because they visit nearly every component. A parameter for each would only repeat its fields.
+- The circle of 12 is `state/`, `space/`, `admission/memory.rs` and `StoreView`: a workspace holds a memory charge, admission counts a vote's bytes as space does, and space classifies a workspace's writes.
+
+## Coordinators' IDs
+
+`xalog-proto` has the layouts of IDs (`id_formats.rs`) and of a marked context (`marked_context.rs`). The engine asks it for a series' length, the series of a session's owner, a format's expiry rule and a vote's voters.
+`xa/epoch_gaps.rs` parses nothing: the request names the gap. The engine still names one format, that of ordered IDs, because the watermark is a rule of the protocol for any manager, and its key range is stored.
+Request fields instead of these functions were rejected: they would change the wire format, and votes that are already stored would lack them.
+
 ## Terms
 
 | Meaning | Term |
@@ -24,8 +60,12 @@ A separate type for the state machine was rejected without a trial: it needs nea
 | A later session ends an earlier one's streams | Revoke |
 | A mirror refuses earlier epochs; their node has been replaced | Promise; superseded |
 | A read waits until the epoch is confirmed | Read barrier |
+| A consistent view for reads | Snapshot |
+| The checkpoint, segments and tables that a follower or a backup copies | File set. "Image" already means an old copy of a disk |
+| The index's frozen memtables and tables at one moment | Layout. "Version" already means an entry's sequence number |
+| The metrics of one scrape | Reading |
 
-`is_counting` keeps its name, because the metrics and `xalog mirrors` show "counting".
+`is_counting` keeps its name, because the metrics and `xalog mirrors` show "counting". An archive's `base.snapshot` keeps its name, because it is stored. A virtual machine's or a volume's snapshot is its vendor's term.
 
 ## Unsafe code
 

@@ -27,12 +27,14 @@ use crate::{
     background::trigger::{Trigger, answer_requests},
     error::StoreError,
     format::records::PrepareRecord,
-    recovery::{
-        counter_recovery::HeldCounters,
-        lineage::{SealedIdentity, identify_newest_output},
-    },
+    recovery::counter_recovery::HeldCounters,
     space::SpaceNeeds,
-    state::{branches::PreparedBranch, released::ReleasedRanges, segments::SegmentTable},
+    state::{
+        branches::PreparedBranch,
+        released::ReleasedRanges,
+        sealed_identity::{SealedIdentity, identify_newest_output},
+        segments::SegmentTable,
+    },
     store_view::StoreView,
     tuning::{
         MAX_BACKLOG_FACTOR, MAX_CLEANING_DELAY, MAX_REMOVAL_DELAY, MIN_INTERVAL_PER_FILE_BYTE,

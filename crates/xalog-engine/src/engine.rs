@@ -14,7 +14,7 @@ use crate::{
     format::branch_id::BranchId,
     node::Node,
     options::EngineOptions,
-    recovery::{RecoveryProgress, recover_node, standby::Promotion},
+    recovery::{RecoveryProgress, recover_store, standby::Promotion},
     reply::Reply,
     request_origin::RequestOrigin,
     space::SpaceDemand,
@@ -98,7 +98,8 @@ impl Engine {
         progress: &RecoveryProgress,
         promotion: Option<Promotion>,
     ) -> Result<Self, StoreError> {
-        let node = Arc::new(recover_node(environment, data_directory, options, progress, promotion)?);
+        let store = recover_store(environment, data_directory, options, progress, promotion)?;
+        let node = Arc::new(Node::new(store));
         let engine = Self(Arc::new(StopGuard(node.clone())));
         start_monitor(&node)?;
         node.start_admission();

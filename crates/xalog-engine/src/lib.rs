@@ -39,10 +39,10 @@ mod xa;
 pub use background::scrub::scrub_files;
 pub use engine::Engine;
 pub use error::{Failure, StoreError};
-pub use format::{branch_id::BranchId, records};
+pub use format::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, branch_id::BranchId, records};
 pub use options::{EngineOptions, Limits};
 pub use recovery::{
-    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store, ownership,
+    RecoveryProgress, create_store, ownership,
     standby::{Promotion, Standby},
 };
 pub use reply::Reply;

@@ -16,6 +16,7 @@ use crate::{
     lifetime::Lifetime,
     locks::{LockTable, contention::ContentionPolicy},
     options::EngineOptions,
+    recovery::RecoveredStore,
     reply::Reply,
     snapshots::SnapshotTable,
     space::{DiskSpace, SpaceNeeds},
@@ -24,8 +25,8 @@ use crate::{
     store_view::StoreView,
     xa::{
         commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
-        resolver_groups::ResolverGroups, stale_mark::StaleMark, watermark::WatermarkProgress,
-        xid_claims::XidClaims,
+        resolver_groups::ResolverGroups, stale_mark::StaleMark, update::RecordWriter,
+        watermark::WatermarkProgress, xid_claims::XidClaims,
     },
 };
 
@@ -62,6 +63,40 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    pub fn new(store: RecoveredStore) -> Self {
+        Self {
+            admission_queue: AdmissionQueue::new(store.options.limits.get_admission_queue_bytes()),
+            environment: store.environment,
+            options: store.options,
+            log: store.log,
+            state: store.state,
+            locks: store.locks,
+            admission: store.admission,
+            space: store.space,
+            checkpointer: store.checkpointer,
+            known_timelines: store.known_timelines,
+            xid_claims: store.xid_claims,
+            retention_clock: store.retention_clock,
+            recovery_report: store.recovery_report,
+            stale_mark: store.stale_mark,
+            contention: Default::default(),
+            cleaner: Default::default(),
+            commit_holds: Default::default(),
+            snapshots: Default::default(),
+            session_epochs: Default::default(),
+            warm_up: Default::default(),
+            staging_lock: Default::default(),
+            index_repair: Default::default(),
+            scrubber: Default::default(),
+            counters: Default::default(),
+            last_forget_sequence: AtomicU64::new(0),
+            watermark_progress: Default::default(),
+            resolver_groups: Default::default(),
+            read_count: AtomicU64::new(0),
+            lifetime: Default::default(),
+        }
+    }
+
     /// Stops the workers and refuses every later request. The first failure is kept.
     pub fn stop_with(&self, failure: Failure) {
         self.lifetime.record_failure(failure);
@@ -134,6 +169,11 @@ impl Node {
             ..
         } = self;
         StoreView { environment, options, log, state, admission, space, retention_clock, counters, lifetime }
+    }
+
+    pub fn get_writer(&self) -> RecordWriter<'_> {
+        let Self { log, state, locks, contention, admission, space, .. } = self;
+        RecordWriter { log, state, locks, contention, admission, space }
     }
 
     pub fn get_value_reader(&self) -> ValueReader<'_> {

@@ -14,6 +14,7 @@ use xalog_log::{
 use xalog_proto::Bytes;
 
 use crate::{
+    admission::follower_space::{FOLLOWER_SPACE_POLL_INTERVAL, wait_for_follower_limit},
     checkpoint::PublishedCheckpoint,
     engine::Engine,
     error::{Failure, StoreError},
@@ -21,15 +22,13 @@ use crate::{
     space::RESERVED_INODE_COUNT,
     store_view::StoreView,
     tuning::MONITOR_IDLE_INTERVAL,
-    xa::commit_hold::CommitHold,
+    xa::{commit_hold::CommitHold, update::append_record},
 };
 pub use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, remove_checkpoint},
     recovery::ownership::REPLICA_FILE_NAME,
     space::ReserveTarget,
 };
-
-pub(crate) const FOLLOWER_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leading fields of a checkpoint file.
 #[derive(Deserialize)]
@@ -169,7 +168,7 @@ impl Engine {
         let node = self.get_node();
         let record = RecordBuffer::encode(&LogRecord::Update { decision: None, writes: Vec::new() }, 8);
         let mut shard = node.state.branches.lock_each_shard().next().expect("there are shards");
-        node.append_record(&mut shard, &record, None);
+        append_record(&node.log, &mut shard, &record, None);
         node.log.get_end_position().sequence
     }
 
@@ -276,7 +275,7 @@ impl Engine {
 
     /// Returns once no outdated limit refuses writes, or after a timeout if the monitor has stalled.
     pub async fn wait_for_follower_limit(&self) {
-        self.get_node().wait_for_follower_limit(Some(3 * MONITOR_IDLE_INTERVAL)).await;
+        wait_for_follower_limit(self.get_node().get_store_view(), Some(3 * MONITOR_IDLE_INTERVAL)).await;
     }
 
     /// Whether the cleaner waits for a file set to free space on the followers.

@@ -19,6 +19,13 @@ pub fn get_series_id_length(format_id: i32) -> Option<usize> {
     }
 }
 
+/// Returns the format ID and the series ID of the XIDs of the coordinator whose session has `owner_id`, or `None` if
+/// that is no coordinator's ID.
+pub fn find_owner_series(owner_id: &[u8]) -> Option<(i32, &[u8])> {
+    (get_series_id_length(COORDINATOR_FORMAT_ID) == Some(owner_id.len()))
+        .then_some((COORDINATOR_FORMAT_ID, owner_id))
+}
+
 /// When a node discards an outcome that is not released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutcomeExpiry {

@@ -10,11 +10,11 @@ include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
 pub use id_formats::{
     COORDINATOR_FORMAT_ID, IMPORT_FORMAT_ID, LEGACY_COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry,
-    decode_start_time_ms, get_series_id_length,
+    decode_start_time_ms, find_owner_series, get_series_id_length,
 };
 pub use marked_context::{
     MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, ParseIdError, StoreKey, Voter, decode_marked_context,
-    encode_marked_context, parse_id_prefix,
+    encode_marked_context, list_marked_voters, parse_id_prefix,
 };
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;

@@ -2,6 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
+use crate::OutcomeExpiry;
+
 pub const MARKED_CONTEXT_VERSION: u8 = 2;
 /// A store key and two variable-length integers.
 const MAX_VOTER_LENGTH: usize = size_of::<StoreKey>() + 2 * 10;
@@ -75,4 +77,10 @@ pub fn decode_marked_context(context: &[u8]) -> Option<Vec<Voter>> {
         bytes = remaining_bytes;
     }
     Some(voters)
+}
+
+/// Empty unless the vote is of a marked transaction. The context of another manager's `format_id` is opaque.
+pub fn list_marked_voters(format_id: i32, context: &[u8]) -> Vec<Voter> {
+    let has_own_format = OutcomeExpiry::from_format_id(format_id) != OutcomeExpiry::AfterRetention;
+    decode_marked_context(context).filter(|_| has_own_format).unwrap_or_default()
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 use crate::{
-    node::Node, request_error::RequestError, space::WriteKind, state::branches::ActiveBranch,
-    tuning::MAX_UNSYNCED_BYTES,
+    admission::follower_space::admit_record_on_followers, node::Node, request_error::RequestError,
+    space::WriteKind, state::branches::ActiveBranch, tuning::MAX_UNSYNCED_BYTES,
 };
 
 impl Node {
@@ -23,7 +23,7 @@ impl Node {
         };
         let mut admitted_bytes = 0;
         loop {
-            self.admit_record_on_followers(record_bytes, deadline).await?;
+            admit_record_on_followers(self.get_store_view(), record_bytes, deadline).await?;
             self.space.check_write(&self.log, kind)?;
             let pending_bytes = self.log.get_pending_bytes();
             let is_covered = self.space.covers_write(pending_bytes + record_bytes);

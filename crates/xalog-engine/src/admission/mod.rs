@@ -3,7 +3,7 @@
 
 mod empty_deletes;
 mod fair_queue;
-mod follower_space;
+pub mod follower_space;
 mod large_record;
 mod memory;
 mod queue;

@@ -9,6 +9,7 @@ use xalog_proto::{ErrorCode, ExecuteRequest};
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
+    admission::follower_space::{wait_for_follower_limit, wait_for_spare_segments_on_followers},
     node::Node,
     operations::estimate_request_memory,
     reads::ReadPriority,
@@ -49,11 +50,11 @@ impl Node {
         }
         if self.space.has_outdated_follower_limit() {
             let _wait = start_wait(WaitKind::Queue);
-            Box::pin(self.wait_for_follower_limit(remaining_time)).await;
+            Box::pin(wait_for_follower_limit(self.get_store_view(), remaining_time)).await;
         }
         if self.log.is_out_of_space() {
             let _wait = start_wait(WaitKind::Queue);
-            Box::pin(self.wait_for_spare_segments_on_followers(remaining_time)).await;
+            Box::pin(wait_for_spare_segments_on_followers(self.get_store_view(), remaining_time)).await;
         }
         Ok(ReadPriority::Unadmitted(ticket))
     }

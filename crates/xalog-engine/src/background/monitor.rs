@@ -8,11 +8,9 @@ use xalog_log::LogError;
 use crate::{
     node::Node,
     space::SpaceNeeds,
+    state::segments::MAX_UNCOLLECTED_LOG_BYTES,
     tuning::{MONITOR_BUSY_INTERVAL, MONITOR_IDLE_INTERVAL},
 };
-
-/// Usage changes take up to as many bytes as their records, so they are collected after this many.
-pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
 /// The first check of free space precedes the first request.
 pub fn start_monitor(node: &Arc<Node>) -> Result<(), LogError> {
@@ -58,7 +56,7 @@ async fn run_monitor(node: &Arc<Node>) {
             let save_property = |name, value| node.save_property(name, value);
             let uptime_ms = node.retention_clock.advance_clock(&node.log, is_serving, save_property).await;
             if is_serving {
-                node.advance_watermark(uptime_ms);
+                node.watermark_progress.advance_watermark(store, uptime_ms);
             }
         }
         if let Err(error) = update_space(node, needs) {

@@ -29,13 +29,13 @@ use xalog_platform::Environment;
 use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
-    format::records::{LogRecord, decode_record},
-    format::value_damage::has_only_value_damage,
-    options::EngineOptions,
-    recovery::{
-        INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, lineage::check_lineage, read_checkpoint,
-        replay::replay_tail,
+    format::{
+        INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
+        records::{LogRecord, decode_record},
+        value_damage::has_only_value_damage,
     },
+    options::EngineOptions,
+    recovery::{lineage::check_lineage, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},
 };
 

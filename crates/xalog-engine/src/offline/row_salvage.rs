@@ -18,14 +18,12 @@ use super::{Fault, Impact, Item, OfflineStore, record_runs::RecordRuns, verify::
 use crate::{
     error::StoreError,
     format::{
+        LOG_DIRECTORY_NAME,
         keys::{ROW_SPACE, to_user_key},
         records::LogRecord,
     },
     options::EngineOptions,
-    recovery::{
-        LOG_DIRECTORY_NAME,
-        log_sort::{LogSort, LogSortOptions},
-    },
+    recovery::log_sort::{LogSort, LogSortOptions},
     state::values::{ReadFailure, read_stored_value},
 };
 

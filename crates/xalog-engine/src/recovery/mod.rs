@@ -20,23 +20,24 @@ use std::{
 
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_log::{
-    IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
+    IDENTITY_FILE_NAME, IoAction, IoContext, Log, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
     RecoveringLog, SegmentId, StoreId, create_log,
 };
 use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
-    admission::AdmissionQueue,
+    admission::Admission,
     checkpoint::{
         CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches,
         InheritedBacklog, PublishedCheckpoint,
     },
     error::StoreError,
     format::{
+        INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
         keys::HEURISTIC_SPACE,
         records::{HeuristicDetails, PrepareRecord},
     },
-    node::Node,
+    locks::LockTable,
     options::EngineOptions,
     recovery::{
         counter_recovery::HeldCounters,
@@ -47,7 +48,7 @@ use crate::{
         replay::replay_tail,
         standby::{Promotion, StandbyReplays},
     },
-    space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
+    space::{DiskSpace, Reserve, SpaceNeeds, attach_reserve},
     state::{
         State,
         branches::Heuristic,
@@ -62,9 +63,6 @@ use crate::{
         xid_claims::{CLAIM_KEY_PREFIX, XidClaims},
     },
 };
-
-pub const LOG_DIRECTORY_NAME: &str = "log";
-pub const INDEX_DIRECTORY_NAME: &str = "index";
 
 /// Shared with whoever shows the progress of [`crate::Engine::open`].
 #[derive(Debug, Default)]
@@ -122,16 +120,21 @@ pub(crate) struct RecoveredState {
     pub counters: HeldCounters,
 }
 
-/// Returns an environment whose writes may use the reserve. Changes nothing.
-pub(crate) fn attach_reserve(environment: Environment, data_directory: &Path) -> (Environment, Arc<Reserve>) {
-    let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
-    let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
-    let file_system = ReservedFileSystem {
-        file_system: environment.file_system,
-        reserve: reserve.clone(),
-        follower_vote_bytes: None,
-    };
-    (Environment { file_system: Arc::new(file_system), ..environment }, reserve)
+/// The parts of a store that recovery restores from the disk. The log is running, and no worker is.
+pub(crate) struct RecoveredStore {
+    pub environment: Environment,
+    pub options: EngineOptions,
+    pub log: Log,
+    pub state: State,
+    pub locks: LockTable,
+    pub admission: Admission,
+    pub space: DiskSpace,
+    pub checkpointer: Checkpointer,
+    pub known_timelines: KnownTimelines,
+    pub xid_claims: XidClaims,
+    pub retention_clock: RetentionClock,
+    pub recovery_report: RecoveryReport,
+    pub stale_mark: StaleMark,
 }
 
 /// Where the state in memory comes from.
@@ -141,13 +144,13 @@ enum StateSource {
     WholeLog,
 }
 
-pub(crate) fn recover_node(
+pub(crate) fn recover_store(
     environment: Environment,
     data_directory: &Path,
     options: EngineOptions,
     progress: &RecoveryProgress,
     mut promotion: Option<Promotion>,
-) -> Result<Node, StoreError> {
+) -> Result<RecoveredStore, StoreError> {
     let start_time = Instant::now();
     let (environment, reserve) = match &promotion {
         Some(promotion) => (promotion.environment.clone(), promotion.reserve.clone()),
@@ -182,10 +185,10 @@ pub(crate) fn recover_node(
         }
         progress.report_locked();
         reserve.load_files()?;
-        match assemble_node(&environment, data_directory, &options, progress, log, reserve.clone(), source) {
-            Ok(mut node) => {
-                node.recovery_report.duration = start_time.elapsed();
-                return Ok(node);
+        match assemble_store(&environment, data_directory, &options, progress, log, reserve.clone(), source) {
+            Ok(mut store) => {
+                store.recovery_report.duration = start_time.elapsed();
+                return Ok(store);
             }
             // The table may only have been unreadable for a moment, and a rebuild deletes the checkpoint.
             Err(StoreError::TableDamaged(reason)) if !has_table_failed => {
@@ -202,7 +205,7 @@ pub(crate) fn recover_node(
     }
 }
 
-fn assemble_node(
+fn assemble_store(
     environment: &Environment,
     data_directory: &Path,
     options: &EngineOptions,
@@ -210,7 +213,7 @@ fn assemble_node(
     mut log: RecoveringLog,
     reserve: Arc<Reserve>,
     source: StateSource,
-) -> Result<Node, StoreError> {
+) -> Result<RecoveredStore, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
     let (mut checkpoint, standby_replay) = match source {
         StateSource::WholeLog => (None, None),
@@ -273,29 +276,18 @@ fn assemble_node(
         index_pin,
     };
     let retention_clock = RetentionClock::new(&log.get_manifest(), options, environment.scheduler.clone());
-    Ok(Node {
+    Ok(RecoveredStore {
         environment: environment.clone(),
         options: options.clone(),
         log,
         state,
         locks,
-        contention: Default::default(),
         admission,
-        admission_queue: AdmissionQueue::new(options.limits.get_admission_queue_bytes()),
         space: DiskSpace::new(reserve),
         checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
-        cleaner: Default::default(),
-        commit_holds: Default::default(),
-        snapshots: Default::default(),
         known_timelines,
         xid_claims,
-        session_epochs: Default::default(),
-        warm_up: Default::default(),
-        staging_lock: Default::default(),
-        index_repair: Default::default(),
-        scrubber: Default::default(),
         retention_clock,
-        counters: Default::default(),
         recovery_report: RecoveryReport {
             replayed_bytes,
             standby_bytes,
@@ -303,11 +295,6 @@ fn assemble_node(
             duration: Default::default(),
         },
         stale_mark,
-        last_forget_sequence: AtomicU64::new(0),
-        watermark_progress: Default::default(),
-        resolver_groups: Default::default(),
-        read_count: AtomicU64::new(0),
-        lifetime: Default::default(),
     })
 }
 

@@ -12,8 +12,8 @@ use xalog_platform::{Environment, file_system::FileSystem};
 
 use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME},
+    format::INDEX_DIRECTORY_NAME,
     options::EngineOptions,
-    recovery::INDEX_DIRECTORY_NAME,
     space::{INODE_RESERVE_DIRECTORY_NAME, RESERVE_FILE_NAME},
 };
 

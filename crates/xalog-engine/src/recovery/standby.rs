@@ -21,13 +21,13 @@ use xalog_log::{FollowerLog, LogDirectory, LogTip, metadata_file};
 use xalog_platform::Environment;
 
 use crate::{
-    background::monitor::MAX_UNCOLLECTED_LOG_BYTES,
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint},
     error::StoreError,
+    format::INDEX_DIRECTORY_NAME,
     options::EngineOptions,
-    recovery::{INDEX_DIRECTORY_NAME, attach_reserve, replay::TailReplay},
-    space::Reserve,
-    state::{State, branches::BranchTable},
+    recovery::replay::TailReplay,
+    space::{Reserve, attach_reserve},
+    state::{State, branches::BranchTable, segments::MAX_UNCOLLECTED_LOG_BYTES},
     tuning::{
         BRANCH_MEMORY_PER_STANDBY_CHECKPOINT_BYTE, MIN_STANDBY_CHECKPOINT_LIMIT,
         STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_INTERVAL,

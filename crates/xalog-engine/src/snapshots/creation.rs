@@ -31,11 +31,12 @@ use crate::{
     reply::Reply,
     request_error::RequestError,
     snapshots::{
-        cut::Cut,
-        evidence::{Evidence, Question, choose_visibility},
+        cut::{Cut, PendingCut},
+        evidence::{Evidence, Question, choose_visibility, collect_evidence},
         hold_budget::BudgetedHold,
         position::FeedPosition,
         rows::Snapshot,
+        stage::{Parameters, Stage, Step},
     },
     state::values::ReadFailure,
 };
@@ -61,42 +62,6 @@ struct Message {
     store_id: StoreId,
     snapshot_id: u64,
     content: Content,
-}
-
-pub struct Parameters {
-    exact_range: Option<KeyRange>,
-    store_count: usize,
-    /// The end of the log when `CreateSnapshot` arrived.
-    start_sequence: u64,
-}
-
-pub enum Step {
-    Created,
-    /// A single store needs no hold.
-    Holding(Option<BudgetedHold>),
-    Cut(Arc<Cut>),
-    /// The store's own questions start at `first_question_index`.
-    Answered {
-        cut: Arc<Cut>,
-        first_question_index: usize,
-    },
-}
-
-pub enum Stage {
-    /// A request is running a step, or the step has failed.
-    Running,
-    Incomplete(Parameters, Step),
-    Ready(Arc<Snapshot>),
-}
-
-impl Stage {
-    pub fn get_cut(&self) -> Option<&Arc<Cut>> {
-        match self {
-            Self::Incomplete(_, Step::Cut(cut) | Step::Answered { cut, .. }) => Some(cut),
-            Self::Ready(snapshot) => Some(&snapshot.cut),
-            _ => None,
-        }
-    }
 }
 
 impl Step {
@@ -152,7 +117,7 @@ impl Node {
             .exact_prefix
             .map(|prefix| KeyRange::from_user_keys(&prefix, &compute_prefix_end(&prefix)));
         if store_count > 1 {
-            self.check_restore_confirmed()?;
+            self.known_timelines.check_restore_confirmed(&self.log)?;
             // Otherwise the other stores would hold commits in vain.
             self.snapshots.hold_budget.check_debt()?;
         }
@@ -297,6 +262,22 @@ impl Node {
         run_action.await.inspect_err(|_| self.snapshots.release_snapshot(snapshot_id))
     }
 
+    /// Takes the cut before its first await, and ends `hold` right after it.
+    async fn take_cut(self: &Arc<Self>, hold: Option<BudgetedHold>) -> Result<Arc<Cut>, RequestError> {
+        let pending_cut = PendingCut::start(&self.log, &self.state);
+        let hold_result = hold.map_or(Ok(()), BudgetedHold::release_requests);
+        let cut = self.run_blocking(move |node| pending_cut.finish(&node.state.index)).await?;
+        hold_result.map(|()| Arc::new(cut))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, RequestError> {
+        let node = self.clone();
+        self.environment.run_blocking(move || job(&node)).await.ok_or_else(|| self.lifetime.refuse_stopped())
+    }
+
     async fn answer_questions(
         self: &Arc<Self>,
         cut: Arc<Cut>,
@@ -312,11 +293,12 @@ impl Node {
             }
         }
         let shared_cut = cut.clone();
-        let collect_evidence = move |node: &Self, mode| match mode {
+        let read_evidence = move |node: &Self, mode| match mode {
             ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
-            _ => node.collect_evidence(&shared_cut, &all_questions).map_err(ReadFailure::Store),
+            _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions)
+                .map_err(ReadFailure::Store),
         };
-        let evidence = self.run_read(&mut ReadPriority::Admitted, collect_evidence).await?;
+        let evidence = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
         Ok((Step::Answered { cut, first_question_index }, Content::Evidence(evidence)))
     }
 }

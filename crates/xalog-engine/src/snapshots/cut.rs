@@ -3,15 +3,12 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use xalog_index::IndexView;
-use xalog_log::{Location, PinHolder, SegmentPin};
+use xalog_index::{Index, IndexView, PendingView};
+use xalog_log::{Location, Log, PinHolder, SegmentPin};
 
 use crate::{
     format::records::PrepareRecord,
-    node::Node,
-    request_error::RequestError,
-    snapshots::hold_budget::BudgetedHold,
-    state::{branches::DecisionSignal, released::ReleasedRanges},
+    state::{State, branches::DecisionSignal, released::ReleasedRanges},
 };
 
 pub struct InDoubtBranch {
@@ -31,41 +28,39 @@ pub struct Cut {
     pub branches: Vec<InDoubtBranch>,
 }
 
-impl Node {
-    /// Takes the cut before its first await, and ends `hold` right after it.
-    pub(super) async fn take_cut(
-        self: &Arc<Self>,
-        hold: Option<BudgetedHold>,
-    ) -> Result<Arc<Cut>, RequestError> {
-        let (position, view, segments, released, branches) = {
-            let mut shards = self.state.branches.lock_all_shards();
-            let (position, view) = (self.log.get_end_position(), self.state.index.start_view());
-            // It follows the view, so it has every output of the cleaner that the view points at. A victim is
-            // removed only by a checkpoint that has locked all shards after its swap, so it has those too.
-            let last_head_number = position.batch.segment.get_number();
-            let segments =
-                SegmentPin::with_last_head(self.log.get_directory(), PinHolder::Snapshot, last_head_number);
-            let prepared = shards.iter_mut().flat_map(|shard| shard.prepared.values_mut());
-            let branches = prepared.map(|branch| InDoubtBranch {
-                vote: branch.vote.clone(),
-                sequence: branch.sequence,
-                start_time: branch.start_time,
-                payload_location: branch.get_payload_location(),
-                decision: branch.decision_signal.get_or_insert_default().clone(),
-            });
-            (position, view, segments, self.state.read_released().clone(), branches.collect())
-        };
-        let hold_result = hold.map_or(Ok(()), BudgetedHold::release_requests);
-        let view = self.run_blocking(move |node| node.state.index.finish_view(view)).await?;
-        hold_result
-            .map(|()| Arc::new(Cut { sequence: position.sequence, view, segments, released, branches }))
+/// A [`Cut`] whose view of the index is not finished yet.
+pub struct PendingCut {
+    sequence: u64,
+    view: PendingView,
+    segments: SegmentPin,
+    released: Arc<ReleasedRanges>,
+    branches: Vec<InDoubtBranch>,
+}
+
+impl PendingCut {
+    /// Fixes the cut at the end of `log`.
+    pub fn start(log: &Log, state: &State) -> Self {
+        let mut shards = state.branches.lock_all_shards();
+        let (position, view) = (log.get_end_position(), state.index.start_view());
+        // It follows the view, so it has every output of the cleaner that the view points at. A victim is
+        // removed only by a checkpoint that has locked all shards after its swap, so it has those too.
+        let last_head_number = position.batch.segment.get_number();
+        let segments = SegmentPin::with_last_head(log.get_directory(), PinHolder::Snapshot, last_head_number);
+        let prepared = shards.iter_mut().flat_map(|shard| shard.prepared.values_mut());
+        let branches = prepared.map(|branch| InDoubtBranch {
+            vote: branch.vote.clone(),
+            sequence: branch.sequence,
+            start_time: branch.start_time,
+            payload_location: branch.get_payload_location(),
+            decision: branch.decision_signal.get_or_insert_default().clone(),
+        });
+        let (branches, released) = (branches.collect(), state.read_released().clone());
+        Self { sequence: position.sequence, view, segments, released, branches }
     }
 
-    pub(super) async fn run_blocking<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> Result<T, RequestError> {
-        let node = self.clone();
-        self.environment.run_blocking(move || job(&node)).await.ok_or_else(|| self.lifetime.refuse_stopped())
+    /// Blocks.
+    pub fn finish(self, index: &Index) -> Cut {
+        let Self { sequence, view, segments, released, branches } = self;
+        Cut { sequence, view: index.finish_view(view), segments, released, branches }
     }
 }

@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xalog_log::Manifest;
-use xalog_proto::{BranchState, OutcomeExpiry, StoreKey, Voter, decode_marked_context};
+use xalog_proto::{BranchState, OutcomeExpiry, StoreKey, Voter, list_marked_voters};
 
 use crate::{
     error::StoreError,
     format::{branch_id::BranchId, records::PrepareRecord},
-    node::Node,
     snapshots::cut::{Cut, InDoubtBranch},
-    state::released::Coverage,
-    xa::transaction_lookup::{collect_outcomes, list_intact_history, precedes_accepted_loss},
+    state::{
+        accepted_loss::{list_intact_history, precedes_accepted_loss},
+        released::Coverage,
+    },
+    store_view::StoreView,
+    xa::transaction_lookup::collect_outcomes,
 };
 
 /// A branch in doubt, about whose transaction every store is asked.
@@ -29,9 +32,7 @@ pub struct Question {
 }
 
 fn list_voters(vote: &PrepareRecord) -> Vec<Voter> {
-    let has_own_format =
-        OutcomeExpiry::from_format_id(vote.id.get_format_id()) != OutcomeExpiry::AfterRetention;
-    decode_marked_context(&vote.coordinator_context).filter(|_| has_own_format).unwrap_or_default()
+    list_marked_voters(vote.id.get_format_id(), &vote.coordinator_context)
 }
 
 impl Question {
@@ -84,70 +85,65 @@ pub fn choose_visibility(
     }
 }
 
-impl Node {
-    /// Returns one element for each of `questions`. Blocks.
-    pub(super) fn collect_evidence(
-        &self,
-        cut: &Cut,
-        questions: &[Question],
-    ) -> Result<Vec<Evidence>, StoreError> {
-        let mut prepared_ids = BTreeMap::<&[u8], Vec<&BranchId>>::new();
-        for branch in &cut.branches {
-            prepared_ids.entry(branch.vote.id.get_transaction_key()).or_default().push(&branch.vote.id);
-        }
-        let manifest = self.log.get_manifest();
-        let own_key = StoreKey::from_store_id(&manifest.store_id.0);
-        let intact_history = list_intact_history(&manifest, cut.sequence);
-        let is_intact = |voter: &&Voter| {
-            let mut points = intact_history.iter();
-            points.any(|point| {
-                point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
-            })
-        };
-        let retained_age_ms = self.retention_clock.get_monotonic_retained_age_ms(&manifest);
-        let may_have_discarded_commit = |question: &Question| {
-            let coverage = cut.released.find_coverage(question.id.get_transaction_key());
-            let may_be_older =
-                |retained_age_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
-            // xalog's own managers release a commit only after every acknowledgement.
-            match OutcomeExpiry::from_format_id(question.id.get_format_id()) {
-                OutcomeExpiry::Never => false,
-                OutcomeExpiry::BelowWatermark => matches!(coverage, Some(Coverage::Expired { .. })),
-                OutcomeExpiry::AfterRetention => {
-                    coverage.is_some() || retained_age_ms.is_some_and(may_be_older)
-                }
-            }
-        };
-
-        let find_evidence = |question: &Question| {
-            let own_voters = Vec::from_iter(question.voters.iter().filter(|voter| voter.store == own_key));
-            if own_voters.is_empty() && !question.voters.is_empty() {
-                return Ok(Evidence::Inconclusive);
-            }
-            let (transaction_key, mut outcomes) = (question.id.get_transaction_key(), BTreeMap::new());
-            let is_complete = collect_outcomes(&self.state, Some(&cut.view), transaction_key, &mut outcomes)?;
-            let prepared_ids = prepared_ids.get(transaction_key).map_or(&[][..], Vec::as_slice);
-            // The rollback of an unknown XID proves no more than no record. The outcome of a prepared XID is that
-            // of an earlier use, which has expired.
-            outcomes.retain(|id, outcome| !outcome.was_unknown && !prepared_ids.contains(&id));
-            // An operator's decision counts only as a vote.
-            let has_decision =
-                |state| outcomes.values().any(|outcome| outcome.state() == state && !outcome.is_heuristic);
-            let vote_count = outcomes.len() + prepared_ids.len();
-            let has_no_record = vote_count < own_voters.len().max(1);
-            Ok(if has_decision(BranchState::Committed) {
-                Evidence::Committed
-            } else if !is_complete
-                || !own_voters.iter().all(is_intact)
-                || (has_no_record && may_have_discarded_commit(question))
-            {
-                Evidence::MayBeLost
-            } else if has_decision(BranchState::RolledBack) || (has_no_record && !own_voters.is_empty()) {
-                Evidence::NotCommitted
-            } else {
-                Evidence::Inconclusive
-            })
-        };
-        questions.iter().map(find_evidence).collect()
+/// Returns one element for each of `questions`. Blocks.
+pub(super) fn collect_evidence(
+    store: StoreView,
+    cut: &Cut,
+    questions: &[Question],
+) -> Result<Vec<Evidence>, StoreError> {
+    let mut prepared_ids = BTreeMap::<&[u8], Vec<&BranchId>>::new();
+    for branch in &cut.branches {
+        prepared_ids.entry(branch.vote.id.get_transaction_key()).or_default().push(&branch.vote.id);
     }
+    let manifest = store.log.get_manifest();
+    let own_key = StoreKey::from_store_id(&manifest.store_id.0);
+    let intact_history = list_intact_history(&manifest, cut.sequence);
+    let is_intact = |voter: &&Voter| {
+        let mut points = intact_history.iter();
+        points.any(|point| {
+            point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
+        })
+    };
+    let retained_age_ms = store.retention_clock.get_monotonic_retained_age_ms(&manifest);
+    let may_have_discarded_commit = |question: &Question| {
+        let coverage = cut.released.find_coverage(question.id.get_transaction_key());
+        let may_be_older = |retained_age_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
+        // xalog's own managers release a commit only after every acknowledgement.
+        match OutcomeExpiry::from_format_id(question.id.get_format_id()) {
+            OutcomeExpiry::Never => false,
+            OutcomeExpiry::BelowWatermark => matches!(coverage, Some(Coverage::Expired { .. })),
+            OutcomeExpiry::AfterRetention => coverage.is_some() || retained_age_ms.is_some_and(may_be_older),
+        }
+    };
+
+    let find_evidence = |question: &Question| {
+        let own_voters = Vec::from_iter(question.voters.iter().filter(|voter| voter.store == own_key));
+        if own_voters.is_empty() && !question.voters.is_empty() {
+            return Ok(Evidence::Inconclusive);
+        }
+        let (transaction_key, mut outcomes) = (question.id.get_transaction_key(), BTreeMap::new());
+        let is_complete = collect_outcomes(store.state, Some(&cut.view), transaction_key, &mut outcomes)?;
+        let prepared_ids = prepared_ids.get(transaction_key).map_or(&[][..], Vec::as_slice);
+        // The rollback of an unknown XID proves no more than no record. The outcome of a prepared XID is that
+        // of an earlier use, which has expired.
+        outcomes.retain(|id, outcome| !outcome.was_unknown && !prepared_ids.contains(&id));
+        // An operator's decision counts only as a vote.
+        let has_decision =
+            |state| outcomes.values().any(|outcome| outcome.state() == state && !outcome.is_heuristic);
+        let vote_count = outcomes.len() + prepared_ids.len();
+        let has_no_record = vote_count < own_voters.len().max(1);
+        Ok(if has_decision(BranchState::Committed) {
+            Evidence::Committed
+        } else if !is_complete
+            || !own_voters.iter().all(is_intact)
+            || (has_no_record && may_have_discarded_commit(question))
+        {
+            Evidence::MayBeLost
+        } else if has_decision(BranchState::RolledBack) || (has_no_record && !own_voters.is_empty()) {
+            Evidence::NotCommitted
+        } else {
+            Evidence::Inconclusive
+        })
+    };
+    questions.iter().map(find_evidence).collect()
 }

@@ -10,6 +10,7 @@ mod hold_budget;
 pub mod marks;
 pub mod position;
 pub mod rows;
+mod stage;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,7 +26,7 @@ use tokio::{
 use xalog_index::Index;
 use xalog_proto::ErrorCode;
 
-use self::{creation::Stage, hold_budget::HoldBudget, marks::MarkTable, rows::Snapshot};
+use self::{hold_budget::HoldBudget, marks::MarkTable, rows::Snapshot, stage::Stage};
 use crate::request_error::RequestError;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);

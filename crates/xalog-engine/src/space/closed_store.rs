@@ -11,8 +11,23 @@ use std::{
 use xalog_log::LogError;
 use xalog_platform::Environment;
 
-use super::{Reserve, ReservedFileSystem, reserved_file_system::VOTE_RESERVE_BYTES};
-use crate::recovery::attach_reserve;
+use super::{
+    Reserve,
+    reserved_file_system::{ReservedFileSystem, VOTE_RESERVE_BYTES},
+};
+use crate::format::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
+
+/// Returns an environment whose writes may use the reserve. Changes nothing.
+pub fn attach_reserve(environment: Environment, data_directory: &Path) -> (Environment, Arc<Reserve>) {
+    let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
+    let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
+    let file_system = ReservedFileSystem {
+        file_system: environment.file_system,
+        reserve: reserve.clone(),
+        follower_vote_bytes: None,
+    };
+    (Environment { file_system: Arc::new(file_system), ..environment }, reserve)
+}
 
 /// Returns an environment whose writes may use the reserve, which the next start refills. The caller holds the
 /// directory's lock.

@@ -28,12 +28,11 @@ use xalog_log::{Log, LogError, PinHolder, SegmentId};
 use xalog_proto::{ErrorCode, RollbackCondition};
 
 pub use self::{
-    closed_store::{FollowerReserve, use_reserve},
+    closed_store::{FollowerReserve, attach_reserve, use_reserve},
     followers::{ReserveTarget, SpaceDemand, refuse_for_followers},
     inode_reserve::{BACKGROUND_INODE_COUNT, INODE_RESERVE_DIRECTORY_NAME, RESERVED_INODE_COUNT},
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
-    reserved_file_system::ReservedFileSystem,
     write_kind::WriteKind,
 };
 use self::{followers::limit_log_to_followers, peak_size::PeakSize};

@@ -1,11 +1,13 @@
 //! The state that is derived from the log, and the effect of each record on it. Requests and
 //! replay apply records through the same functions.
 
+pub mod accepted_loss;
 pub mod branches;
 pub mod liveness;
 pub mod released;
 pub mod retention;
 pub mod scan_gaps;
+pub mod sealed_identity;
 pub mod segments;
 pub mod stream_presence;
 pub mod values;

@@ -17,6 +17,8 @@ use crate::{
     },
 };
 
+/// Usage changes take up to as many bytes as their records, so they are collected after this many.
+pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 const MAX_FORWARDING_COUNT: usize = 8192;
 
 #[derive(Default)]

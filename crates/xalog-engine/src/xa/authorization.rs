@@ -1,7 +1,7 @@
 //! Applies access rules to requests. See `docs/access-rules.md`.
 //!
-//! A caller without [`Permissions`] is unrestricted. Any other request passes [`Node::authorize_request`], and
-//! [`Node::authorize_branch`] under the shard's lock if it names an XID. A refusal changes no branch and reports no
+//! A caller without [`Permissions`] is unrestricted. Any other request passes [`authorize_request`], and
+//! [`authorize_branch`] under the shard's lock if it names an XID. A refusal changes no branch and reports no
 //! state, so it is no answer to a resolver. The exception is a refusal of keys in the caller's own active branch, which
 //! fails that branch like any failed operation.
 
@@ -10,7 +10,7 @@ use std::{hash::BuildHasher, sync::Arc};
 use foldhash::fast::FixedState;
 use xalog_access::{Denial, KeyAccess, Ownership, Permissions};
 use xalog_proto::{
-    COORDINATOR_FORMAT_ID, ErrorCode, Operation, ReleaseOutcomesRequest, Request, Xid, operation::Kind,
+    ErrorCode, Operation, ReleaseOutcomesRequest, Request, Xid, find_owner_series, operation::Kind,
 };
 
 use crate::{
@@ -19,10 +19,13 @@ use crate::{
         keys::{KeyRange, to_user_key},
     },
     locks::LockMode,
-    node::Node,
     request_error::RequestError,
     state::branches::{ActiveBranch, BranchLookup, BranchShard},
-    xa::{decisions::parse_release_bounds, xid_claims::get_series},
+    xa::{
+        release_bounds::parse_release_bounds,
+        update::RecordWriter,
+        xid_claims::{XidClaims, get_series},
+    },
 };
 
 /// `None` without access rules, and for operators and peers.
@@ -96,159 +99,155 @@ pub fn authorize_completion(
     }
 }
 
-impl Node {
-    /// The checks that need no branch. It also limits what `request` can do to other applications.
-    pub(super) fn authorize_request(
-        &self,
-        permissions: &Permissions,
-        request: &mut Request,
-    ) -> Result<(), RequestError> {
-        match request {
-            // `execute` checks the operations, once it has a branch to fail.
-            Request::Execute(request) => self.authorize_new_xid(permissions, request.new_xid.as_deref()),
-            Request::Prepare(request) => self.authorize_new_xid(permissions, request.new_xid.as_deref()),
-            // `with_branch` checks these, so a revoked subject can still finish its own branches.
-            Request::Commit(_) | Request::Rollback(_) | Request::GetBranch(_) => Ok(()),
-            Request::Forget(request) => {
-                permissions.check_application("call Forget")?;
-                self.authorize_series(permissions, &BranchId::from_request(request.xid.as_ref())?)
+/// The checks that need no branch. It also limits what `request` can do to other applications.
+pub(super) fn authorize_request(
+    claims: &XidClaims,
+    permissions: &Permissions,
+    request: &mut Request,
+) -> Result<(), RequestError> {
+    match request {
+        // `execute` checks the operations, once it has a branch to fail.
+        Request::Execute(request) => authorize_new_xid(claims, permissions, request.new_xid.as_deref()),
+        Request::Prepare(request) => authorize_new_xid(claims, permissions, request.new_xid.as_deref()),
+        // `with_branch` checks these, so a revoked subject can still finish its own branches.
+        Request::Commit(_) | Request::Rollback(_) | Request::GetBranch(_) => Ok(()),
+        Request::Forget(request) => {
+            permissions.check_application("call Forget")?;
+            authorize_series(claims, permissions, &BranchId::from_request(request.xid.as_ref())?)
+        }
+        Request::Read(request) => authorize_operations(permissions, &request.operations),
+        // It lists every branch: recovery would take an omitted one for a finished one.
+        Request::Recover(request) => {
+            // A resolver cannot finish another application's transactions, so it must not take their listing.
+            if let Some(filter) = request.filter.as_mut().filter(|filter| filter.resolver_group != 0) {
+                let group = (filter.resolver_group, permissions.get_application_name());
+                filter.resolver_group = FixedState::default().hash_one(group) | 1;
             }
-            Request::Read(request) => authorize_operations(permissions, &request.operations),
-            // It lists every branch: recovery would take an omitted one for a finished one.
-            Request::Recover(request) => {
-                // A resolver cannot finish another application's transactions, so it must not take their listing.
-                if let Some(filter) = request.filter.as_mut().filter(|filter| filter.resolver_group != 0) {
-                    let group = (filter.resolver_group, permissions.get_application_name());
-                    filter.resolver_group = FixedState::default().hash_one(group) | 1;
-                }
-                Ok(permissions.check_application("list branches")?)
+            Ok(permissions.check_application("list branches")?)
+        }
+        Request::ReleaseOutcomes(request) => authorize_release(claims, permissions, request),
+        Request::GetStoreInfo(request) => {
+            // A stale mark stops the store for every application.
+            request.skip_stale_mark |= !permissions.has_any_key(KeyAccess::Write);
+            // A session disconnects the coordinator whose ID it has.
+            let owner_id = request.session.as_ref().map(|session| &session.owner_id[..]);
+            owner_id.and_then(find_owner_series).map_or(Ok(()), |(format_id, series_id)| {
+                authorize_series(claims, permissions, &BranchId::from_parts(format_id, series_id, &[]))
+            })
+        }
+        // Each read of a snapshot is checked like any other.
+        Request::CreateSnapshot(request) => match &request.exact_prefix {
+            Some(prefix) => Ok(permissions.check_prefix(prefix)?),
+            None if permissions.has_any_key(KeyAccess::Read) => Ok(()),
+            None => {
+                Err(permissions.create_denial(format_args!("create a snapshot without a key to read")).into())
             }
-            Request::ReleaseOutcomes(request) => self.authorize_release(permissions, request),
-            Request::GetStoreInfo(request) => {
-                // A stale mark stops the store for every application.
-                request.skip_stale_mark |= !permissions.has_any_key(KeyAccess::Write);
-                // A session disconnects the coordinator whose ID it has.
-                let owner_id = request.session.as_ref().map(|session| &session.owner_id[..]);
-                owner_id.filter(|id| id.len() == size_of::<u64>()).map_or(Ok(()), |owner_id| {
-                    self.authorize_series(
-                        permissions,
-                        &BranchId::from_parts(COORDINATOR_FORMAT_ID, owner_id, &[]),
-                    )
-                })
-            }
-            // Each read of a snapshot is checked like any other.
-            Request::CreateSnapshot(request) => match &request.exact_prefix {
-                Some(prefix) => Ok(permissions.check_prefix(prefix)?),
-                None if permissions.has_any_key(KeyAccess::Read) => Ok(()),
-                None => Err(permissions
-                    .create_denial(format_args!("create a snapshot without a key to read"))
-                    .into()),
-            },
-            // These need the snapshot's random ID, which only its creator has.
-            Request::AdvanceSnapshot(_) => Ok(permissions.check_application("create a snapshot")?),
-            Request::ReleaseSnapshot(_) => Ok(()),
-        }
+        },
+        // These need the snapshot's random ID, which only its creator has.
+        Request::AdvanceSnapshot(_) => Ok(permissions.check_application("create a snapshot")?),
+        Request::ReleaseSnapshot(_) => Ok(()),
     }
+}
 
-    fn authorize_new_xid(
-        &self,
-        permissions: &Permissions,
-        new_xid: Option<&Xid>,
-    ) -> Result<(), RequestError> {
-        // An invalid one is refused later, with its field's name.
-        let new_id = new_xid.and_then(|xid| BranchId::from_request(Some(xid)).ok());
-        new_id.map_or(Ok(()), |id| self.authorize_series(permissions, &id))
+fn authorize_new_xid(
+    claims: &XidClaims,
+    permissions: &Permissions,
+    new_xid: Option<&Xid>,
+) -> Result<(), RequestError> {
+    // An invalid one is refused later, with its field's name.
+    let new_id = new_xid.and_then(|xid| BranchId::from_request(Some(xid)).ok());
+    new_id.map_or(Ok(()), |id| authorize_series(claims, permissions, &id))
+}
+
+fn authorize_series(
+    claims: &XidClaims,
+    permissions: &Permissions,
+    id: &BranchId,
+) -> Result<(), RequestError> {
+    if permissions.decides_all() || claims.find_ownership(permissions, id, u64::MAX) != Ownership::Foreign {
+        return Ok(());
     }
+    Err(deny_foreign_xid(permissions, id))
+}
 
-    fn authorize_series(&self, permissions: &Permissions, id: &BranchId) -> Result<(), RequestError> {
-        if permissions.decides_all()
-            || self.xid_claims.find_ownership(permissions, id, u64::MAX) != Ownership::Foreign
-        {
-            return Ok(());
-        }
-        Err(deny_foreign_xid(permissions, id))
+fn authorize_release(
+    claims: &XidClaims,
+    permissions: &Permissions,
+    request: &ReleaseOutcomesRequest,
+) -> Result<(), RequestError> {
+    let ReleaseOutcomesRequest { format_id, start_id, end_id, gap_start_id, .. } = request;
+    if permissions.decides_all() {
+        return Ok(());
     }
-
-    fn authorize_release(
-        &self,
-        permissions: &Permissions,
-        request: &ReleaseOutcomesRequest,
-    ) -> Result<(), RequestError> {
-        let ReleaseOutcomesRequest { format_id, start_id, end_id, gap_start_id, .. } = request;
-        if permissions.decides_all() {
-            return Ok(());
-        }
-        let (first_id, range) = parse_release_bounds(*format_id, start_id, end_id)?;
-        let is_in_one_series = get_series(&first_id).is_some_and(|series| {
-            let series_id = &start_id[..start_id.len() + series.len() - range.start.len()];
-            end_id.starts_with(series_id) && (gap_start_id.is_empty() || gap_start_id.starts_with(series_id))
-        });
-        if !is_in_one_series {
-            let action =
-                format_args!("release the range from {first_id}, which is not within one series of XIDs");
-            return Err(permissions.create_denial(action).into());
-        }
-        match self.xid_claims.find_ownership(permissions, &first_id, u64::MAX) {
-            Ownership::Own => Ok(()),
-            Ownership::Foreign => Err(deny_foreign_xid(permissions, &first_id)),
-            Ownership::Ownerless => Ok(permissions.check_application("release outcomes")?),
-        }
+    let (first_id, range) = parse_release_bounds(*format_id, start_id, end_id)?;
+    let is_in_one_series = get_series(&first_id).is_some_and(|series| {
+        let series_id = &start_id[..start_id.len() + series.len() - range.start.len()];
+        end_id.starts_with(series_id) && (gap_start_id.is_empty() || gap_start_id.starts_with(series_id))
+    });
+    if !is_in_one_series {
+        let action =
+            format_args!("release the range from {first_id}, which is not within one series of XIDs");
+        return Err(permissions.create_denial(action).into());
     }
+    match claims.find_ownership(permissions, &first_id, u64::MAX) {
+        Ownership::Own => Ok(()),
+        Ownership::Foreign => Err(deny_foreign_xid(permissions, &first_id)),
+        Ownership::Ownerless => Ok(permissions.check_application("release outcomes")?),
+    }
+}
 
-    /// Whether the caller may continue, inspect or decide the branch. One without an owner goes by its locks.
-    pub(super) fn authorize_branch(
-        &self,
-        permissions: CallerPermissions,
-        shard: &BranchShard,
-        id: &BranchId,
-        lookup: &BranchLookup,
-    ) -> Result<(), RequestError> {
-        let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
-            return Ok(());
-        };
-        let find_ownership = |owner: &Option<Arc<Permissions>>, sequence_bound| match owner {
-            Some(owner) if Arc::ptr_eq(owner, permissions) => Ownership::Own,
-            Some(owner) => permissions.find_ownership(owner.get_subject()),
-            None => self.xid_claims.find_ownership(permissions, id, sequence_bound),
-        };
-        // The denial of a lock is dropped, because it names another application's key.
-        let is_permitted = match lookup {
-            BranchLookup::Active(branch) => match find_ownership(&branch.owner, 0) {
-                Ownership::Ownerless => check_active_locks(permissions, branch).is_ok(),
+/// Whether the caller may continue, inspect or decide the branch. One without an owner goes by its locks.
+pub(super) fn authorize_branch(
+    claims: &XidClaims,
+    permissions: CallerPermissions,
+    shard: &BranchShard,
+    id: &BranchId,
+    lookup: &BranchLookup,
+) -> Result<(), RequestError> {
+    let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
+        return Ok(());
+    };
+    let find_ownership = |owner: &Option<Arc<Permissions>>, sequence_bound| match owner {
+        Some(owner) if Arc::ptr_eq(owner, permissions) => Ownership::Own,
+        Some(owner) => permissions.find_ownership(owner.get_subject()),
+        None => claims.find_ownership(permissions, id, sequence_bound),
+    };
+    // The denial of a lock is dropped, because it names another application's key.
+    let is_permitted = match lookup {
+        BranchLookup::Active(branch) => match find_ownership(&branch.owner, 0) {
+            Ownership::Ownerless => check_active_locks(permissions, branch).is_ok(),
+            ownership => ownership == Ownership::Own,
+        },
+        BranchLookup::Prepared { sequence } => {
+            let branch = &shard.prepared[id];
+            let keys = branch.vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
+            let logged_ownership = branch.vote.owner.as_ref().map(|owner| permissions.find_ownership(owner));
+            match logged_ownership.unwrap_or_else(|| find_ownership(&branch.owner, *sequence)) {
+                Ownership::Ownerless => check_locks(permissions, keys, &branch.vote.ranges).is_ok(),
                 ownership => ownership == Ownership::Own,
-            },
-            BranchLookup::Prepared { sequence } => {
-                let branch = &shard.prepared[id];
-                let keys =
-                    branch.vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
-                let logged_ownership =
-                    branch.vote.owner.as_ref().map(|owner| permissions.find_ownership(owner));
-                match logged_ownership.unwrap_or_else(|| find_ownership(&branch.owner, *sequence)) {
-                    Ownership::Ownerless => check_locks(permissions, keys, &branch.vote.ranges).is_ok(),
-                    ownership => ownership == Ownership::Own,
-                }
             }
-            BranchLookup::Unknown
-            | BranchLookup::Decided { .. }
-            | BranchLookup::Released
-            | BranchLookup::Expired => {
-                return self.authorize_series(permissions, id);
-            }
-        };
-        if is_permitted { Ok(()) } else { Err(deny_foreign_xid(permissions, id)) }
-    }
-
-    /// Claims the series of a new branch. Not even `decide_all` starts a branch in another application's series.
-    pub(super) fn authorize_start(
-        &self,
-        permissions: &Permissions,
-        shard: &mut BranchShard,
-        id: &BranchId,
-    ) -> Result<(), RequestError> {
-        let is_own = self.xid_claims.find_ownership(permissions, id, u64::MAX) == Ownership::Own;
-        if is_own || self.try_claim_series(shard, permissions, id) {
-            return Ok(());
         }
-        Err(deny_foreign_xid(permissions, id))
+        BranchLookup::Unknown
+        | BranchLookup::Decided { .. }
+        | BranchLookup::Released
+        | BranchLookup::Expired => {
+            return authorize_series(claims, permissions, id);
+        }
+    };
+    if is_permitted { Ok(()) } else { Err(deny_foreign_xid(permissions, id)) }
+}
+
+/// Claims the series of a new branch. Not even `decide_all` starts a branch in another application's series.
+pub(super) fn authorize_start(
+    claims: &XidClaims,
+    writer: RecordWriter,
+    permissions: &Permissions,
+    shard: &mut BranchShard,
+    id: &BranchId,
+) -> Result<(), RequestError> {
+    let is_own = claims.find_ownership(permissions, id, u64::MAX) == Ownership::Own;
+    if is_own || claims.try_claim_series(writer, shard, permissions, id) {
+        return Ok(());
     }
+    Err(deny_foreign_xid(permissions, id))
 }

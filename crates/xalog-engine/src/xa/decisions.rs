@@ -2,7 +2,6 @@
 
 use std::{ops::Bound, sync::Arc};
 
-use xalog_index::Key;
 use xalog_log::SyncMode;
 use xalog_proto::{
     BranchState, CommitRequest, CommitResponse, ErrorCode, ForgetRequest, ForgetResponse,
@@ -23,14 +22,13 @@ use crate::{
     tuning::MAX_REASON_LENGTH,
     xa::{
         authorization::CallerPermissions,
-        update::Update,
+        epoch_gaps::is_unused_range,
+        release_bounds::parse_release_bounds,
+        update::{Update, append_with_mode},
         vote_fence::{ConditionalRollback, take_fence},
-        watermark::parse_start_time_ms,
+        watermark::{get_range_count_limit, parse_start_time_ms},
     },
 };
-
-/// A bound that follows the longest ID is one byte longer than it.
-const MAX_RELEASE_BOUND_LENGTH: usize = 65;
 
 fn check_reason(reason: Option<&String>) -> Result<(), RequestError> {
     RequestError::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
@@ -42,34 +40,6 @@ fn take_in_range<'a, T: 'a>(
     range: &KeyRange,
 ) -> impl Iterator<Item = (&'a BranchId, &'a T)> {
     branches.take_while(|(id, _)| range.contains(id.get_transaction_key()))
-}
-
-/// Returns the lowest XID of a range, and its transaction keys.
-pub(super) fn parse_release_bounds(
-    format_id: i32,
-    start_id: &[u8],
-    end_id: &[u8],
-) -> Result<(BranchId, KeyRange), RequestError> {
-    RequestError::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
-    RequestError::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
-    if format_id == -1 {
-        return Err(RequestError::from_invalid_argument("format_id is -1, which is the null XID"));
-    }
-    if start_id.is_empty() || start_id >= end_id {
-        let (start_id, end_id) = (hex::encode(start_id), hex::encode(end_id));
-        let message = format!(
-            "start_id 0x{start_id} and end_id 0x{end_id} must both be set, with start_id below end_id"
-        );
-        return Err(RequestError::from_invalid_argument(message));
-    }
-    let [first, end] = [start_id, end_id].map(|bound| BranchId::from_parts(format_id, bound, &[]));
-    if parse_start_time_ms(&first)? != parse_start_time_ms(&end)? {
-        let message = format!("start_id {first} and end_id {end} are ordered IDs with different start times");
-        return Err(RequestError::from_invalid_argument(message));
-    }
-    let range =
-        KeyRange { start: Key::from(first.get_transaction_key()), end: Key::from(end.get_transaction_key()) };
-    Ok((first, range))
 }
 
 impl Node {
@@ -113,7 +83,7 @@ impl Node {
                 sync_mode,
                 ..Update::default()
             };
-            return (self.log_update(shard, update), false);
+            return (self.get_writer().log_update(shard, update), false);
         };
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
         let details = HeuristicDetails {
@@ -132,7 +102,7 @@ impl Node {
             increments: list_increments().collect(),
             sync_mode,
         };
-        let sequence = self.log_update(shard, update);
+        let sequence = self.get_writer().log_update(shard, update);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
         (sequence, true)
     }
@@ -192,7 +162,7 @@ impl Node {
             BranchLookup::Unknown => {
                 self.space.admit_unknown_rollback(&self.log, condition)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
-                Ok(((self.log_decision(shard, decision), false), true))
+                Ok(((self.get_writer().log_decision(shard, decision), false), true))
             }
             BranchLookup::Decided { outcome, sequence, is_heuristic }
                 if outcome.to_state() == BranchState::RolledBack =>
@@ -203,7 +173,7 @@ impl Node {
         };
         let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, mut lookup| {
             if let Some(conditional) = conditional {
-                self.check_rollback_condition(shard, &id, &mut lookup, conditional)?;
+                conditional.check_condition(self.get_writer(), shard, &id, &mut lookup)?;
             }
             roll_back_branch(shard, lookup)
         });
@@ -226,7 +196,8 @@ impl Node {
                     key: Heuristic::to_row_key(&id, outcome),
                     access: Access::Delete { replaced: None },
                 };
-                let sequence = self.log_update(shard, Update { writes: vec![write], ..Update::default() });
+                let sequence =
+                    self.get_writer().log_update(shard, Update { writes: vec![write], ..Update::default() });
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);
             }
@@ -244,7 +215,7 @@ impl Node {
             self.release_range(
                 &first,
                 range,
-                self.get_range_count_limit(parse_start_time_ms(&first)?),
+                get_range_count_limit(self.get_store_view(), parse_start_time_ms(&first)?),
                 sync_mode,
             )?;
         }
@@ -288,7 +259,7 @@ impl Node {
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
-        self.append_with_mode(&mut shards[0], &record, None, sync_mode);
+        append_with_mode(&self.log, &mut shards[0], &record, None, sync_mode);
         for shard in &mut shards {
             let branches: Vec<_> =
                 take_in_range(shard.active.range(bounds), &range).map(|(_, branch)| branch.clone()).collect();
@@ -299,5 +270,21 @@ impl Node {
         }
         self.state.apply_release(range);
         Ok(())
+    }
+
+    /// Returns `request`, with the gap before it if that is unused. The coordinator's session has fenced the
+    /// earlier epochs, so the gap stays unused.
+    pub(super) async fn include_unused_gap(
+        self: &Arc<Self>,
+        request: ReleaseOutcomesRequest,
+    ) -> ReleaseOutcomesRequest {
+        let Some((first_id, gap)) = self.session_epochs.find_gap(self.get_store_view(), &request) else {
+            return request;
+        };
+        let node = self.clone();
+        match self.environment.run_blocking(move || is_unused_range(&node.state, first_id, gap)).await {
+            Some(true) => ReleaseOutcomesRequest { start_id: request.gap_start_id.clone(), ..request },
+            _ => request,
+        }
     }
 }

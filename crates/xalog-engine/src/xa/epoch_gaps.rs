@@ -4,7 +4,7 @@
 //! see that such a gap holds no branch. Releasing it then discards nothing: beside a branch in doubt, a released
 //! outcome and a missing vote both mean rollback.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, ops::Bound};
 
 use parking_lot::Mutex;
 use xalog_platform::file_system::ReadMode;
@@ -12,8 +12,9 @@ use xalog_proto::{MAX_XID_PART_LENGTH, ReleaseOutcomesRequest, Session};
 
 use crate::{
     format::{branch_id::BranchId, keys::KeyRange},
-    node::Node,
-    xa::decisions::parse_release_bounds,
+    state::State,
+    store_view::StoreView,
+    xa::release_bounds::parse_release_bounds,
 };
 
 /// Gaps stay until the node has this fraction of `max_released_range_count`. A run with a slow clock can use one.
@@ -25,12 +26,12 @@ const MAX_SESSION_OWNER_COUNT: usize = 4096;
 #[derive(Default)]
 pub struct SessionEpochs(Mutex<BTreeMap<Vec<u8>, u64>>);
 
-impl Node {
+impl SessionEpochs {
     pub(super) fn record_session_epoch(&self, session: &Session) {
         if session.owner_id.len() > MAX_XID_PART_LENGTH {
             return;
         }
-        let mut epochs = self.session_epochs.0.lock();
+        let mut epochs = self.0.lock();
         epochs.entry(session.owner_id.clone()).or_insert(session.epoch);
         if epochs.len() > MAX_SESSION_OWNER_COUNT {
             epochs.pop_first();
@@ -38,45 +39,35 @@ impl Node {
     }
 
     /// Returns the first XID and the range of the gap that `request` names, if it is worth releasing.
-    fn find_gap(&self, request: &ReleaseOutcomesRequest) -> Option<(BranchId, KeyRange)> {
+    pub(super) fn find_gap(
+        &self,
+        store: StoreView,
+        request: &ReleaseOutcomesRequest,
+    ) -> Option<(BranchId, KeyRange)> {
         let (first_id, gap) =
             parse_release_bounds(request.format_id, &request.gap_start_id, &request.start_id).ok()?;
-        let released = self.state.read_released();
-        if released.get_range_count() < self.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR {
+        let released = store.state.read_released();
+        if released.get_range_count() < store.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR {
             return None;
         }
         // An accepted loss may have emptied the gap, and then a missing vote proves nothing.
         let has_connected = |session: &Session| {
-            self.session_epochs.0.lock().get(&session.owner_id).is_some_and(|epoch| *epoch <= session.epoch)
+            self.0.lock().get(&session.owner_id).is_some_and(|epoch| *epoch <= session.epoch)
         };
-        let follows_loss = self.log.get_manifest().timelines.get_current_id() == 0
+        let follows_loss = store.log.get_manifest().timelines.get_current_id() == 0
             || request.gap_session.as_ref().is_some_and(has_connected);
         follows_loss.then_some((first_id, gap))
     }
+}
 
-    /// A branch moves from the branch table to the index, so they are read in that order. Blocks.
-    fn is_unused_range(&self, first_id: BranchId, range: KeyRange) -> bool {
-        let bounds = (Bound::Included(&first_id), Bound::Unbounded);
-        let has_open_branch = self.state.branches.lock_each_shard().any(|shard| {
-            let active_id = shard.active.range(bounds).next().map(|(id, _)| id);
-            let prepared_id = shard.prepared.range(bounds).next().map(|(id, _)| id);
-            active_id.into_iter().chain(prepared_id).any(|id| range.contains(id.get_transaction_key()))
-        });
-        let scan_outcomes = || self.state.index.scan(&range.start, &range.end, 1, ReadMode::Blocking);
-        !has_open_branch && scan_outcomes().is_ok_and(|page| page.entries.is_empty())
-    }
-
-    /// Returns `request`, with the gap before it if that is unused. The coordinator's session has fenced the
-    /// earlier epochs, so the gap stays unused.
-    pub(super) async fn include_unused_gap(
-        self: &Arc<Self>,
-        request: ReleaseOutcomesRequest,
-    ) -> ReleaseOutcomesRequest {
-        let Some((first_id, gap)) = self.find_gap(&request) else { return request };
-        let node = self.clone();
-        match self.environment.run_blocking(move || node.is_unused_range(first_id, gap)).await {
-            Some(true) => ReleaseOutcomesRequest { start_id: request.gap_start_id.clone(), ..request },
-            _ => request,
-        }
-    }
+/// A branch moves from the branch table to the index, so they are read in that order. Blocks.
+pub(super) fn is_unused_range(state: &State, first_id: BranchId, range: KeyRange) -> bool {
+    let bounds = (Bound::Included(&first_id), Bound::Unbounded);
+    let has_open_branch = state.branches.lock_each_shard().any(|shard| {
+        let active_id = shard.active.range(bounds).next().map(|(id, _)| id);
+        let prepared_id = shard.prepared.range(bounds).next().map(|(id, _)| id);
+        active_id.into_iter().chain(prepared_id).any(|id| range.contains(id.get_transaction_key()))
+    });
+    let scan_outcomes = || state.index.scan(&range.start, &range.end, 1, ReadMode::Blocking);
+    !has_open_branch && scan_outcomes().is_ok_and(|page| page.entries.is_empty())
 }

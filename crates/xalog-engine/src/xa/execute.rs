@@ -35,9 +35,9 @@ use crate::{
     trace::{WaitKind, start_wait},
     tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH, MAX_UNSYNCED_BYTES, MIN_WAITING_RECORD_BYTES},
     xa::{
-        authorization::{CallerPermissions, authorize_completion, authorize_operations},
+        authorization::{CallerPermissions, authorize_completion, authorize_operations, authorize_start},
         rename::{VoteResult, parse_new_id},
-        update::Update,
+        update::{Update, append_record},
         xid_claims::find_unclaimed_owner,
     },
 };
@@ -229,12 +229,12 @@ impl Node {
             }
             return Err(refusal);
         }
-        self.admit_start_time(id)?;
+        self.watermark_progress.admit_start_time(self.get_store_view(), id)?;
         // Refused before it starts, so that the refusal itself takes no space in the log.
         let is_one_phase = request.completion() == Completion::Commit;
         self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
         if let Some(permissions) = origin.permissions.filter(|_| may_claim_series) {
-            self.authorize_start(permissions, shard, id)?;
+            authorize_start(&self.xid_claims, self.get_writer(), permissions, shard, id)?;
         }
         let start_time = Instant::now();
         let deadline = start_time + self.get_branch_timeout(request);
@@ -354,7 +354,7 @@ impl Node {
             coordinator_context.len(),
             MAX_CONTEXT_LENGTH,
         )?;
-        self.admit_vote(shard)?;
+        self.known_timelines.admit_vote(self.get_writer(), shard)?;
         let mut workspace = branch.workspace.lock();
         let counters: SmallVec<_> =
             workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
@@ -389,7 +389,7 @@ impl Node {
         )?;
         let values = workspace.list_values();
         let record = encode_record(&LogRecord::Prepare(vote.clone()), &values, large_payload.as_deref());
-        let appended = self.append_record(shard, &record, large_payload);
+        let appended = append_record(&self.log, shard, &record, large_payload);
         drop(locked_counters);
         let payload = appended.location.advance_by(record.get_payload_offset());
         self.state.cache_values(&vote.keys, payload, &values);
@@ -417,7 +417,7 @@ impl Node {
         branch: &ActiveBranch,
         large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
-        self.check_restore_confirmed()?;
+        self.known_timelines.check_restore_confirmed(&self.log)?;
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(
             &self.log,
@@ -436,7 +436,7 @@ impl Node {
             increments: workspace.list_increments().collect(),
             ..Update::default()
         };
-        let sequence = self.log_update(shard, update);
+        let sequence = self.get_writer().log_update(shard, update);
         // The commit has released their reservations.
         workspace.escrow_holds.clear();
         shard.active.remove(&branch.id);
@@ -447,7 +447,7 @@ impl Node {
     /// Ends an active branch without applying its writes. Returns the sequence number of its outcome.
     pub fn finish_active(&self, shard: &mut BranchShard, branch: &ActiveBranch, outcome: Outcome) -> u64 {
         shard.active.remove(&branch.id);
-        let sequence = self.log_decision(shard, self.create_decision(&branch.id, outcome, None));
+        let sequence = self.get_writer().log_decision(shard, self.create_decision(&branch.id, outcome, None));
         branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
         sequence
     }

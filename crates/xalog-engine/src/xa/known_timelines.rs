@@ -11,21 +11,19 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_index::Key;
-use xalog_log::{LogDirectory, Manifest, StoreId, Timelines};
+use xalog_log::{Log, LogDirectory, Manifest, StoreId, Timelines};
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{ErrorCode, KnownTimeline, RecordTimelinesRequest, RestorePhase, Timeline, TimelineStatus};
 
 use crate::{
-    engine::Engine,
     error::StoreError,
     format::{
         keys::HEURISTIC_SPACE,
         records::{Access, LockedKey},
     },
-    node::Node,
     request_error::RequestError,
-    state::{State, branches::BranchShard},
-    xa::{transaction_lookup::precedes_accepted_loss, update::Update},
+    state::{State, accepted_loss::precedes_accepted_loss, branches::BranchShard},
+    xa::update::{RecordWriter, Update},
 };
 
 /// The ID of the store's own timeline and a [`Row`] follow. The second byte is no outcome of a heuristic decision.
@@ -196,72 +194,73 @@ impl KnownTimelines {
     pub fn get_status(&self) -> TimelineStatus {
         self.rows.lock().to_status()
     }
-}
 
-impl Node {
     /// A store of a restored fleet takes no vote or one-phase commit until the others are known to match it.
-    pub(crate) fn check_restore_confirmed(&self) -> Result<(), RequestError> {
-        if !self.known_timelines.awaits_confirmation.load(Ordering::Acquire) {
+    pub(crate) fn check_restore_confirmed(&self, log: &Log) -> Result<(), RequestError> {
+        if !self.awaits_confirmation.load(Ordering::Acquire) {
             return Ok(());
         }
         let message = format!(
             "store {} was restored from a fleet backup, and refuses votes, commits and fleet snapshots until \
              `xalog status --endpoints` has passed for every store of that backup",
-            self.log.get_store_id()
+            log.get_store_id()
         );
         Err(RequestError::new(ErrorCode::InvalidState, message))
     }
 
     /// Must precede each prepare record. After the first, no other store of the cut may be restored alone.
-    pub(super) fn admit_vote(&self, shard: &mut BranchShard) -> Result<(), RequestError> {
-        if self.known_timelines.awaits_first_vote.load(Ordering::Acquire) {
-            self.check_restore_confirmed()?;
-            let mut rows = self.known_timelines.rows.lock();
+    pub(super) fn admit_vote(
+        &self,
+        writer: RecordWriter,
+        shard: &mut BranchShard,
+    ) -> Result<(), RequestError> {
+        if self.awaits_first_vote.load(Ordering::Acquire) {
+            self.check_restore_confirmed(writer.log)?;
+            let mut rows = self.rows.lock();
             if rows.phase != RestorePhase::Voted {
-                self.append_timeline_rows(shard, &mut rows, &[Row::Voted]);
-                self.known_timelines.awaits_first_vote.store(false, Ordering::Release);
+                append_timeline_rows(writer, shard, &mut rows, &[Row::Voted]);
+                self.awaits_first_vote.store(false, Ordering::Release);
             }
         }
         Ok(())
     }
 
-    fn append_timeline_rows(&self, shard: &mut BranchShard, rows: &mut TimelineRows, new_rows: &[Row]) {
-        for row in new_rows {
-            if let Row::Known(store_id, _) = *row
-                && let Some(&(replaced, _)) = rows.known_timelines.get(&store_id)
-            {
-                rows.obsolete_keys.push(rows.encode_key(Row::Known(store_id, replaced)));
-            }
-        }
-        let delete_row = |key| LockedKey { key, access: Access::Delete { replaced: None } };
-        let mut writes = Vec::from_iter(rows.obsolete_keys.drain(..).map(delete_row));
-        let put_row = |key| LockedKey { key, access: Access::Put { length: 0, replaced: None } };
-        writes.extend(new_rows.iter().map(|row| put_row(rows.encode_key(*row))));
-        let values = vec![&[][..]; new_rows.len()];
-        let sequence = self.log_update(shard, Update { writes, values, ..Update::default() });
-        new_rows.iter().for_each(|row| rows.apply_row(*row, sequence));
-    }
-
-    fn record_timelines(&self, request: &RecordTimelinesRequest) -> Result<TimelineStatus, RequestError> {
-        let mut shard = self.state.branches.lock_each_shard().next().expect("there are shards");
-        let mut rows = self.known_timelines.rows.lock();
+    pub(super) fn record_timelines(
+        &self,
+        writer: RecordWriter,
+        request: &RecordTimelinesRequest,
+    ) -> Result<TimelineStatus, RequestError> {
+        let mut shard = writer.state.branches.lock_each_shard().next().expect("there are shards");
+        let mut rows = self.rows.lock();
         let new_rows = rows.list_new_rows(request)?;
         if !new_rows.is_empty() {
-            self.space.check_last_segment(&self.log)?;
-            self.append_timeline_rows(&mut shard, &mut rows, &new_rows);
+            writer.space.check_last_segment(writer.log)?;
+            append_timeline_rows(writer, &mut shard, &mut rows, &new_rows);
             let is_unconfirmed = rows.phase == RestorePhase::Unconfirmed;
-            self.known_timelines.awaits_confirmation.store(is_unconfirmed, Ordering::Release);
+            self.awaits_confirmation.store(is_unconfirmed, Ordering::Release);
         }
         Ok(rows.to_status())
     }
 }
 
-impl Engine {
-    /// The `RecordTimelines` call. Its result is durable.
-    pub async fn record_timelines(
-        &self,
-        request: &RecordTimelinesRequest,
-    ) -> Result<TimelineStatus, Box<xalog_proto::Error>> {
-        self.run_linearizably(async || self.get_node().record_timelines(request)).await
+fn append_timeline_rows(
+    writer: RecordWriter,
+    shard: &mut BranchShard,
+    rows: &mut TimelineRows,
+    new_rows: &[Row],
+) {
+    for row in new_rows {
+        if let Row::Known(store_id, _) = *row
+            && let Some(&(replaced, _)) = rows.known_timelines.get(&store_id)
+        {
+            rows.obsolete_keys.push(rows.encode_key(Row::Known(store_id, replaced)));
+        }
     }
+    let delete_row = |key| LockedKey { key, access: Access::Delete { replaced: None } };
+    let mut writes = Vec::from_iter(rows.obsolete_keys.drain(..).map(delete_row));
+    let put_row = |key| LockedKey { key, access: Access::Put { length: 0, replaced: None } };
+    writes.extend(new_rows.iter().map(|row| put_row(rows.encode_key(*row))));
+    let values = vec![&[][..]; new_rows.len()];
+    let sequence = writer.log_update(shard, Update { writes, values, ..Update::default() });
+    new_rows.iter().for_each(|row| rows.apply_row(*row, sequence));
 }

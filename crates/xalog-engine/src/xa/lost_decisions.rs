@@ -9,8 +9,8 @@ use crate::{
     format::branch_id::BranchId,
     node::Node,
     request_error::RequestError,
-    state::branches::BranchLookup,
-    xa::{authorization::CallerPermissions, transaction_lookup::precedes_accepted_loss},
+    state::{accepted_loss::precedes_accepted_loss, branches::BranchLookup},
+    xa::authorization::{CallerPermissions, authorize_branch},
 };
 
 impl Node {
@@ -39,7 +39,7 @@ impl Node {
             Some(lookup @ BranchLookup::Prepared { sequence })
                 if precedes_accepted_loss(&manifest, sequence) =>
             {
-                self.authorize_branch(permissions, &shard, &id, &lookup)?;
+                authorize_branch(&self.xid_claims, permissions, &shard, &id, &lookup)?;
                 let message = format!(
                     "branch {id} was prepared before an accepted loss of data, which may include its commit; an \
                      operator must decide it with `xalog commit` or `xalog rollback`"

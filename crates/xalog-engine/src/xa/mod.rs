@@ -29,10 +29,12 @@ pub mod epoch_gaps;
 mod execute;
 pub mod known_timelines;
 mod large_record;
+mod linearizable_calls;
 mod lost_decisions;
 pub mod prefetch;
 pub mod queries;
 pub mod read_barrier;
+mod release_bounds;
 mod rename;
 pub mod resolver_groups;
 pub mod stale_mark;
@@ -60,7 +62,7 @@ use crate::{
         released::{Coverage, is_expired},
     },
     trace::{WaitKind, start_wait},
-    xa::authorization::CallerPermissions,
+    xa::authorization::{CallerPermissions, authorize_branch, authorize_request},
 };
 
 impl Node {
@@ -71,7 +73,7 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let permissions = origin.permissions;
         if let Some(permissions) = permissions {
-            self.authorize_request(permissions, &mut request)?;
+            authorize_request(&self.xid_claims, permissions, &mut request)?;
         }
         if self.commit_holds.may_hold_request(&request) {
             let _wait = start_wait(WaitKind::Queue);
@@ -80,7 +82,7 @@ impl Node {
         if self.lifetime.is_stopped() {
             return Err(self.lifetime.refuse_stopped());
         }
-        self.check_not_stale()?;
+        self.stale_mark.check_not_stale(&self.log)?;
         if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
             let can_clean = || {
                 self.options.is_cleaner_enabled
@@ -126,7 +128,7 @@ impl Node {
             {
                 let mut shard = self.state.branches.lock_shard(id);
                 if let Some(lookup) = self.find_state(&shard, id, earlier_lookup) {
-                    self.authorize_branch(permissions, &shard, id, &lookup)?;
+                    authorize_branch(&self.xid_claims, permissions, &shard, id, &lookup)?;
                     return action(&mut shard, lookup);
                 }
             }

@@ -17,11 +17,14 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
-    state::branches::{BranchLookup, ListedBranch},
+    state::{
+        accepted_loss::precedes_accepted_loss,
+        branches::{BranchLookup, ListedBranch},
+    },
     tuning::{
         DEFAULT_RECOVER_PAGE_SIZE, MAX_RECOVER_PAGE_BYTES, MAX_RECOVER_PAGE_SIZE, RECOVER_ENTRY_OVERHEAD,
     },
-    xa::{authorization::CallerPermissions, transaction_lookup::precedes_accepted_loss},
+    xa::authorization::CallerPermissions,
 };
 
 pub fn check_expected_store_id(store_id: StoreId, expected_id: &[u8]) -> Result<(), Box<xalog_proto::Error>> {
@@ -172,9 +175,9 @@ impl Node {
             if request.skip_stale_mark {
                 return Err(RequestError::new(ErrorCode::StaleStore, format!("store {store_id}: {reason}")));
             }
-            return Err(self.mark_stale(reason));
+            return Err(self.stale_mark.mark_stale(self.get_writer(), reason));
         }
-        request.session.inspect(|session| self.record_session_epoch(session));
+        request.session.inspect(|session| self.session_epochs.record_session_epoch(session));
         let point = HistoryPoint {
             store_id: store_id.0.to_vec(),
             incarnation: self.log.get_incarnation(),

@@ -17,7 +17,10 @@ use crate::{
         branches::{ActiveBranch, BranchLookup, BranchShard},
         workspace::Workspace,
     },
-    xa::{authorization::CallerPermissions, execute::take_token},
+    xa::{
+        authorization::{CallerPermissions, authorize_branch},
+        execute::take_token,
+    },
 };
 
 /// The state that a vote reports, and the sequence number that must be durable first.
@@ -75,7 +78,9 @@ impl Node {
         {
             let (mut shard, target) = self.lock_for_rename(id, new_id).await?;
             let lookup = shard.find_branch(id);
-            lookup.iter().try_for_each(|lookup| self.authorize_branch(permissions, &shard, id, lookup))?;
+            lookup
+                .iter()
+                .try_for_each(|lookup| authorize_branch(&self.xid_claims, permissions, &shard, id, lookup))?;
             let lookup = lookup.map(|lookup| self.apply_timeout(&mut shard, lookup));
             if let Some(BranchLookup::Active(branch)) = lookup {
                 take_token(&branch, token)?;

@@ -5,7 +5,7 @@
 use std::sync::OnceLock;
 
 use xalog_index::Key;
-use xalog_log::{Manifest, STALE_PROPERTY};
+use xalog_log::{Log, Manifest, STALE_PROPERTY};
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::ErrorCode;
 
@@ -15,10 +15,9 @@ use crate::{
         keys::HEURISTIC_SPACE,
         records::{Access, LockedKey},
     },
-    node::Node,
     request_error::RequestError,
     state::State,
-    xa::update::Update,
+    xa::update::{RecordWriter, Update},
 };
 
 /// The incarnation that wrote the row and the reason follow. The second byte is no outcome of a heuristic decision.
@@ -42,32 +41,33 @@ impl StaleMark {
     pub fn get_reason(&self) -> Option<&String> {
         self.0.get()
     }
+
+    pub fn mark_stale(&self, writer: RecordWriter, reason: String) -> RequestError {
+        tracing::error!(reason, "the store is stale, and refuses every request from now on");
+        refuse_stale(
+            writer.log,
+            self.0.get_or_init(|| {
+                append_stale_row(writer, &reason);
+                reason
+            }),
+        )
+    }
+
+    pub fn check_not_stale(&self, log: &Log) -> Result<(), RequestError> {
+        self.get_reason().map_or(Ok(()), |reason| Err(refuse_stale(log, reason)))
+    }
 }
 
-impl Node {
-    pub fn mark_stale(&self, reason: String) -> RequestError {
-        tracing::error!(reason, "the store is stale, and refuses every request from now on");
-        self.refuse_stale(self.stale_mark.0.get_or_init(|| {
-            self.append_stale_row(&reason);
-            reason
-        }))
-    }
+fn refuse_stale(log: &Log, reason: &str) -> RequestError {
+    let message = format!("store {} lacks acknowledged records: {reason}", log.get_store_id());
+    // The reply waits for the row. After an earlier failover, the client presents its point to the successor.
+    RequestError { reveals_state: true, ..RequestError::new(ErrorCode::StaleStore, message) }
+}
 
-    pub fn check_not_stale(&self) -> Result<(), RequestError> {
-        self.stale_mark.get_reason().map_or(Ok(()), |reason| Err(self.refuse_stale(reason)))
-    }
-
-    fn refuse_stale(&self, reason: &str) -> RequestError {
-        let message = format!("store {} lacks acknowledged records: {reason}", self.log.get_store_id());
-        // The reply waits for the row. After an earlier failover, the client presents its point to the successor.
-        RequestError { reveals_state: true, ..RequestError::new(ErrorCode::StaleStore, message) }
-    }
-
-    fn append_stale_row(&self, reason: &str) {
-        let incarnation = self.log.get_incarnation().to_be_bytes();
-        let key = Key::from_parts(&[&STALE_KEY_PREFIX, &incarnation, reason.as_bytes()]);
-        let write = LockedKey { key, access: Access::Put { length: 0, replaced: None } };
-        let mut shard = self.state.branches.lock_each_shard().next().expect("there are shards");
-        self.log_update(&mut shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });
-    }
+fn append_stale_row(writer: RecordWriter, reason: &str) {
+    let incarnation = writer.log.get_incarnation().to_be_bytes();
+    let key = Key::from_parts(&[&STALE_KEY_PREFIX, &incarnation, reason.as_bytes()]);
+    let write = LockedKey { key, access: Access::Put { length: 0, replaced: None } };
+    let mut shard = writer.state.branches.lock_each_shard().next().expect("there are shards");
+    writer.log_update(&mut shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });
 }

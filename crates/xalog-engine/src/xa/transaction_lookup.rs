@@ -1,27 +1,27 @@
 //! Finds the branches of one global transaction, whatever their qualifiers, decided ones included.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, ops::Bound};
 
 use xalog_index::{Direction, IndexView, Key, Value};
 use xalog_log::Manifest;
 use xalog_platform::file_system::ReadMode;
-use xalog_proto::{
-    BranchState, ErrorCode, GetTransactionResponse, HistoryPoint, MAX_XID_PART_LENGTH, Request, Response,
-    TransactionBranch, Xid,
-};
+use xalog_proto::{BranchState, GetTransactionResponse, MAX_XID_PART_LENGTH, TransactionBranch};
 
 use crate::{
-    engine::Engine,
     error::StoreError,
     format::{
         branch_id::BranchId,
         keys::{HEURISTIC_SPACE, to_successor},
         records::Outcome,
     },
-    node::Node,
-    request_error::RequestError,
-    state::{State, branches::Heuristic, released::Coverage, retention::read_lookup_horizon},
-    xa::{known_timelines::TimelineRows, read_barrier::ReadBarrier},
+    state::{
+        State,
+        accepted_loss::{list_intact_history, precedes_accepted_loss},
+        branches::Heuristic,
+        released::Coverage,
+        retention::read_lookup_horizon,
+    },
+    xa::known_timelines::TimelineRows,
 };
 
 const SCAN_PAGE_SIZE: usize = 1000;
@@ -92,25 +92,6 @@ fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
     TransactionBranch { xid: Some(id.to_xid()), state: state.into(), ..Default::default() }
 }
 
-/// The last point of each incarnation since the last accepted loss.
-pub(crate) fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPoint> {
-    let ends =
-        manifest.incarnations.iter().skip(1).map(|next| next.first_sequence - 1).chain([last_sequence]);
-    let points = manifest.incarnations.iter().zip(ends).map(|(incarnation, synced_position)| HistoryPoint {
-        incarnation: incarnation.id,
-        synced_position,
-        ..Default::default()
-    });
-    points.filter(|point| point.incarnation >= manifest.get_accepted_loss_bound()).collect()
-}
-
-/// Whether an accepted loss of data may have taken records that followed the one at `sequence`.
-pub(crate) fn precedes_accepted_loss(manifest: &Manifest, sequence: u64) -> bool {
-    let loss_bound = manifest.get_accepted_loss_bound();
-    let first_incarnation = manifest.incarnations.iter().find(|incarnation| incarnation.id >= loss_bound);
-    loss_bound > 0 && first_incarnation.is_none_or(|incarnation| sequence < incarnation.first_sequence)
-}
-
 /// `first_id` has an empty qualifier. Blocks.
 ///
 /// A branch moves from the branch table to the index, and from there into a released range. They are read
@@ -155,70 +136,4 @@ pub(crate) fn find_transaction(
         intact_history: list_intact_history(manifest, last_sequence),
         time_unix_ms: None,
     })
-}
-
-fn to_first_branch_id(xid: Option<Xid>) -> Result<BranchId, RequestError> {
-    BranchId::from_request(xid.map(|xid| xid.to_transaction_xid()).as_ref())
-}
-
-impl Node {
-    async fn get_transaction(
-        self: &Arc<Self>,
-        xid: Option<Xid>,
-    ) -> Result<GetTransactionResponse, RequestError> {
-        let (node, first_id) = (self.clone(), to_first_branch_id(xid)?);
-        let job = move || {
-            find_transaction(
-                &node.state,
-                &node.log.get_manifest(),
-                node.log.get_committed_sequence(),
-                &first_id,
-            )
-        };
-        let result =
-            self.environment.run_blocking(job).await.ok_or_else(|| self.lifetime.refuse_stopped())?;
-        let mut response =
-            result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
-        let current_horizon = self.retention_clock.get_highest_horizon(&self.log.get_manifest()).into();
-        response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
-        response.retained_age_ms =
-            self.retention_clock.get_monotonic_retained_age_ms(&self.log.get_manifest());
-        let time_unix_ms = *response.time_unix_ms.insert(self.environment.scheduler.get_unix_time_ms());
-        // The monotonic clock may stop while the machine is suspended. A greater age only adds doubt.
-        for branch in &mut response.branches {
-            if let Some((age_ms, vote)) = branch.age_ms.as_mut().zip(branch.in_doubt.as_ref()) {
-                *age_ms = (*age_ms).max(time_unix_ms.saturating_sub(vote.prepare_time_unix_ms).max(0) as u64);
-            }
-        }
-        Ok(response)
-    }
-}
-
-impl Engine {
-    /// The `GetTransaction` call. Its result is evidence for a decision, so it waits as a `GetBranch` does.
-    pub async fn get_transaction(
-        &self,
-        xid: Option<Xid>,
-    ) -> Result<GetTransactionResponse, Box<xalog_proto::Error>> {
-        self.run_linearizably(async || self.get_node().get_transaction(xid).await).await
-    }
-
-    /// Returns the result of `action` once all that it has seen is durable, and this node still leads.
-    pub(super) async fn run_linearizably<T>(
-        &self,
-        action: impl AsyncFnOnce() -> Result<T, RequestError>,
-    ) -> Result<T, Box<xalog_proto::Error>> {
-        let node = self.get_node();
-        let read_barrier = ReadBarrier::for_request(&node.log, &Request::GetBranch(Default::default()));
-        let result = match node.check_not_stale() {
-            Ok(()) => Ok(action().await.map_err(|refusal| refusal.error)?),
-            Err(refusal) => Err(refusal.error),
-        };
-        let mut reply = node.reply_at_log_end(Response::GetBranch(Default::default()));
-        if let Some(read_barrier) = read_barrier {
-            read_barrier.apply_to_reply(&node.log, &mut reply);
-        }
-        self.wait_until_sendable(&reply).await.map_err(|_| node.lifetime.refuse_stopped().error)?;
-        result
-    }
 }

@@ -1,15 +1,17 @@
 //! Appends and applies an update record: a decision, writes, or both.
 
 use smallvec::SmallVec;
-use xalog_log::{Appended, LargePayload, RecordBuffer, SyncMode};
+use xalog_log::{Appended, LargePayload, Log, RecordBuffer, SyncMode};
 
 use crate::{
+    admission::Admission,
     format::records::{
         Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
     },
-    locks::escrow::CommittedValue,
-    node::Node,
+    locks::{LockTable, contention::ContentionPolicy, escrow::CommittedValue},
+    space::DiskSpace,
     state::{
+        State,
         branches::{BranchShard, PreparedBranch},
         workspace::HeldIncrement,
     },
@@ -28,28 +30,39 @@ pub struct Update<'a> {
     pub sync_mode: SyncMode,
 }
 
-impl Node {
-    pub fn append_record(
-        &self,
-        shard: &mut BranchShard,
-        record: &RecordBuffer,
-        payload: Option<Box<LargePayload>>,
-    ) -> Appended {
-        self.append_with_mode(shard, record, payload, SyncMode::Immediate)
-    }
+pub fn append_record(
+    log: &Log,
+    shard: &mut BranchShard,
+    record: &RecordBuffer,
+    payload: Option<Box<LargePayload>>,
+) -> Appended {
+    append_with_mode(log, shard, record, payload, SyncMode::Immediate)
+}
 
-    pub fn append_with_mode(
-        &self,
-        shard: &mut BranchShard,
-        record: &RecordBuffer,
-        payload: Option<Box<LargePayload>>,
-        sync_mode: SyncMode,
-    ) -> Appended {
-        let appended = self.log.append_with_payload(record, payload, sync_mode);
-        shard.usage_changes.add_record(appended.location.segment, appended.sequence);
-        appended
-    }
+pub fn append_with_mode(
+    log: &Log,
+    shard: &mut BranchShard,
+    record: &RecordBuffer,
+    payload: Option<Box<LargePayload>>,
+    sync_mode: SyncMode,
+) -> Appended {
+    let appended = log.append_with_payload(record, payload, sync_mode);
+    shard.usage_changes.add_record(appended.location.segment, appended.sequence);
+    appended
+}
 
+/// The parts of an open store that an update record changes.
+#[derive(Clone, Copy)]
+pub struct RecordWriter<'a> {
+    pub log: &'a Log,
+    pub state: &'a State,
+    pub locks: &'a LockTable,
+    pub contention: &'a ContentionPolicy,
+    pub admission: &'a Admission,
+    pub space: &'a DiskSpace,
+}
+
+impl RecordWriter<'_> {
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
         let Update { decision, mut writes, values, large_payload, increments, sync_mode } = update;
@@ -76,7 +89,7 @@ impl Node {
         let record = encode_record(&content, &values, large_payload.as_deref());
         let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
         let Appended { sequence, location, .. } =
-            self.append_with_mode(shard, &record, large_payload, sync_mode);
+            append_with_mode(self.log, shard, &record, large_payload, sync_mode);
         let payload = location.advance_by(record.get_payload_offset());
         self.state.apply_writes(shard, &writes, payload, sequence);
         self.state.cache_values(&writes, payload, &values);

@@ -5,6 +5,7 @@
 //! counted is never withdrawn. It is a row, so it survives whatever the vote survives.
 
 use xalog_index::Key;
+use xalog_log::Log;
 use xalog_proto::{ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
 
 use crate::{
@@ -13,10 +14,9 @@ use crate::{
         keys::HEURISTIC_SPACE,
         records::{Access, LockedKey, Outcome},
     },
-    node::Node,
     request_error::RequestError,
     state::branches::{BranchLookup, BranchShard},
-    xa::update::Update,
+    xa::update::{RecordWriter, Update},
 };
 
 /// The second byte of a heuristic decision's key is its outcome.
@@ -53,33 +53,32 @@ impl ConditionalRollback {
             ))),
         }
     }
-}
 
-impl Node {
     /// Succeeds if the request continues as a rollback without a condition.
-    pub fn check_rollback_condition(
-        &self,
+    pub fn check_condition(
+        self,
+        writer: RecordWriter,
         shard: &mut BranchShard,
         id: &BranchId,
         lookup: &mut BranchLookup,
-        ConditionalRollback { condition, known_point }: ConditionalRollback,
     ) -> Result<(), RequestError> {
+        let Self { condition, known_point } = self;
         let is_final = matches!(
             lookup,
             BranchLookup::Released | BranchLookup::Decided { outcome: Outcome::Committed, .. }
         );
-        if !is_final && known_point.is_some_and(|point| self.may_lack_records_after(&point)) {
+        if !is_final && known_point.is_some_and(|point| may_lack_records_after(writer.log, &point)) {
             let message = format!(
                 "store {} is an old or restored copy, and may have lost the vote or \
                  the outcome of branch {id}; an operator must decide the transaction's branches",
-                self.log.get_store_id()
+                writer.log.get_store_id()
             );
             return Err(RequestError::new(ErrorCode::StaleStore, message));
         }
         match lookup {
             BranchLookup::Decided { outcome, is_heuristic, .. } => *is_heuristic |= outcome.is_heuristic(),
             BranchLookup::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
-                self.fence_vote(shard, id)?
+                fence_vote(writer, shard, id)?
             }
             // Its request ends in a vote or a failure even if the owner is dead. Rolling it back would keep
             // a live owner from ever committing a slow branch.
@@ -98,26 +97,21 @@ impl Node {
             Ok(())
         }
     }
+}
 
-    fn may_lack_records_after(&self, point: &HistoryPoint) -> bool {
-        let manifest = self.log.get_manifest();
-        point.incarnation < manifest.get_accepted_loss_bound()
-            || !manifest.contains_point(
-                point.incarnation,
-                point.synced_position,
-                self.log.get_committed_sequence(),
-            )
-    }
+fn may_lack_records_after(log: &Log, point: &HistoryPoint) -> bool {
+    let manifest = log.get_manifest();
+    point.incarnation < manifest.get_accepted_loss_bound()
+        || !manifest.contains_point(point.incarnation, point.synced_position, log.get_committed_sequence())
+}
 
-    fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {
-        if !shard.fenced_ids.contains(id) {
-            // The branch's decision deletes the fence.
-            self.space.check_last_segment(&self.log)?;
-            let write =
-                LockedKey { key: to_fence_key(id), access: Access::Put { length: 0, replaced: None } };
-            self.log_update(shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });
-            shard.fenced_ids.insert(id.clone());
-        }
-        Ok(())
+fn fence_vote(writer: RecordWriter, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {
+    if !shard.fenced_ids.contains(id) {
+        // The branch's decision deletes the fence.
+        writer.space.check_last_segment(writer.log)?;
+        let write = LockedKey { key: to_fence_key(id), access: Access::Put { length: 0, replaced: None } };
+        writer.log_update(shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });
+        shard.fenced_ids.insert(id.clone());
     }
+    Ok(())
 }

@@ -14,9 +14,10 @@ use crate::{
         branch_id::BranchId,
         records::{LogRecord, encode_record},
     },
-    node::Node,
     request_error::RequestError,
     state::released::{decode_bound_time_ms, to_ordered_range},
+    store_view::StoreView,
+    xa::update::append_record,
 };
 
 /// Covers an owner that renews its ID hourly, and a clock that is set to any local time.
@@ -57,19 +58,37 @@ pub(super) fn parse_start_time_ms(id: &BranchId) -> Result<Option<u64>, RequestE
     })
 }
 
-impl Node {
-    fn get_clock_ms(&self) -> u64 {
-        self.environment.scheduler.get_unix_time_ms().max(0) as u64
-    }
+fn get_clock_ms(store: StoreView) -> u64 {
+    store.environment.scheduler.get_unix_time_ms().max(0) as u64
+}
 
-    fn get_clock_tolerance_ms(&self) -> u64 {
-        convert_to_milliseconds(MAX_CLOCK_DIFFERENCE.min(self.options.ordered_id_retention / 2))
-    }
+fn get_clock_tolerance_ms(store: StoreView) -> u64 {
+    convert_to_milliseconds(MAX_CLOCK_DIFFERENCE.min(store.options.ordered_id_retention / 2))
+}
 
+/// The number of ranges above which one with `start_time_ms` is refused. The watermark does not reach those of a
+/// client whose clock is far ahead, so they must leave room for the other clients.
+pub(super) fn get_range_count_limit(store: StoreView, start_time_ms: Option<u64>) -> usize {
+    let is_ahead = start_time_ms > Some(get_clock_ms(store) + get_clock_tolerance_ms(store));
+    store.options.limits.max_released_range_count / if is_ahead { 2 } else { 1 }
+}
+
+/// Returns a watermark that discards the oldest ranges, if there are too many.
+fn plan_step_by_count(store: StoreView) -> Option<u64> {
+    let limit = store.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR;
+    let released = Some(store.state.read_released()).filter(|released| released.get_range_count() > limit)?;
+    let old_ids = to_ordered_range(get_clock_ms(store).checked_sub(MIN_EXPIRY_AGE_MS)?);
+    let discarded_count = limit / DISCARDED_RANGE_DIVISOR;
+    let mut starts = released.list_starts(&old_ids).rev();
+    let newest_discarded_start = starts.nth(limit - discarded_count)?;
+    starts.nth(discarded_count).map(|_| decode_bound_time_ms(newest_discarded_start) + 1)
+}
+
+impl WatermarkProgress {
     /// Refuses a branch whose outcome would expire too early for its siblings, or too late to be bounded.
-    pub(super) fn admit_start_time(&self, id: &BranchId) -> Result<(), RequestError> {
+    pub(super) fn admit_start_time(&self, store: StoreView, id: &BranchId) -> Result<(), RequestError> {
         let Some(start_time_ms) = parse_start_time_ms(id)? else { return Ok(()) };
-        let (clock_ms, tolerance_ms) = (self.get_clock_ms(), self.get_clock_tolerance_ms());
+        let (clock_ms, tolerance_ms) = (get_clock_ms(store), get_clock_tolerance_ms(store));
         let difference_ms = start_time_ms.abs_diff(clock_ms);
         if difference_ms > tolerance_ms {
             let message = format!(
@@ -81,21 +100,14 @@ impl Node {
             );
             return Err(RequestError::new(ErrorCode::ClockMismatch, message));
         }
-        self.watermark_progress.first_start.get_or_init(|| (start_time_ms, Instant::now()));
+        self.first_start.get_or_init(|| (start_time_ms, Instant::now()));
         Ok(())
     }
 
-    /// The number of ranges above which one with `start_time_ms` is refused. The watermark does not reach those of a
-    /// client whose clock is far ahead, so they must leave room for the other clients.
-    pub(super) fn get_range_count_limit(&self, start_time_ms: Option<u64>) -> usize {
-        let is_ahead = start_time_ms > Some(self.get_clock_ms() + self.get_clock_tolerance_ms());
-        self.options.limits.max_released_range_count / if is_ahead { 2 } else { 1 }
-    }
-
     /// Returns the watermark that `ordered_id_retention` requires, if a step is due.
-    fn plan_step_by_age(&self, watermark_ms: Option<u64>, uptime_ms: u64) -> Option<u64> {
-        let retention = self.options.ordered_id_retention;
-        let mut last_step_uptime_ms = self.watermark_progress.last_step_uptime_ms.lock();
+    fn plan_step_by_age(&self, store: StoreView, watermark_ms: Option<u64>, uptime_ms: u64) -> Option<u64> {
+        let retention = store.options.ordered_id_retention;
+        let mut last_step_uptime_ms = self.last_step_uptime_ms.lock();
         let elapsed_ms = uptime_ms.saturating_sub(*last_step_uptime_ms.get_or_insert(uptime_ms));
         if Duration::from_millis(elapsed_ms) < MAX_STEP_INTERVAL.min(retention / STEPS_PER_RETENTION) {
             return None;
@@ -107,38 +119,26 @@ impl Node {
             None if uptime_ms < retention_ms => return None,
             // A client's clock confirms the first watermark, and a store without ordered IDs never logs one.
             None => {
-                let (start_time_ms, admission_time) = self.watermark_progress.first_start.get()?;
+                let (start_time_ms, admission_time) = self.first_start.get()?;
                 (start_time_ms + convert_to_milliseconds(admission_time.elapsed()))
                     .checked_sub(retention_ms)?
             }
         };
-        Some(limit_ms.min(self.get_clock_ms().checked_sub(retention_ms)?))
-    }
-
-    /// Returns a watermark that discards the oldest ranges, if there are too many.
-    fn plan_step_by_count(&self) -> Option<u64> {
-        let limit = self.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR;
-        let released =
-            Some(self.state.read_released()).filter(|released| released.get_range_count() > limit)?;
-        let old_ids = to_ordered_range(self.get_clock_ms().checked_sub(MIN_EXPIRY_AGE_MS)?);
-        let discarded_count = limit / DISCARDED_RANGE_DIVISOR;
-        let mut starts = released.list_starts(&old_ids).rev();
-        let newest_discarded_start = starts.nth(limit - discarded_count)?;
-        starts.nth(discarded_count).map(|_| decode_bound_time_ms(newest_discarded_start) + 1)
+        Some(limit_ms.min(get_clock_ms(store).checked_sub(retention_ms)?))
     }
 
     /// `uptime_ms` is the time for which the store could answer, over all its starts.
-    pub fn advance_watermark(&self, uptime_ms: u64) {
-        let watermark_ms = self.state.read_released().get_watermark_ms();
-        let target_ms = self.plan_step_by_age(watermark_ms, uptime_ms).max(self.plan_step_by_count());
+    pub fn advance_watermark(&self, store: StoreView, uptime_ms: u64) {
+        let watermark_ms = store.state.read_released().get_watermark_ms();
+        let target_ms = self.plan_step_by_age(store, watermark_ms, uptime_ms).max(plan_step_by_count(store));
         if let Some(target_ms) = target_ms.filter(|_| target_ms > watermark_ms)
-            && self.space.check_last_segment(&self.log).is_ok()
+            && store.space.check_last_segment(store.log).is_ok()
         {
             let range = to_ordered_range(target_ms);
             let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
-            let mut shards = self.state.branches.lock_all_shards();
-            self.append_record(&mut shards[0], &record, None);
-            self.state.apply_release(range);
+            let mut shards = store.state.branches.lock_all_shards();
+            append_record(store.log, &mut shards[0], &record, None);
+            store.state.apply_release(range);
         }
     }
 }

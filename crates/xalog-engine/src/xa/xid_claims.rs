@@ -21,12 +21,11 @@ use crate::{
         keys::HEURISTIC_SPACE,
         records::{Access, LockedKey},
     },
-    node::Node,
     state::{
         State,
         branches::{ActiveBranch, BranchShard},
     },
-    xa::update::Update,
+    xa::update::{RecordWriter, Update},
 };
 
 /// The series and the subject follow, in postcard. The second byte is no outcome of a heuristic decision.
@@ -78,18 +77,17 @@ impl XidClaims {
         let claim = claims.get(series).filter(|claim| claim.sequence < sequence_bound);
         claim.map_or(Ownership::Ownerless, |claim| permissions.find_ownership(&claim.subject))
     }
-}
 
-impl Node {
     /// Claims the series of `id`, if it has one without an owner. Returns `false` if it is another application's.
     pub(super) fn try_claim_series(
         &self,
+        writer: RecordWriter,
         shard: &mut BranchShard,
         permissions: &Permissions,
         id: &BranchId,
     ) -> bool {
         let Some(series) = get_series(id) else { return true };
-        let mut claims = self.xid_claims.0.write().expect("a panic aborts the process");
+        let mut claims = self.0.write().expect("a panic aborts the process");
         let replaced_series = match claims.get(series).map(|claim| permissions.find_ownership(&claim.subject))
         {
             Some(Ownership::Ownerless) => Some(Key::from(series)),
@@ -110,7 +108,7 @@ impl Node {
                 }
             });
         let writes = delete.into_iter().chain([put]).collect();
-        let sequence = self.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
+        let sequence = writer.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
         claims.insert(Key::from(series), Claim { subject, sequence });
         true
     }

@@ -1,0 +1,44 @@
+//! How far the creation of a snapshot has come. [`super::creation`] has the steps.
+
+use std::sync::Arc;
+
+use crate::{
+    format::keys::KeyRange,
+    snapshots::{cut::Cut, hold_budget::BudgetedHold, rows::Snapshot},
+};
+
+pub struct Parameters {
+    pub exact_range: Option<KeyRange>,
+    pub store_count: usize,
+    /// The end of the log when `CreateSnapshot` arrived.
+    pub start_sequence: u64,
+}
+
+pub enum Step {
+    Created,
+    /// A single store needs no hold.
+    Holding(Option<BudgetedHold>),
+    Cut(Arc<Cut>),
+    /// The store's own questions start at `first_question_index`.
+    Answered {
+        cut: Arc<Cut>,
+        first_question_index: usize,
+    },
+}
+
+pub enum Stage {
+    /// A request is running a step, or the step has failed.
+    Running,
+    Incomplete(Parameters, Step),
+    Ready(Arc<Snapshot>),
+}
+
+impl Stage {
+    pub fn get_cut(&self) -> Option<&Arc<Cut>> {
+        match self {
+            Self::Incomplete(_, Step::Cut(cut) | Step::Answered { cut, .. }) => Some(cut),
+            Self::Ready(snapshot) => Some(&snapshot.cut),
+            _ => None,
+        }
+    }
+}

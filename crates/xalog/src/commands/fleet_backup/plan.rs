@@ -76,7 +76,18 @@ async fn find_point(archive: &Archive, until: RestoreTime) -> Result<RestorePoin
             archive.find_restore_point(time_ms).await?.map_err(|miss| describe_miss(time_ms, miss))
         }
     };
-    point.map_err(|message| ExitStatus::NotFound.with_message(message))
+    let point = point.map_err(|message| ExitStatus::NotFound.with_message(message))?;
+    // The search passes over damaged rounds, whose times are unknown.
+    let next_number = point.round.number + 1;
+    if archive.find_round_numbers().await?.contains(&next_number)
+        && let Err(error @ ArchiveError::Damaged { .. }) = archive.read_round(next_number).await
+    {
+        eprintln!(
+            "warning: the next round may have had a later time: {}",
+            escape_bytes(error.to_string().as_bytes())
+        );
+    }
+    Ok(point)
 }
 
 /// Refuses a `url` that no archiver has written to, because a wrong path would otherwise look like a lost archive.

@@ -140,3 +140,22 @@ async fn a_wrong_plan_archive_or_directory_is_refused() {
     archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(2, "not an intact result");
     assert!(!data_directory.exists());
 }
+
+#[tokio::test]
+async fn a_plan_names_the_damaged_round_that_may_have_been_a_later_point() {
+    let (node, archive) = (TestNode::start(), TestArchive::create());
+    let archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+    let (time_ms, round_numbers) =
+        (get_unix_time_ms(), archive.open_reader().find_round_numbers().await.unwrap());
+    assert!(!archive.run_plan(time_ms).stderr.contains("warning"));
+
+    let number = round_numbers.end();
+    let name = format!("rounds/{:012}/{number:012}.round", number.next_multiple_of(1000));
+    fs::write(format!("{}/{name}", archive.url), "damaged").unwrap();
+    let result = archive.run_plan(time_ms);
+    assert!(result.stderr.contains(&name), "{}", result.stderr);
+    result.assert_success();
+}

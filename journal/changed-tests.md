@@ -237,3 +237,9 @@ A model that wrote none of these changes read the old and the new version of eac
 |---|---|
 | `busy_connections_get_a_thread_each_despite_idle_ones` replaces the test of `ThreadBalancer` | That type [is gone](thread-packing.md) |
 | `a_successor_has_the_fence_of_a_branch_and_rebuilds_no_index` waits until both followers have the leader's checkpoint | It failed once: the group was 1.3 s old, and its successor rebuilt its index. A leader sends checkpoints once a second, so the follower probably had none yet. The assertions are unchanged |
+
+A model that wrote neither change found both as strict. The first still requires that connections with work reach every thread, now beside idle ones instead of short ones. The second keeps its assertions, and sets the fence after the wait, so the successor must still get it from the log. The cause of its one failure was not reproduced.
+
+## The JTA record check in CI
+
+`RecordCheckTest` now passes `--access-rules`, which adds TLS and a revocation to the same faults and checks. Its author made that change, and no other model has checked it.

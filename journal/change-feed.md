@@ -29,9 +29,28 @@ A member's history can have gaps, after a file transfer. Dropping what precedes 
 
 A reader pins nothing and the writer does not know of it. It verifies each batch by its tag, its checksum, its sequence numbers and the manifest's incarnations. A ring of recent batches in memory would save a read of the page cache, but would put work in the commit path and make catch-up a second code path.
 
-A follower cannot tell from its log what a majority has until the next marker, or 32 batches later. A field in each append would still miss the last batch. The leader's heartbeat carries the position instead, which costs appends nothing and a follower's consumer one tick. Clients therefore return to the leader.
+A follower cannot tell from its log what a majority has until the next marker, or 32 batches later. A field in each append would still miss the last batch. The leader's heartbeat carries the position instead, which costs appends nothing, but cost a follower's consumer one tick: a p99 of 55 ms. So a member with a waiting subscription now also sends `WaitForConfirmation`, which the leader answers once that record is on a majority. One call serves all subscriptions, a group without any sends none, and a failed call leaves the heartbeats. That fallback hid a bug: the first version changed nothing, because the codec did not list the new tag.
 
-A fleet's snapshot shows branches whose commits are not in the cut, so the feed repeats them. Skipping those would be wrong for counters: another branch's commit in between logs a value that lacks their deltas.
+## Continuing a snapshot that shows branches in doubt
+
+A snapshot shows branches whose commits are not in its cut, so the feed repeated them. Skipping them alone is wrong for counters: another branch's commit in between logs a value that lacks their deltas. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Each client skips and adjusts | Three copies, and a stored position would lose the state |
+| Log the shown branches, and name that record | A position of fixed size, but a snapshot would need a new record type and disk space |
+| Wait for the decisions before the snapshot is complete | One stalled branch would block every snapshot |
+| **The position lists their prepare records, and the member skips and adjusts** | Chosen. No client changed. A position grows by a few characters for each branch until its decision |
+
+A one-sync branch is shown only if it commits, so a later counter depends on a decision that is further ahead in the log. The feed looks ahead for it before its first commit. It waits only where the snapshot refuses that counter too. If an operator rolls back a shown branch, the copy is wrong and the log lacks the old values, so the feed fails with `HISTORY_DIVERGED`.
+
+With `--snapshots`, a consumer continues the fleet's snapshots from random commits. The 40 quick seeds catch a repeated branch and omitted increments. They miss a presumed one-sync commit, which a directed test covers.
+
+With real processes, clocks wrong by up to a day and 60 killed leaders under 126,661 attempted bookings, all 720 copies equalled their stores, and no route's count jumped or repeated. The positions of 617 listed a branch in doubt.
+
+```sh
+XALOG_FAILOVER_COUNT=60 cargo test --workspace --test snapshots consumers_of -- --nocapture
+```
 
 ## What the simulation found
 
@@ -40,9 +59,9 @@ A fleet's snapshot shows branches whose commits are not in the cut, so the feed 
 - Open: in seed 177 a leader refused a branch for the full volume of a follower that it had just removed.
 - The first test of the free-space rule passed without that rule, because the full volume's expiry deleted the history too. It now checks the size after each round.
 
-## Figures
+## First figures
 
-`benchmarks/change-feed/run 8`, without LTO. Three members, the load and the consumer shared six cores and a busy disk, so these short runs only rank. A branch writes three rows of 400 bytes.
+An earlier form of `benchmarks/change-feed/run`, for 8 s, without LTO. Three members, the load and the consumer shared six cores and a busy disk, so these short runs only rank. A branch writes three rows of 400 bytes.
 
 | Measure | Target | Result |
 |---|---|---|
@@ -64,6 +83,44 @@ A follower had written 94 MB/s with the history and 61 MB/s before it, so the gu
 | 3 to 5, with a full history | 4.01, 4.14 | 4.35, 4.37 | 8%, 6% |
 
 No file is recycled until the history is full, so short runs overstate its cost. The cause of the remainder was not isolated. A candidate is that an expired sealed segment is deleted instead of recycled. The cost in peak rate was not measured.
+
+## On an idle machine
+
+A 32-core AMD EPYC VM, builds without LTO, and one disk for all members. Its sync latency was not recorded. [The manual](../docs/change-feed.md#speed) has the commands.
+
+**Cost, target 10%: missed at 16.5%.** Alternating runs of 60 s. The leader served `xalog changes --json` and an archive on tmpfs. The first run with consumers waited 8 s for the host's CPUs, and all others under 1.4 s.
+
+| | No history or consumer | History, feed and archive |
+|---|---|---|
+| Peak branches/s | 83,791; 82,447; 84,109 | 64,536; 74,568; 69,962 |
+| Leader's CPU, µs a branch | 61, 59, 56 | 78, 67, 69 |
+| Leader's writes, kB a branch | 3.76, 3.64, 3.66 | 3.97, 3.80, 3.82 |
+| A follower's writes, kB a branch | 4.00, 4.00, 3.98 | 4.06, 4.00, 3.97 |
+
+A full history is recycled, and adds 0 to 6% of writes, so the guess that it is the main cost was wrong. The leader spends about 10 µs more for each branch, where the catch-up below bounds a feed's share at about 4.5 µs. With idle cores the roofline is no loss at all. A candidate is that request threads encode and send both streams. The three parts were not measured apart, and no fix was tried; `FEED_MEMBER=1` would show what a follower's serving gains.
+
+**Lag, target p99 10 ms.** Two runs of 6 s at 22,500 branches/s; the driver's own timeout cut off a third, and those of the learner.
+
+| Member | p50, ms | p99, ms |
+|---|---|---|
+| Leader | 1.7, 1.8 | 4.8, 4.6 |
+| Follower | 3.3, 3.2 | 10.4, 10.1 |
+
+A follower needs the leader's lag, one round trip, and its own sync, whose mutex the reader also waits for. On six cores of a busy machine, one run had a p99 of 7.0 ms on a follower and 13.8 ms on a learner, after 54.9 ms on both.
+
+**Catch-up, target 200 MB/s,** in bytes of the feed's messages, 1.4 kB a commit, from the page cache. Process start-up is included. The member's anonymous memory grew by at most 11 MB.
+
+| Consumer | Idle, one run of 867 MB | Six cores of another machine, three runs | The same beside builds | Peak memory, MiB |
+|---|---|---|---|---|
+| Rust | 303 | 391, 403, 458 | 283, 299, 318 | 11 |
+| `changes --json` | 286 | 447, 339, 377 | 266, 275, 308 | 49 |
+| `changes` | 268 | 133, 133, 148, on one thread | 251, 244, 261 | 71 |
+| Java, with a heap of 128 MiB | 146 | 235, 215, 279 | 141, 167, 164 | 236 |
+| Python | 156 | 264, 195, 245 | 151, 149, 171 | 85 |
+
+The roofline is the member's one reading thread, which Rust reaches. Python needs 7 ms of CPU for each MB, so one interpreter ends near 140 to 200 MB/s; fewer calls for each change gained nothing beyond the noise. Java's 6 s include compiling the program and warming up, and it was not tuned.
+
+`changes` without `--json` began at 28 MB/s, escaping binary values through `fmt`. A table of bytes gave 133. A second table for two-byte characters gained 15% in a microbenchmark and was dropped. Formatting three pages in parallel met the target.
 
 ## A check under kills
 

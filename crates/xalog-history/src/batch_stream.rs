@@ -7,7 +7,7 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use tokio::{
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use xalog_engine::BranchId;
 use xalog_log::{Batch, ConfirmedLog, HistoryCursor, HistoryPosition};
@@ -18,7 +18,8 @@ use crate::{HistorySource, StreamError};
 
 /// A page ends with the batch that reaches this many bytes of the log.
 pub(crate) const PAGE_LOG_BYTES: usize = 2 << 20;
-/// Between the pages of a stream that has caught up, so that its cost does not grow with the number of batches.
+/// Between the starts of the pages of a stream that has caught up, so that its cost does not grow with the number of
+/// batches.
 const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 /// An idle stream yields an empty page this often.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -72,6 +73,7 @@ pub struct BatchStream<D> {
     cursor: HistoryCursor,
     decoder: D,
     has_caught_up: bool,
+    page_start_time: Instant,
     /// The first page of a stream without a position is empty, so that it tells the consumer its start.
     skips_read: bool,
     /// The consecutive pages whose decoder has awaited a decision.
@@ -128,6 +130,7 @@ impl<D: BatchDecoder> BatchStream<D> {
             skips_read: position.is_none(),
             has_caught_up: false,
             decision_poll_count: 0,
+            page_start_time: Instant::now(),
             error: None,
         })
     }
@@ -145,10 +148,11 @@ impl<D: BatchDecoder> BatchStream<D> {
         if self.decision_poll_count > 0 {
             sleep(DECISION_POLL_INTERVAL).await;
         } else if self.has_caught_up {
-            sleep(PAGE_INTERVAL).await;
+            sleep_until(self.page_start_time + PAGE_INTERVAL).await;
             let _ = timeout(IDLE_INTERVAL, self.source.wait_for_confirmation(self.cursor.get_sequence() + 1))
                 .await;
         }
+        self.page_start_time = Instant::now();
         let (_permit, environment) = (read_permits.acquire().await, self.environment.clone());
         let job = move || Ok((self.read_batches()?, self));
         environment.run_blocking(job).await.ok_or(StreamError::NoLeader)?

@@ -108,6 +108,13 @@ A full history is recycled, and adds 0 to 6% of writes, so the guess that it is 
 
 A follower needs the leader's lag, one round trip, and its own sync, whose mutex the reader also waits for. On six cores of a busy machine, one run had a p99 of 7.0 ms on a follower and 13.8 ms on a learner, after 54.9 ms on both.
 
+The second attempt counts the 1 ms between pages from the last page's start instead of its end. It came after the idle machine's runs, so its effect on the cost is not measured. Two alternating runs of 4 s on the busy machine only rank it; the learner's tail is probably the shared disk's.
+
+| p50 and p99, ms | Before | After |
+|---|---|---|
+| Follower | 2.6 and 8.6; 2.6 and 7.2 | 2.1 and 5.5; 2.2 and 6.5 |
+| Learner | 3.4 and 10.0; 2.8 and 104 | 2.3 and 11.6; 2.2 and 55 |
+
 **Catch-up, target 200 MB/s,** in bytes of the feed's messages, 1.4 kB a commit, from the page cache. Process start-up is included. The member's anonymous memory grew by at most 11 MB.
 
 | Consumer | Idle, one run of 867 MB | Six cores of another machine, three runs | The same beside builds | Peak memory, MiB |

@@ -351,8 +351,10 @@ async fn consumers_of_fleet_snapshots_have_the_rows_of_the_stores_after_failover
     }
     let coordinator = open_coordinator().await;
     for client in &clients {
-        wait_until("only the stalled branch is in doubt", async || list_in_doubt(client).await.len() == 1)
-            .await;
+        wait_until("only the stalled branch is in doubt", async || {
+            client.recover_all().await.unwrap().branches.len() == 1
+        })
+        .await;
         client.commit(create_commit("stalled")).await.unwrap();
     }
     coordinator.close().await;

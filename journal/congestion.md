@@ -71,4 +71,4 @@ All runs had six cores of the same VM, beside a load average of 15 to 105 that c
 
 ## Limits
 
-Python has no window. Without lock conflicts, only its threads bound its work in flight. [overload-isolation.md](overload-isolation.md) has the later changes to the order of the queue and to Java's limit.
+Java and Python have no window. Without lock conflicts, only their threads bound their work in flight. [overload-isolation.md](overload-isolation.md) has the later changes to the order of the queue.

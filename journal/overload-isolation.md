@@ -58,8 +58,52 @@ With 200 threads a JVM, the idle machine already met the target. The missing gai
 | 1,000 | Also threads that wake 5 or 2 ms after their response | 4,937; 7,168, 7,326. The wrong guess: they woke after 0.3 ms, in attempts of 40 ms |
 | 1,000 | Fixed at 32 | 10,294; 2,626 against 1,178 on a very busy host |
 | 1,000 | Also a typical attempt of 3 times the baseline | 6,227, 8,384, 7,720 |
-| 1,000 | **Of twice the baseline** | 9,658, 9,035, 10,037 |
+| 1,000 | Of twice the baseline | 9,658, 9,035, 10,037 |
 
-A limit that follows latency [was rejected before](load-control.md#the-limit), because a slow disk would lower it. Here the baseline is the attempts' duration with at most 32 in flight, and latency never lowers the limit below that. A slowdown with another cause therefore becomes the baseline within about 40 attempts. The Rust coordinator has its windows instead, and Python has no such rule.
+A limit that follows latency [was rejected before](load-control.md#the-limit), because a slow disk would lower it. Here the baseline is the attempts' duration with at most 32 in flight, and latency never lowers the limit below that. A slowdown with another cause therefore becomes the baseline within about 40 attempts.
 
-One further run with a ratio of 3 ended with an exception from a one-phase commit. Its log was lost, and it did not recur.
+**It was removed nevertheless.** On the idle machine, one JVM of 400 threads on two groups with uniform keys committed 12,933 bookings/s with it, and 30,829 without. Group commit there gains throughput long after the latency has doubled. 338a24c7 has the rule. A signal of the JVM's own CPU saturation was not built.
+
+One further run with a ratio of 3 ended with an exception from a one-phase commit. Its log was lost, and it did not recur in nine runs.
+
+Idle, eight JVMs of 200 threads, four groups with TLS, a deadline of 1 s, one run each. The peak is the closed loop of 32 threads a JVM, which its hottest rows bound, so a burst that gives those up exceeds it.
+
+| Build; peak | Burst | Goodput | p99 within 3x after the burst |
+|---|---|---|---|
+| e8805506; 14,120/s | Twice the peak for 12 s | 17,482/s | 1 s |
+| | The same with 1,000 threads | 11,641/s | 2 s, but it had missed the base rate before the burst |
+| | 2.1 times for 6 s, from 70%; every leader killed | 20,688/s | 2 s |
+| With the latency rule; 12,624/s | Twice the peak for 30 s | 17,559/s | 1 s |
+| | 2.1 times for 10 s, from 70%; every leader killed | 19,384/s | 2 s |
+| | The same; one leader killed | 22,483/s | 7 s: p99 was 115, 83 and 42 ms against a limit of 40, and then 0.6 s for 2 s, which we did not explain |
+
+On [separate machines](fleet-under-narayana.md) the backlog drained at 9,374/s, so the load was 80% of the remaining capacity, and a p50 of 25 to 30 ms saturated the hottest rows. The model recovers within 1 s at the fault-free latency.
+
+## Sixteen processes
+
+The rate is the hottest key's, so it follows the hold time. Idle, `hot-keys.toml`, 512 in flight.
+
+| Variant | One process | Sixteen | Share | Hold times, ms |
+|---|---|---|---|---|
+| The model, with equal costs: the roofline | 12,778 | 11,212 | 88% | |
+| tmpfs | 15,659 | 13,519 | 86% | 0.9, 1.0 |
+| One shared disk | 10,332, 10,629 | 6,188, 6,748 | 62% | 2.2, 3.1 |
+| With connections on as few threads as they need | 11,121, 11,452 | 7,539, 7,170 | 65% | 2.0, 2.9 |
+| First attempt: longer turns, with 40% fewer retries | | 6,940 against 6,748 | | |
+| Second attempt: decisions start no sync | | 6,402, 6,853 against 7,142, 5,499 | | |
+
+So conflicts and deadlocks cost about 13 points, and the rest is the disk, on which eight nodes sync unbatched requests. In the model, refusals without a sync gained 7%, as [measured before](lock-policy.md#round-6-parked-requests-and-refusals-without-a-sync-again), and a retry that locks its refused store first lost 17%.
+
+## The targets
+
+| Target | Result |
+|---|---|
+| A follower with half the disk speed stops nothing; a refill keeps p99 within 1.5x | Not measured again; see [slow-follower.md](slow-follower.md) and [refill.md](refill.md) |
+| A slow or unreachable leader is replaced within 5 s | Met: a slow disk, pauses and no route, one run each |
+| Twice the peak: 80% goodput, normal within 3 s | Met: 88% and 1 s in Rust, and above under Narayana with 200 threads. Missed with 1,000 threads on saturated CPUs, after two attempts |
+| Bursts on shared locks fail no booking | Met: none failed, with 0.17 retries a commit |
+| One slow store: others within 3x | Met: 1.2x |
+| Sixteen processes commit 90% of one | Missed: 65%, against a roofline of 88% |
+| A hot key fails only its own bookings, the others keep 25 ms, and it keeps half of its rate | Met at 20,000/s on e8805506 (17 ms), on `read-mostly.toml` (10 to 23 ms) and under Narayana at Zipf 0.99 (22 ms). Missed at 25,000/s, which is 3.4 times the peak: 69 and 79 ms, 20 and 31 other bookings refused, and 38% of the key's rate |
+| The writers of a key that is always read progress | [Met](bugs/k44-hot-key-writers-starve.md#the-second-cause) |
+| p99 is normal 3 s after a loss during a burst | Met for a zone, twice. Missed in the one run with one leader, and on separate machines |

@@ -14,8 +14,7 @@ import java.util.function.LongSupplier;
 /**
  * Limits the attempts in flight while the nodes report congestion. Conflicts grow with the square of the transactions
  * in flight, so a backlog waits here, before its transactions begin. Without congestion there is no limit. The rules
- * and constants are those of the Rust client's concurrency_limit.rs, except that queueing counts as congestion too,
- * which the Rust coordinator's windows handle; see journal/congestion.md.
+ * and constants are those of the Rust client's concurrency_limit.rs; see journal/congestion.md.
  */
 final class ConcurrencyLimit {
     private static final double MIN_LIMIT = 4;
@@ -25,9 +24,6 @@ final class ConcurrencyLimit {
     private static final long SLOW_ATTEMPT_RATIO = 4;
     private static final long DOUBLING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_QUEUE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Latency alone never limits this many attempts, so their durations show what a lower limit can achieve. */
-    private static final int BASELINE_RUNNING_COUNT = 32;
-    private static final long QUEUEING_RATIO = 2;
 
     private record Waiter(long positionNanos, long number, Thread thread, AtomicBoolean isAdmitted) {
     }
@@ -43,8 +39,6 @@ final class ConcurrencyLimit {
     private double congestedRatio;
     /** A running 33rd percentile of the attempts' durations. */
     private long typicalNanos = TimeUnit.MILLISECONDS.toNanos(100);
-    /** The same with at most BASELINE_RUNNING_COUNT in flight, and never more than typicalNanos. */
-    private long baselineNanos = TimeUnit.MILLISECONDS.toNanos(2);
     /** When the limit doubles, unless an attempt reports congestion first. */
     private long doublingNanos;
 
@@ -99,7 +93,7 @@ final class ConcurrencyLimit {
         if (!waiters.remove(waiter)) {
             return;
         }
-        String message = "congestion has reduced this client's concurrency limit to " + (long) Math.ceil(limit)
+        String message = "lock conflicts have reduced this client's concurrency limit to " + (long) Math.ceil(limit)
                 + ", and the attempt was not admitted within " + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + " ms";
         Error.Builder error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_OVERLOADED).setRetryable(true);
         throw new XalogException(error.setMessage(message).build(), false, null);
@@ -113,7 +107,6 @@ final class ConcurrencyLimit {
         // A slow store that a minority of the attempts use must not limit the others.
         boolean isCongested = hasCongestionError && attemptNanos <= SLOW_ATTEMPT_RATIO * typicalNanos;
         typicalNanos += attemptNanos > typicalNanos ? typicalNanos / 32 + 1000 : -typicalNanos / 16;
-        isCongested |= checkQueueing(attemptNanos);
         congestedRatio += ((isCongested ? 1 : 0) - congestedRatio) / CONGESTION_SAMPLE_COUNT;
         if (isCongested) {
             if (congestedRatio > CONGESTION_THRESHOLD) {
@@ -126,19 +119,6 @@ final class ConcurrencyLimit {
         }
         runningCount--;
         return admitWaiters();
-    }
-
-    /**
-     * Whether the attempts in flight delay each other, as when this JVM or the nodes are short of CPU. If the delay has
-     * another cause, it lasts at a lower limit too and becomes the baseline, so the limit rises again.
-     */
-    private boolean checkQueueing(long attemptNanos) {
-        if (runningCount <= BASELINE_RUNNING_COUNT) {
-            baselineNanos += attemptNanos > baselineNanos ? baselineNanos / 8 + 1000 : -baselineNanos / 4;
-        }
-        baselineNanos = Math.min(baselineNanos, typicalNanos);
-        return runningCount > BASELINE_RUNNING_COUNT
-                && Math.min(attemptNanos, typicalNanos) > QUEUEING_RATIO * baselineNanos;
     }
 
     /** The caller wakes the returned threads outside the monitor, because one of them may preempt it. */

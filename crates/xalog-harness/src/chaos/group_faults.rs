@@ -1,4 +1,4 @@
-//! The faults of a group. Each starts with all members admitted, so one disk at a time is old or empty.
+//! The faults of a group. Each starts with all members admitted and none demoted, so one disk at a time is old or empty.
 
 use std::{
     fs,

@@ -7,6 +7,7 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    thread,
 };
 
 use anyhow::Result;
@@ -16,10 +17,11 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
+    runtime::Builder,
     sync::{OnceCell, watch},
     task::spawn_blocking,
 };
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 const BUFFER_SIZE: usize = 64 << 10;
 
@@ -40,17 +42,21 @@ struct NetworkState {
 #[derive(Default)]
 pub struct PeerNetwork {
     state: watch::Sender<NetworkState>,
-    relays: Vec<AbortOnDropHandle<io::Result<()>>>,
+    relay_guards: Vec<DropGuard>,
 }
 
 impl PeerNetwork {
-    /// Returns the address of a new relay to `member_address`. Must be called inside a runtime.
+    /// Returns the address of a new relay to `member_address`.
+    ///
+    /// Each relay has its own thread. On a busy machine the clients and proxies saturate the run's runtime, where a
+    /// heartbeat would exceed its timeout: a partition of every group that the run has not injected.
     pub fn start_relay(&mut self, member_address: &str) -> Result<String> {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
-        let (relay_address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
+        let relay_address = listener.local_addr()?;
         let (member_address, state): (Arc<str>, _) = (member_address.into(), self.state.subscribe());
-        self.relays.push(AbortOnDropHandle::new(tokio::spawn(async move {
+        let accept_connections = async move {
+            let listener = TcpListener::from_std(listener)?;
             loop {
                 let (socket, caller_address) = listener.accept().await?;
                 let connection = Connection {
@@ -65,7 +71,13 @@ impl PeerNetwork {
                         .run_until_cancelled_owned(connection.relay_bytes(socket, member_address.clone())),
                 );
             }
-        })));
+        };
+        let shutdown = CancellationToken::new();
+        self.relay_guards.push(shutdown.clone().drop_guard());
+        thread::Builder::new().name("peer-relay".into()).spawn(move || -> io::Result<()> {
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(shutdown.run_until_cancelled(accept_connections)).unwrap_or(Ok(()))
+        })?;
         Ok(relay_address.to_string())
     }
 
@@ -156,7 +168,7 @@ fn has_descriptor(process_id: u32, name: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{io::Write, time::Duration};
 
     use tokio::time::timeout;
 
@@ -179,5 +191,16 @@ mod tests {
         assert!(timeout(Duration::from_millis(300), caller.read_u8()).await.is_err());
         network.set_blocked_flows(&[]);
         assert_eq!(caller.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn bytes_are_relayed_while_the_runtime_of_the_run_is_blocked() {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let mut network = PeerNetwork::default();
+        let relay_address = network.start_relay(&listener.local_addr().unwrap().to_string()).unwrap();
+        thread::spawn(move || listener.accept().unwrap().0.write_all(b"heartbeat").unwrap());
+        let caller = std::net::TcpStream::connect(relay_address).unwrap();
+        caller.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        assert_eq!(std::io::read_to_string(caller).unwrap(), "heartbeat");
     }
 }

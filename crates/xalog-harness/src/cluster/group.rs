@@ -51,6 +51,8 @@ pub struct LocalGroup {
 pub struct MemberStatus {
     pub state: NodeState,
     pub is_admitted: bool,
+    /// In this member's view, without the demoted voters.
+    pub voter_count: usize,
 }
 
 impl MemberStatus {
@@ -60,7 +62,7 @@ impl MemberStatus {
 }
 
 impl LocalGroup {
-    /// Returns once every member is admitted.
+    /// Returns once every member serves or follows.
     pub fn start(options: &ClusterOptions, store_index: usize) -> Result<Self> {
         let create_member = |member_index| LocalNode::create_member(options, store_index, member_index);
         let mut members: Vec<LocalNode> =
@@ -139,6 +141,7 @@ pub fn read_member_statuses(addresses: &[String]) -> Result<Vec<Option<MemberSta
         Some(MemberStatus {
             state: status.state(),
             is_admitted: status.metrics.get("member_admitted") == Some(&1.0),
+            voter_count: status.metrics.get("member_voters").map_or(0, |count| *count as usize),
         })
     };
     let read_statuses = || {
@@ -148,17 +151,28 @@ pub fn read_member_statuses(addresses: &[String]) -> Result<Vec<Option<MemberSta
     thread::scope(|scope| scope.spawn(read_statuses).join().expect("reading the statuses panicked"))
 }
 
-/// Waits until all `members` are admitted and exactly one serves, and returns the index of that one.
+/// Returns the leader's index if every other member follows it. Admission is not enough: a demoted or joining voter
+/// can be admitted, and the group cannot lose another disk until that one votes again.
+fn find_redundant_leader(statuses: &[Option<MemberStatus>]) -> Option<usize> {
+    let statuses: Vec<MemberStatus> = statuses.iter().copied().collect::<Option<_>>()?;
+    let leader_index = statuses.iter().position(|status| status.is_serving())?;
+    let is_current = |(index, status): (usize, &MemberStatus)| {
+        status.is_admitted
+            && (index == leader_index || status.state == NodeState::Following)
+            // A member may not have learned of its demotion yet.
+            && status.voter_count == statuses[leader_index].voter_count
+    };
+    statuses.iter().enumerate().all(is_current).then_some(leader_index)
+}
+
+/// Waits until one of `members` serves and all others follow it with their intended roles. Returns the leader's index.
 pub fn wait_for_redundancy(mut members: Vec<&mut LocalNode>) -> Result<usize> {
     let addresses: Vec<String> = members.iter().map(|member| member.get_endpoint()).collect();
     let start_time = Instant::now();
     loop {
         members.iter_mut().try_for_each(|member| member.check_process())?;
         let statuses = read_member_statuses(&addresses)?;
-        let is_serving = |index: &usize| statuses[*index].is_some_and(MemberStatus::is_serving);
-        if let [leader_index] = (0..statuses.len()).filter(is_serving).collect::<Vec<_>>()[..]
-            && statuses.iter().all(|status| status.is_some_and(|status| status.is_admitted))
-        {
+        if let Some(leader_index) = find_redundant_leader(&statuses) {
             return Ok(leader_index);
         }
         ensure!(
@@ -166,5 +180,25 @@ pub fn wait_for_redundancy(mut members: Vec<&mut LocalNode>) -> Result<usize> {
             "after {REDUNDANCY_TIMEOUT:?}, the members {addresses:?} have the statuses {statuses:?}"
         );
         thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use NodeState::{Following, Joining, Serving};
+
+    use super::*;
+
+    #[test]
+    fn a_group_with_an_admitted_member_that_does_not_vote_is_not_redundant() {
+        let find_leader = |members: [(NodeState, usize); 3]| {
+            let create_status =
+                |(state, voter_count)| Some(MemberStatus { state, is_admitted: true, voter_count });
+            find_redundant_leader(&members.map(create_status))
+        };
+        assert_eq!(find_leader([(Following, 3), (Serving, 3), (Following, 3)]), Some(1));
+        assert_eq!(find_leader([(Joining, 3), (Serving, 3), (Following, 3)]), None);
+        assert_eq!(find_leader([(Following, 3), (Serving, 2), (Following, 2)]), None);
+        assert_eq!(find_leader([(Serving, 3), (Serving, 3), (Following, 3)]), None);
     }
 }

@@ -140,7 +140,7 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[A fleet under Narayana](fleet-under-narayana.md), [what the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[A check of access rules, fences and forced removals](third-check.md), [a check of restores to a time](restore-check.md), [a fleet under Narayana](fleet-under-narayana.md), [what the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
 
 ## Bugs
 
@@ -151,6 +151,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
 - [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
+- [Deleted claims of XIDs count as live until their segment is cleaned](bugs/deleted-claims-count-as-live.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
@@ -218,6 +219,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a full volume, branches that start with a delete and are rolled back use up the reserve](bugs/cancelled-deletes-consume-the-reserve.md)
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
+- [`xalog chaos` causes faults that it has not chosen](bugs/chaos-harness-exceeds-its-faults.md)
 - [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
 - [A checkpoint ends the node if no file descriptor is free for a moment](bugs/checkpoint-exits-without-descriptors.md)
 - [Checkpoints of many in-doubt branches exceeded the memory bound, also after a restart](bugs/checkpoint-of-in-doubt-branches-memory.md)
@@ -234,6 +236,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
+- [Concurrent jobs removed each other's staging directories](bugs/concurrent-plans-remove-staging-directory.md)
 - [Conditional rollbacks fill a nearly full only mirror, and the store stops](bugs/conditional-rollbacks-fill-the-mirror.md)
 - [The Spring context's close never ends if a bean removes its recovery helper](bugs/context-close-hangs-removing-recovery-helper.md)
 - [After two replacements, a restarted coordinator cannot reach a healthy group](bugs/coordinator-ignores-pin-after-two-replacements.md)
@@ -325,7 +328,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
-- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; mirror mode is withdrawn)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
@@ -333,21 +336,21 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
-- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md) (closed; what remains is outside the assumptions)
+- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (closed; what remains is outside the assumptions)
+- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (closed; what remains is outside the assumptions)
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
-- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (closed; what remains is outside the assumptions)
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
 - [An expired commit is reported as rolled back](bugs/k15-expired-commit-reported-rolled-back.md)
 - [xaAssumeRecoveryComplete loses a database's half of a booking](bugs/k17-assume-recovery-complete.md)
 - [A DataSource beside the application's own manager commits a rolled-back booking](bugs/k17-unenlisted-data-source.md)
 - [With asyncPrepare, a booking commits although one node never voted](bugs/k18-async-prepare-splits-booking.md)
 - [Recovery rolls back a committed branch on a restored store, because its sibling is released](bugs/k19-resolve-rolls-back-released-commit.md)
-- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md) (closed; what remains is outside the assumptions)
+- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md) (closed; what remains is outside the assumptions)
+- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (closed; what remains is outside the assumptions)
+- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md) (closed; what remains is outside the assumptions)
 - [The cleaner gave a damaged value a valid batch checksum, and a backup then replaced its intact copy](bugs/k23-damaged-value-replaces-good-backup.md)
 - [A resumed import wrote rows again, over about 40,000 acknowledged updates](bugs/k24-resumed-import-overwrites-updates.md)
 - [An index repair does not finish on a full volume](bugs/k27-index-repair-needs-free-space.md)
@@ -356,7 +359,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
 - [A group needed the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
-- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md) (fixed; mirror mode is withdrawn)
 - [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md)
 - [A restart with a damaged checkpoint read the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [The writers of keys that many branches read can starve](bugs/k44-hot-key-writers-starve.md)
@@ -369,9 +372,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
 - [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md) (closed; another vendor's bug)
-- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
-- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
-- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (closed; what remains is outside the assumptions)
+- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md) (fixed; mirror mode is withdrawn)
+- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md) (fixed; mirror mode is withdrawn)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
@@ -419,7 +422,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
-- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md) (fixed; mirror mode is withdrawn)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
 - [A member's old index points into another leader's segment, and the group loses rows](bugs/old-index-names-other-leaders-segment.md)
 - [Recovery from an old copy of a JTA decision log splits a booking whose commit is in flight](bugs/old-jta-log-races-with-commit.md)
@@ -443,10 +446,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
 - [A sole voter's `--peer` can list a sixth voter](bugs/peers-list-a-sixth-voter.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
-- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; mirror mode is withdrawn)
+- [A pruned plan and a wrong directory were reported as damage](bugs/pruned-plan-called-damage.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
-- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the [assumptions](../../docs/guarantees.md#assumptions))
+- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the assumptions)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
@@ -460,6 +464,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
 - [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
+- [A removed member with an unacknowledged batch keeps the sole voter from starting](bugs/removed-peer-blocks-sole-voter.md)
 - [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
 - [A node accepted any image of a mirror that it was repairing](bugs/repaired-mirror-loses-its-tip.md)
 - [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
@@ -526,7 +531,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
 - [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
-- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md) (fixed; mirror mode is withdrawn)
 - [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
@@ -560,7 +565,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An unreadable file that an interrupted backup has staged fails every later run](bugs/unreadable-staged-file-blocks-backups.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (no broken promise)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
-- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md) (fixed; [mirror mode is withdrawn](../mirror-withdrawal.md))
+- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md) (fixed; mirror mode is withdrawn)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (no broken promise)

@@ -43,7 +43,7 @@ With the late search put back, the tests of the first two kinds fail. We first a
 
 ## Cost
 
-**The target of 2% is met on a single node as far as the noise shows, and missed on groups.** 3dc1d5af is compared with b183ee34 on an idle 32-core AMD EPYC VM, on tmpfs, without LTO and TLS, with 100,000 keys a store, no stalled branches and runs of 5 s. Every audit passed.
+**The target of 2% is met on a single node as far as the noise shows, and not shown on groups after two attempts.** 3dc1d5af is compared with b183ee34 on an idle 32-core AMD EPYC VM, on tmpfs, without LTO and TLS, with 100,000 keys a store, no stalled branches and runs of 5 s. Every audit passed.
 
 ```sh
 xalog bench --workload single-node.toml --node-cpus 0-3 --coordinators 4 --concurrency 1024
@@ -60,4 +60,13 @@ xalog bench --workload failover.toml --failover --processes 8 --concurrency 256 
 
 The host drifted by 20% during the alternating runs, so we paired them. All ten pairs of groups were slower, so that is no noise. We did not find the cause. In profiles of both loads, the new functions have about 0.5% of the samples, and no other stands out.
 
-One suspect is the sampling of blockers. That load's mean latency is about 16 ms, so the interval of 10 ms probably woke many waiters. It is now 25 ms, **which is not measured**. Code layout without LTO is another.
+One suspect is the sampling of blockers. That load's mean latency is about 16 ms, so the interval of 10 ms probably woke many waiters. Code layout without LTO is another.
+
+The second attempt has an interval of 25 ms and LTO, and the same paired load of groups. It alternated with a control in which both halves ran 3dc1d5af. There were twelve pairs of each, at 16,800 to 21,500 bookings/s.
+
+| Pair | Median ratio | Mean | Range |
+|---|---|---|---|
+| Control | -1.1% | -0.6% | -3.5% to +3.0% |
+| With the diagnostics | -2.2% | -3.0% | -9.4% to +0.1% |
+
+So the cost is about 1 to 2.5% beyond the control, which does not show that it is under 2%. The profile's 0.5% is the roofline of this design. We changed both variables at once, so we do not know which one helped.

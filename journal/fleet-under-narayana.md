@@ -36,7 +36,7 @@ eaf16dcd without LTO, on 120 such VMs, with 40 JVMs on ten generators, at 30,000
 
 The audit of 2.7 million bookings passed. 4,676 were aborted, warm-up included, and 78 missed.
 
-- At these latencies each store's hottest row was beyond its capacity. Bookings without a hot row had a p99 of 3,031 ms too. Either the clients' concurrency limits or the 64 threads of a JVM held them back; we did not find out which.
+- At these latencies each store's hottest row was beyond its capacity. Bookings without a hot row had a p99 of 3,031 ms too. Either the clients' concurrency limits or the 64 threads of a JVM held them back; we did not find out which. That build still had Java's latency limit, which was [removed](overload-isolation.md) for slowing healthy JVMs.
 - Leaders handed over 14 times in that minute, most for delays of 5 to 10 ms. We do not know whether that gained anything.
 - One handover failed the first audit, because the Java client did not repeat a read whose leader was lost. It and the Python client now do, as Rust's did.
 

@@ -243,3 +243,7 @@ A model that wrote neither change found both as strict. The first still requires
 ## The JTA record check in CI
 
 `RecordCheckTest` now passes `--access-rules`, which adds TLS and a revocation to the same faults and checks. Its author made that change, and no other model has checked it.
+
+## The SeaweedFS test
+
+It now keeps its ports reserved, and fails with the server's log if that exits. It once timed out before the bucket existed, and the log was lost. The ports were free for seconds while other tests opened connections, which is the probable cause. No limit or assertion on xalog changed. No second model has checked this.

@@ -1,9 +1,10 @@
 //! An archive in SeaweedFS, on loopback. Its `weed` must be on `PATH`.
 
-use std::{fs, net::TcpListener, process::Command};
+use std::{fs, process::Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::net::TcpSocket;
 
 use super::fixture::*;
 use crate::support::*;
@@ -36,8 +37,15 @@ async fn wait_for_restorable_time(archive: &TestArchive, field: &str, earliest_t
 async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
     let (node, mut archive, server_directory) =
         (TestNode::start(), TestArchive::create(), create_directory());
-    let listeners = PORT_FLAGS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    // The server binds its ports over several seconds, in which another test's connection could take a free one. A
+    // bound socket that does not listen reserves its port.
+    let reservations = PORT_FLAGS.map(|_| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        socket
+    });
+    let ports = reservations.each_ref().map(|socket| socket.local_addr().unwrap().port());
     let credentials = json!([{ "accessKey": "test-key", "secretKey": "test-secret" }]);
     let configuration =
         json!({ "identities": [{ "name": "test", "credentials": credentials, "actions": ["Admin"] }] });
@@ -52,9 +60,11 @@ async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
     command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0"]);
     command.args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
     command.args(PORT_FLAGS.iter().zip(ports).map(|(flag, port)| format!("-{flag}={port}")));
-    let server = ChildProcess::start(&mut command, &server_directory.path().join("server.log"));
+    let log_path = server_directory.path().join("server.log");
+    let mut server = ChildProcess::start(&mut command, &log_path);
     let endpoint = format!("http://127.0.0.1:{}", ports[0]);
     wait_until("the bucket is created", async || {
+        assert!(server.0.try_wait().unwrap().is_none(), "{}", fs::read_to_string(&log_path).unwrap());
         let mut command = Command::new("curl");
         command.args(["--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
         command.args(["--user", "test-key:test-secret", "--request", "PUT", &format!("{endpoint}/bucket")]);

@@ -153,6 +153,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Deleted claims of XIDs count as live until their segment is cleaned](bugs/deleted-claims-count-as-live.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
+- [A position with branches in doubt can make a feed use more than its share](bugs/feed-position-exceeds-limits.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)

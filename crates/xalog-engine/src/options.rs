@@ -1,5 +1,8 @@
 use std::time::Duration;
 
+/// Tests may set a lower [`Limits::max_prepared_count`].
+pub(crate) const MAX_PREPARED_COUNT: usize = 200_000;
+
 /// The cleaner's marks may take this much memory beside the cache. More is taken from the cache.
 const BASE_MARK_BYTES: usize = 16 << 20;
 const MIN_ADMISSION_QUEUE_BYTES: usize = 16 << 20;
@@ -31,7 +34,7 @@ impl Default for Limits {
             max_branch_bytes: 65 << 20,
             max_branch_operation_count: 100_000,
             max_branch_timeout: Duration::from_secs(600),
-            max_prepared_count: 200_000,
+            max_prepared_count: MAX_PREPARED_COUNT,
             max_branch_memory_bytes: 512 << 20,
             max_released_range_count: 250_000,
             scan_response_bytes: 2 << 20,

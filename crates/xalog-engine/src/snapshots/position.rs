@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use xalog_log::{HistoryPosition, ParsePositionError};
 
+use crate::options::MAX_PREPARED_COUNT;
+
 /// When a consumer's rows include the writes of a branch whose decision follows its position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Inclusion {
@@ -66,6 +68,10 @@ impl FromStr for FeedPosition {
             .filter_map(|separator| Inclusion::ALL.into_iter().find(|own| own.get_separator() == separator));
         let mut sequence = 0;
         for (part, inclusion) in parts.zip(inclusions) {
+            // No snapshot shows more, and the text comes from a client.
+            if position.branches.0.len() == MAX_PREPARED_COUNT {
+                return Err(ParsePositionError);
+            }
             let distances = 1..=position.history.sequence - sequence;
             let distance = u64::from_str_radix(part, 16).ok().filter(|distance| distances.contains(distance));
             sequence += distance.ok_or(ParsePositionError)?;
@@ -78,6 +84,13 @@ impl FromStr for FeedPosition {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_position_lists_no_more_branches_than_a_store_can_have_in_doubt() {
+        let parse_position = |count| format!("0-a-9000000{}", ".1".repeat(count)).parse::<FeedPosition>();
+        assert_eq!(parse_position(MAX_PREPARED_COUNT).unwrap().branches.0.len(), MAX_PREPARED_COUNT);
+        assert!(parse_position(MAX_PREPARED_COUNT + 1).is_err());
+    }
 
     #[test]
     fn a_position_lists_only_distinct_branches_that_precede_it() {

@@ -46,7 +46,7 @@ public final class ChildProcess implements AutoCloseable {
         try (ChildProcess child = new ChildProcess(command, logFile)) {
             child.process.getOutputStream().close();
             String text = String.join("\n", child.output.lines().toList());
-            if (child.process.onExit().join().exitValue() != 0) {
+            if (child.waitForExit() != 0) {
                 throw child.createFailure("exited with status " + child.process.exitValue());
             }
             return text;
@@ -119,10 +119,30 @@ public final class ChildProcess implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns the exit status, and keeps the interrupt status. Process.onExit would wait for any later process that has
+     * the same ID.
+     */
+    int waitForExit() {
+        boolean wasInterrupted = false;
+        while (process.isAlive()) {
+            try {
+                process.waitFor();
+            } catch (InterruptedException exception) {
+                wasInterrupted = true;
+            }
+        }
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
+        return process.exitValue();
+    }
+
     /** Sends SIGKILL and waits for the exit. */
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        process.destroyForcibly();
+        waitForExit();
         RUNNING.remove(this);
     }
 }

@@ -133,7 +133,7 @@ public final class PostgresServer implements AutoCloseable {
     public void close() {
         try {
             process.sendSignal("QUIT");
-            process.getHandle().onExit().join();
+            process.waitForExit();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } finally {

@@ -247,3 +247,7 @@ A model that wrote neither change found both as strict. The first still requires
 ## The SeaweedFS test
 
 It now keeps its ports reserved, and fails with the server's log if that exits. It once timed out before the bucket existed, and the log was lost. The ports were free for seconds while other tests opened connections, which is the probable cause. No limit or assertion on xalog changed. No second model has checked this.
+
+## A pause in the test of the slow-request log
+
+`a_group_tells_slow_followers_from_the_slow_disk_of_its_leader` now waits until its followers have stopped before it sends its read. Once that read was not logged as slow, probably because a follower confirmed it before SIGSTOP took effect. The assertions are unchanged. No second model has checked this.

@@ -50,6 +50,13 @@ async fn assert_phase(
     event
 }
 
+fn has_stopped(process: &LocalNode) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.get_process_id().unwrap())).unwrap();
+    threads
+        .filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("status")).ok())
+        .all(|status| status.contains("State:\tT"))
+}
+
 fn select_branch(name: &str) -> (&'static str, String) {
     ("xid", create_xid(name).to_string())
 }
@@ -188,6 +195,8 @@ async fn a_group_tells_slow_followers_from_the_slow_disk_of_its_leader() {
         }
     };
     send_signal(Signal::STOP);
+    // A signal takes effect later than the call, and a running thread could still confirm the read.
+    wait_until("the followers have stopped", async || group.members[1..].iter().all(has_stopped)).await;
     let read = client.read(create_get("absent", Duration::ZERO));
     sleep(DELAY).await;
     send_signal(Signal::CONT);

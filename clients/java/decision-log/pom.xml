@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.xalog</groupId>
     <artifactId>xalog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>xalog-decision-log</artifactId>
   <description>The log in which a transaction manager's decisions are stored.</description>

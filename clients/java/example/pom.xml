@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.xalog</groupId>
     <artifactId>xalog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>xalog-example</artifactId>
   <description>A booking across two xalog nodes under Narayana.</description>

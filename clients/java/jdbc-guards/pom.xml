@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.xalog</groupId>
     <artifactId>xalog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>xalog-jdbc-guards</artifactId>
   <description>Checks of JDBC branches that both managers need.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.xalog</groupId>
     <artifactId>xalog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>xalog-manager-tests</artifactId>
   <description>Tests of the client under Narayana and Atomikos, beside real databases and pools.</description>

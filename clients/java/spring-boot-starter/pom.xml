@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.xalog</groupId>
     <artifactId>xalog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>xalog-spring-boot-starter</artifactId>
   <description>xalog nodes under Spring's transaction management, with Narayana.</description>

@@ -7,7 +7,7 @@ use clap::error::{ContextKind, ContextValue};
 use crate::exit_status::ExitStatus;
 
 const CONVERSION_ADVICE: &str = "to convert a node and its mirrors, restart each with `xalog serve --peer` and \
-                                 the addresses of the others; see \"Converting mirrors\" in docs/replication.md";
+                                 the addresses of the others; see \"Converting mirrors\" in docs/upgrade.md";
 
 fn find_replacement(argument: &str) -> Option<&'static str> {
     Some(match argument {

@@ -12,7 +12,7 @@ impl Heartbeat {
         let Self { min_format, max_format, .. } = *self;
         (!(min_format..=max_format).contains(&format)).then(|| {
             format!(
-                "its binary supports formats {min_format} to {max_format}, but the store has format {format}; see \"Upgrade\" in docs/deployment.md"
+                "its binary supports formats {min_format} to {max_format}, but the store has format {format}; see docs/upgrade.md"
             )
         })
     }

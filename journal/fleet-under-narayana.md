@@ -41,3 +41,7 @@ The audit of 2.7 million bookings passed. 4,676 were aborted, warm-up included, 
 - One handover failed the first audit, because the Java client did not repeat a read whose leader was lost. It and the Python client now do, as Rust's did.
 
 Next, use fewer and larger machines, and check the stolen time before the run.
+
+## Larger machines
+
+The same three questions, on 8-core VMs with four members each. Three such VMs and one generator come first, to choose that density and to check the stolen time. Only then 40 groups, and 100 if those hold.

@@ -27,6 +27,7 @@ public final class BookingBenchmark {
     private static final int SYNC_SAMPLE_COUNT = 101;
     /** Lets every generator learn the start time of the measurement in advance. */
     private static final int START_DELAY_MILLIS = 200;
+    private static final List<String> LOG_FILE_NAMES = List.of("jvm.log", "node.log");
 
     private final Settings settings;
     private final List<String> arguments;
@@ -56,17 +57,28 @@ public final class BookingBenchmark {
         }
     }
 
-    /** Returns the results, with their summary on the last line, and deletes the local data. */
+    /** Returns the results, with their summary on the last line. Deletes the local data, except a failed run's logs. */
     static String runBenchmark(String... arguments) throws Exception {
         BookingBenchmark benchmark = new BookingBenchmark(arguments);
+        boolean keepsLogs = true;
         try {
-            return benchmark.runPhases();
+            String results = benchmark.runPhases();
+            keepsLogs = benchmark.settings.keepsLogs;
+            return results;
         } finally {
             benchmark.generators.forEach(ChildProcess::close);
             benchmark.deployment.stopStores();
-            try (Stream<Path> paths = Files.walk(benchmark.directory)) {
-                paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
-            }
+            benchmark.deleteFiles(keepsLogs);
+        }
+    }
+
+    private void deleteFiles(boolean keepsLogs) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            paths.filter(path -> !keepsLogs || !LOG_FILE_NAMES.contains(path.getFileName().toString()))
+                    .sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+        }
+        if (Files.exists(directory)) {
+            System.err.println("the processes' logs are in " + directory);
         }
     }
 
@@ -127,16 +139,23 @@ public final class BookingBenchmark {
             sleepUntil(startTime.plusSeconds(settings.killSeconds));
             killGenerators();
         }
-        if (settings.killedLeaderCount > 0) {
-            List<XalogNode> leaders = deployment.findLeaders(settings.killedLeaderCount);
+        List<XalogNode> lostLeaders = deployment.findLeaders(settings.killedLeaderCount);
+        if (!lostLeaders.isEmpty()) {
             sleepUntil(startTime.plusSeconds(settings.burstStartSeconds + settings.burstSeconds - 1));
-            totals.cpuMicros.add(sumCpuMicros(leaders.stream().map(leader -> leader.getProcess().getHandle())));
-            leaders.parallelStream().forEach(XalogNode::kill);
+        }
+        if (settings.isLossSilent) {
+            for (XalogNode leader : lostLeaders) {
+                leader.getProcess().sendSignal("STOP");
+            }
+        } else {
+            totals.cpuMicros.add(sumCpuMicros(lostLeaders.stream().map(leader -> leader.getProcess().getHandle())));
+            lostLeaders.parallelStream().forEach(XalogNode::kill);
         }
         sleepUntil(startTime.plusSeconds(settings.durationSeconds));
         // Before the stop, after which the generators and their PostgreSQL backends exit.
         addCpuTimes(1);
         signalGenerators("stop");
+        lostLeaders.forEach(XalogNode::kill);
         totals.cleanedSegmentCount.add(deployment.countCleanedSegments());
         for (ChildProcess generator : generators) {
             totals.addEncoded(generator.readUntil("result "));

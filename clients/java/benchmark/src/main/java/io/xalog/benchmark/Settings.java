@@ -73,6 +73,8 @@ final class Settings {
     int burstStartSeconds;
     @Option(names = "--kill-leaders", description = "groups that lose their leader 1 s before the burst ends")
     int killedLeaderCount;
+    @Option(names = "--silent-loss", description = "--kill-leaders sends SIGSTOP, which closes no connection")
+    boolean isLossSilent;
     @Option(names = "--kill-jvms", description = "JVMs that die without any cleanup, and whose share of --rate ends."
             + " The audit accepts their last bookings either way, unless one is split or in doubt")
     int killedJvmCount;
@@ -109,6 +111,8 @@ final class Settings {
     @Option(names = "--details", description = "also prints each second's rate and p99, the JVMs' time for compilation"
             + " and garbage collection, and the reasons of the first aborts")
     transient boolean showsDetails;
+    @Option(names = "--keep-logs", description = "keeps the logs of the JVMs and nodes, as a failed run does")
+    transient boolean keepsLogs;
     @Option(names = "--help", usageHelp = true, description = "prints this text")
     transient boolean showsHelp;
 

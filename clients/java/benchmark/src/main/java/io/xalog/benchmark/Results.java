@@ -23,10 +23,11 @@ record Results(Settings settings, long bookingsPerSecond, double p50Millis, doub
         return String.format(Locale.ROOT,
                 "%s %s=%d zipf=%.1f threads=%dx%d: %d bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
                         + " sailing=%d/s audited=%d sync=%dus longest_gap=%dms jvm_cpu=%dus attempts=%.2f missed=%d"
-                        + " cleaned=%d cold=%.1fms",
+                        + " cleaned=%s cold=%.1fms",
                 settings.backend, settings.usesGroups ? "groups" : "nodes", settings.nodeCount, settings.zipfExponent,
                 settings.jvmCount, settings.threadCount, bookingsPerSecond, p50Millis, p99Millis, cpuMicros,
                 abortedCount, slotsPerSecond, auditedCount, syncMicros, longestGapMillis, jvmCpuMicros,
-                attemptsPerBooking, missedCount, cleanedSegmentCount, coldP99Millis);
+                attemptsPerBooking, missedCount, settings.endpoints.isEmpty() ? cleanedSegmentCount : "unknown",
+                coldP99Millis);
     }
 }

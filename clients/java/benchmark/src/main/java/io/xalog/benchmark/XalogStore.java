@@ -2,8 +2,10 @@ package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
 import io.xalog.client.LocalTransaction;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.testing.Certificates;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -11,6 +13,8 @@ import javax.transaction.xa.XAResource;
 
 final class XalogStore implements Store {
     private static final int SCAN_PAGE_SIZE = 10_000;
+    /** A group may change its leader during the preload. */
+    private static final Duration INSERT_TIMEOUT = Duration.ofMinutes(1);
 
     private final XalogClient client;
 
@@ -40,11 +44,13 @@ final class XalogStore implements Store {
     }
 
     @Override
-    public void insertRows(List<KeyValueReader.Row> rows) {
-        try (LocalTransaction transaction = client.beginTransaction()) {
-            rows.forEach(row -> transaction.put(row.key(), row.value()));
-            transaction.commit();
-        }
+    public void insertRows(List<KeyValueReader.Row> rows) throws Exception {
+        Retries.runTransaction(INSERT_TIMEOUT, () -> {
+            try (LocalTransaction transaction = client.beginTransaction()) {
+                rows.forEach(row -> transaction.put(row.key(), row.value()));
+                transaction.commit();
+            }
+        });
     }
 
     @Override

@@ -23,9 +23,9 @@ pub(crate) const PAGE_LOG_BYTES: usize = 2 << 20;
 const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 /// An idle stream yields an empty page this often.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
-/// A stream fails after about 5 s of [`Readiness::AwaitsDecision`].
 const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_DECISION_POLL_COUNT: u32 = 500;
+/// From the first [`Readiness::AwaitsDecision`] to the one that fails the stream.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Until its decoder is ready, a stream yields empty pages at its first position.
 pub enum Readiness {
@@ -76,8 +76,9 @@ pub struct BatchStream<D> {
     page_start_time: Instant,
     /// The first page of a stream without a position is empty, so that it tells the consumer its start.
     skips_read: bool,
-    /// The consecutive pages whose decoder has awaited a decision.
-    decision_poll_count: u32,
+    /// Of the last page's decoder.
+    awaits_decision: bool,
+    decision_deadline: Option<Instant>,
     /// Has ended the last page.
     error: Option<StreamError>,
 }
@@ -129,7 +130,8 @@ impl<D: BatchDecoder> BatchStream<D> {
             decoder,
             skips_read: position.is_none(),
             has_caught_up: false,
-            decision_poll_count: 0,
+            awaits_decision: false,
+            decision_deadline: None,
             page_start_time: Instant::now(),
             error: None,
         })
@@ -145,7 +147,7 @@ impl<D: BatchDecoder> BatchStream<D> {
         mut self,
         read_permits: &Semaphore,
     ) -> Result<(Page<D::Output>, Self), StreamError> {
-        if self.decision_poll_count > 0 {
+        if self.awaits_decision {
             sleep(DECISION_POLL_INTERVAL).await;
         } else if self.has_caught_up {
             sleep_until(self.page_start_time + PAGE_INTERVAL).await;
@@ -166,18 +168,17 @@ impl<D: BatchDecoder> BatchStream<D> {
         }
         let (start_sequence, mut output, mut byte_count) =
             (self.cursor.get_sequence(), D::Output::default(), 0);
-        let poll_count = std::mem::take(&mut self.decision_poll_count);
-        match self.decoder.start_page(&log, start_sequence, &mut output)? {
-            Readiness::AwaitsDecision(id) if poll_count >= MAX_DECISION_POLL_COUNT => {
-                return Err(StreamError::Undecided(id));
-            }
-            Readiness::Ready => {}
-            readiness => {
-                let has_caught_up = matches!(readiness, Readiness::AwaitsDecision(_));
-                self.decision_poll_count = if has_caught_up { poll_count + 1 } else { 0 };
-                let position = log.directory.get_manifest().get_history_position(start_sequence);
-                return Ok(Page { output, position, has_caught_up });
-            }
+        let readiness = self.decoder.start_page(&log, start_sequence, &mut output)?;
+        self.awaits_decision = matches!(readiness, Readiness::AwaitsDecision(_));
+        if let Readiness::AwaitsDecision(id) = &readiness
+            && self.page_start_time
+                >= *self.decision_deadline.get_or_insert(self.page_start_time + DECISION_TIMEOUT)
+        {
+            return Err(StreamError::Undecided(id.clone()));
+        }
+        if !matches!(readiness, Readiness::Ready) {
+            let position = log.directory.get_manifest().get_history_position(start_sequence);
+            return Ok(Page { output, position, has_caught_up: self.awaits_decision });
         }
         let result = self.cursor.read_batches(&log, |batch| {
             byte_count += batch.bytes.len();

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use xalog_engine::{
-    Environment, FeedPosition,
+    Environment, FeedPosition, format_signed_position,
     records::{
         Access, LockedKey, LogRecord, ROW_SPACE, decode_record, get_payload_location, get_stored_value,
         list_writes, split_stored_value,
@@ -15,7 +15,8 @@ use xalog_log::{Batch, ConfirmedLog, LogError, Record, RecordFinder};
 use xalog_proto::{CommittedBranch, RowChange};
 
 use crate::{
-    BatchDecoder, BatchStream, HistorySource, Page, Readiness, StreamError, snapshot_overlay::SnapshotOverlay,
+    BatchDecoder, BatchStream, HistorySource, Page, Readiness, StreamError, batch_stream::PAGE_LOG_BYTES,
+    snapshot_overlay::SnapshotOverlay,
 };
 
 /// Beyond this, the oldest prepared writes are dropped, and read again at their commit.
@@ -68,12 +69,13 @@ pub struct Commits {
     pub byte_count: usize,
     /// The text of the [`FeedPosition::branches`] after the page.
     included_branches: String,
+    salt: u64,
 }
 
 impl Page<Commits> {
     /// The text of the [`FeedPosition`] after this page.
     pub fn format_feed_position(&self) -> String {
-        format!("{}{}", self.position, self.output.included_branches)
+        format_signed_position(self.position, &self.output.included_branches, self.output.salt)
     }
 }
 
@@ -85,6 +87,8 @@ pub struct ChangeDecoder {
     cached_bytes: usize,
     finder: RecordFinder,
     overlay: SnapshotOverlay,
+    /// The consumer's, until the first page has checked its signature.
+    unverified_position: Option<FeedPosition>,
 }
 
 impl ChangeDecoder {
@@ -95,10 +99,9 @@ impl ChangeDecoder {
         position: Option<FeedPosition>,
         key_prefix: Vec<u8>,
     ) -> Result<BatchStream<Self>, StreamError> {
-        let (position, branches) = position.map(|position| (position.history, position.branches)).unzip();
-        let overlay = SnapshotOverlay::new(branches.unwrap_or_default());
-        BatchStream::open(environment, source, position, Self { key_prefix, overlay, ..Self::default() })
-            .await
+        let history_position = position.as_ref().map(|position| position.history);
+        let decoder = Self { key_prefix, unverified_position: position, ..Self::default() };
+        BatchStream::open(environment, source, history_position, decoder).await
     }
 
     fn cache_changes(&mut self, sequence: u64, changes: Vec<RowChange>) {
@@ -168,6 +171,15 @@ impl BatchDecoder for ChangeDecoder {
         sequence: u64,
         output: &mut Commits,
     ) -> Result<Readiness, StreamError> {
+        output.salt = log.directory.get_identity().salt;
+        if let Some(position) = self.unverified_position.take() {
+            if !position.has_valid_signature(output.salt) {
+                let reason = "its signature does not match; pass a position as the store returned it";
+                return Err(StreamError::InvalidPosition(reason.into()));
+            }
+            self.overlay = SnapshotOverlay::new(position.branches);
+        }
+        self.finder.read_byte_count = 0;
         let readiness = self.overlay.load_branches(log, sequence, &mut self.finder, &self.key_prefix)?;
         output.included_branches = self.overlay.branches.to_string();
         Ok(readiness)
@@ -185,18 +197,19 @@ impl BatchDecoder for ChangeDecoder {
         let (mut flow, branch_count) = (ControlFlow::Continue(()), self.overlay.branches.0.len());
         for record in batch.parse_records() {
             let record = record?;
-            if record.sequence > sequence
-                && let Some(commit) = self.decode_commit(log, &record)?
-            {
-                let position =
-                    format!("{}{}", manifest.get_history_position(record.sequence), self.overlay.branches);
+            if record.sequence <= sequence {
+                continue;
+            }
+            if let Some(commit) = self.decode_commit(log, &record)? {
+                let history = manifest.get_history_position(record.sequence);
+                let position = format_signed_position(history, &self.overlay.branches, output.salt);
                 byte_count += measure_changes(&commit.changes) + position.len();
                 commits.push(CommittedBranch { position, ..commit });
-                // The commits of one small batch may have gigabytes of prepared writes.
-                if byte_count >= PAGE_BYTES {
-                    flow = ControlFlow::Break(record.sequence);
-                    break;
-                }
+            }
+            // The commits of one small batch may have gigabytes of prepared writes, also outside `key_prefix`.
+            if byte_count >= PAGE_BYTES || self.finder.read_byte_count >= PAGE_LOG_BYTES {
+                flow = ControlFlow::Break(record.sequence);
+                break;
             }
         }
         output.commits.append(&mut commits);

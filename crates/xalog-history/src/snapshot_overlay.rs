@@ -19,8 +19,6 @@ use crate::{
     change_decoder::strip_row_space,
 };
 
-/// The prepare records that one page reads.
-const PAGE_BRANCH_COUNT: usize = 256;
 const MAX_MEMORY_BYTES: usize = 16 << 20;
 /// Of a branch or an increment, without its keys.
 const ENTRY_OVERHEAD: usize = 128;
@@ -44,6 +42,8 @@ pub(crate) struct SnapshotOverlay {
     /// depends on that, so `lookahead` finds their decisions before the feed starts.
     awaited_branches: BTreeMap<u64, WritingBranch>,
     lookahead: Option<HistoryCursor>,
+    /// The log's end when `lookahead` began its current pass, which thus ends however fast the log grows.
+    pass_end_sequence: Option<u64>,
 }
 
 impl SnapshotOverlay {
@@ -59,7 +59,7 @@ impl SnapshotOverlay {
         finder: &mut RecordFinder,
         key_prefix: &[u8],
     ) -> Result<Readiness, StreamError> {
-        for _ in 0..PAGE_BRANCH_COUNT {
+        while finder.read_byte_count < PAGE_LOG_BYTES {
             let Some((&sequence, &inclusion)) = self.branches.0.range(self.loaded_sequence + 1..).next()
             else {
                 return self.find_awaited_decisions(log, start_sequence);
@@ -130,10 +130,14 @@ impl SnapshotOverlay {
             })
         })?;
         self.lookahead = Some(cursor);
+        let end_sequence = *self.pass_end_sequence.get_or_insert(log.sequence);
         Ok(match self.awaited_branches.values().next() {
             None => Readiness::Ready,
-            Some(_) if cursor.get_sequence() < log.sequence => Readiness::Loading,
-            Some(branch) => Readiness::AwaitsDecision(branch.id.clone()),
+            Some(_) if cursor.get_sequence() < end_sequence => Readiness::Loading,
+            Some(branch) => {
+                self.pass_end_sequence = None;
+                Readiness::AwaitsDecision(branch.id.clone())
+            }
         })
     }
 

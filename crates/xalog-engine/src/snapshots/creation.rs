@@ -34,7 +34,7 @@ use crate::{
         cut::{Cut, PendingCut},
         evidence::{Evidence, Question, choose_visibility, collect_evidence},
         hold_budget::BudgetedHold,
-        position::FeedPosition,
+        position::format_signed_position,
         rows::Snapshot,
         stage::{Parameters, Stage, Step},
     },
@@ -203,7 +203,11 @@ impl Node {
         let position = match &stage {
             Stage::Ready(snapshot) => {
                 let history = self.log.get_manifest().get_history_position(snapshot.cut.sequence);
-                FeedPosition { history, branches: snapshot.list_included_branches() }.to_string()
+                format_signed_position(
+                    history,
+                    &snapshot.list_included_branches(),
+                    self.log.get_identity().salt,
+                )
             }
             _ => String::new(),
         };

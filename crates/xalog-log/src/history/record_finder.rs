@@ -6,6 +6,7 @@ use xalog_platform::file_system::ReadMode;
 
 use super::{ConfirmedLog, HistoryError};
 use crate::{
+    batch::BLOCK_SIZE,
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     reader::SegmentReader,
@@ -27,6 +28,8 @@ struct RelocatedRecord {
 #[derive(Default)]
 pub struct RecordFinder {
     records: BTreeMap<u64, RelocatedRecord>,
+    /// Grows by the size of each batch, segment or record that is read. The caller may reset it.
+    pub read_byte_count: usize,
 }
 
 impl RecordFinder {
@@ -42,6 +45,7 @@ impl RecordFinder {
             return Ok(result);
         }
         let head_result = log.visit_batch_of(sequence, |batch| {
+            self.read_byte_count += batch.bytes.len();
             let index = (sequence - batch.header.first_sequence) as usize;
             visitor(&batch.parse_records().nth(index).expect("the batch has the record")?)
         });
@@ -73,6 +77,7 @@ impl RecordFinder {
         let (mut reader, mut offset) =
             (SegmentReader::new(file, path, segment, log.directory.identity.salt)?, 0);
         while let Some(batch) = reader.read_batch(offset)? {
+            self.read_byte_count += batch.bytes.len();
             // The cleaner's own records have no sequence number.
             for record in batch.parse_records().flatten().filter(|record| record.sequence != 0) {
                 let Record { location, seed, .. } = record;
@@ -100,6 +105,7 @@ impl RecordFinder {
             return Ok(None);
         };
         let mut bytes = vec![0; length as usize];
+        self.read_byte_count += bytes.len().max(BLOCK_SIZE);
         retry_failed_read(|| file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking))
             .with_path(IoAction::Read, &path)?;
         let record = Record::parse(&bytes, location, &path, seed)?;

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::{sync::Semaphore, time::sleep};
 use xalog_client::operation::{delete, increment, put};
-use xalog_engine::{Engine, EngineOptions, FeedPosition, RecoveryProgress, create_store};
+use xalog_engine::{Engine, EngineOptions, FeedPosition, Inclusion, RecoveryProgress, create_store};
 use xalog_history::StreamError;
 use xalog_log::{HistoryError, HistoryPosition, HistoryRetention, is_history_file_name};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
@@ -146,6 +146,14 @@ impl Store {
         RowCopy::load_snapshot(&self.engine).await.unwrap()
     }
 
+    /// Reads no row, so it waits for no decision.
+    async fn get_snapshot_position(&self) -> FeedPosition {
+        let response =
+            self.engine.handle_durably(Request::CreateSnapshot(Default::default()), &Arc::default()).await;
+        let Ok(Response::CreateSnapshot(snapshot)) = response else { panic!("{response:?}") };
+        snapshot.position.parse().unwrap()
+    }
+
     /// Returns the commits of each page.
     async fn read_pages(&self, position: FeedPosition) -> Result<Vec<Vec<CommittedBranch>>, StreamError> {
         let mut stream = open_feed(&self.engine, position, "").await?;
@@ -280,10 +288,7 @@ async fn a_feed_needs_the_decision_of_a_one_sync_branch_only_for_its_counters() 
         let xid = store
             .prepare_marked_branch("marked", vec![put("row/1", ""), increment("total", 10, None, None)])
             .await;
-        let response =
-            store.engine.handle_durably(Request::CreateSnapshot(Default::default()), &Arc::default()).await;
-        let Ok(Response::CreateSnapshot(snapshot)) = response else { panic!("{response:?}") };
-        let position: FeedPosition = snapshot.position.parse().unwrap();
+        let position = store.get_snapshot_position().await;
         store
             .execute("later", vec![put("row/2", ""), increment("total", 1, None, None)], Completion::Commit)
             .await;
@@ -387,4 +392,70 @@ async fn a_position_of_another_timeline_or_of_a_lost_record_has_diverged() {
         store.read_pages(old_position.into()).await.unwrap();
         store.write_and_clean().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edited_position_does_not_reveal_the_increments_of_an_undecided_branch() {
+    let store = Store::create(UNLIMITED, 0);
+    store.execute("hidden", vec![increment("total", 1_000, None, None)], Completion::Prepare).await;
+    let hidden_sequence = store.engine.get_log().get_committed_sequence();
+    let plain_position = store.load_snapshot().await.position;
+    store.prepare_shown_branch("shown", vec![increment("total", 10, None, None)]).await;
+    let position = store.load_snapshot().await.position;
+    store.execute("later", vec![increment("total", 1, None, None)], Completion::Commit).await;
+    let commits = store.read_pages(position.clone()).await.unwrap().concat();
+    assert_eq!(commits[0].changes[0].value(), 11_i64.to_be_bytes());
+
+    for mut position in [plain_position, position] {
+        position.branches.0.insert(hidden_sequence, Inclusion::Always);
+        let result = store.read_pages(position.to_string().parse().unwrap()).await;
+        assert!(matches!(result, Err(StreamError::InvalidPosition(_))), "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_reads_a_bounded_size_of_earlier_votes() {
+    for is_shown in [true, false] {
+        let (store, names) =
+            (Store::create(UNLIMITED, 0), Vec::from_iter((0..20).map(|index| format!("large-{index}"))));
+        for name in &names {
+            let operations = vec![put(name.as_str(), vec![7; 600 << 10])];
+            match is_shown {
+                true => store.prepare_shown_branch(name, operations).await,
+                false => store.execute(name, operations, Completion::Prepare).await,
+            }
+        }
+        let position = store.load_snapshot().await.position;
+        futures::future::join_all(names.iter().map(|name| store.commit(name))).await;
+        let (mut stream, mut page_count) = (open_feed(&store.engine, position, "other").await.unwrap(), 0);
+        loop {
+            let page;
+            (page, stream) = stream.read_page(&Semaphore::new(1)).await.unwrap();
+            page_count += 1;
+            if page.has_caught_up {
+                break;
+            }
+        }
+        // Four votes exceed a page's 2 MiB.
+        assert!(page_count >= names.len() / 4, "is_shown is {is_shown}, and page_count {page_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_decision_times_out_while_the_log_grows_by_more_than_a_page() {
+    let store = Store::create(UNLIMITED, 0);
+    store.prepare_marked_branch("marked", vec![increment("total", 10, None, None)]).await;
+    let mut stream = open_feed(&store.engine, store.get_snapshot_position().await, "").await.unwrap();
+    for round in 0..10 {
+        for index in 0..4 {
+            let operations = vec![put("row", vec![7; 900 << 10])];
+            store.execute(&format!("{round}-{index}"), operations, Completion::Commit).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        match stream.read_page(&Semaphore::new(1)).await {
+            Ok((_, next_stream)) => stream = next_stream,
+            Err(error) => return assert!(matches!(error, StreamError::Undecided(_)), "{error}"),
+        }
+    }
+    panic!("the feed has awaited the decision for 20 s");
 }

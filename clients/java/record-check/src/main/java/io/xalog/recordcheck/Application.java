@@ -65,7 +65,8 @@ final class Application implements AutoCloseable {
                 getRunName(), getLogDirectory().toString(),
                 deployment.options.getHistoryDirectory().resolve(getRunName() + ".jsonl").toString(),
                 deployment.listEndpoints(), deployment.stores.stream().map(store -> store.id).toList(),
-                deployment.getJdbcUrl(), deployment.options.threadCount, random.nextLong(), tlsDirectory);
+                deployment.getJdbcUrl(), deployment.options.threadCount, random.nextLong(), tlsDirectory,
+                deployment.options.coldRegisterCount);
         List<String> jvmOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
         jvmOptions.add("-Djdk.net.hosts.file=" + proxy.writeHostsFile(directory));
         process = new ChildProcess(

@@ -31,6 +31,8 @@ final class Attempt {
     /** The store indexes and POSTGRES_PARTICIPANT. The attempt inserts a row with its ID in each. */
     final Set<String> participants = new TreeSet<>();
     final Map<String, String> readVersions = new TreeMap<>();
+    /** The results of last-committed reads that had has_undecided_write. */
+    final Map<String, String> flaggedVersions = new TreeMap<>();
     /** Each is also in readVersions, which therefore gives the order of a register's versions. */
     final Set<String> writtenKeys = new TreeSet<>();
     /** The copies of one counter, which every attempt increments either on all of its stores or on none. */

@@ -3,6 +3,7 @@ package io.xalog.recordcheck;
 import static io.xalog.recordcheck.Keys.encodeText;
 
 import io.xalog.client.FleetSession;
+import io.xalog.client.LastCommitted;
 import io.xalog.client.OutcomeUnknownException;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
@@ -61,6 +62,8 @@ final class Booking {
             } else {
                 runAttempt();
             }
+            attempt.readVersions.keySet().stream().filter(key -> random.nextInt(8) == 0)
+                    .forEach(this::readLastCommittedVersion);
             attempt.writtenKeys.stream().filter(key -> random.nextInt(4) == 0).forEach(this::readCommittedVersion);
         } catch (Exception failure) {
             Thread.interrupted();
@@ -105,7 +108,7 @@ final class Booking {
         if (usesPostgres && isPostgresFirst) {
             insertPostgresRow();
         }
-        new Workload(attempt, enlistSessions(), random).runOperations();
+        new Workload(attempt, enlistSessions(), process.settings.coldRegisterCount(), random).runOperations();
         if (usesPostgres && !isPostgresFirst) {
             insertPostgresRow();
         }
@@ -151,8 +154,17 @@ final class Booking {
     /** A one-sync commit is acknowledged before the stores have it, so this read races with its delivery. */
     private void readCommittedVersion(String key) {
         Attempt read = new Attempt(process.createId(), null, "read outside a transaction", System.nanoTime());
-        XalogClient client = process.clients.get(Integer.parseInt(key.substring(0, key.indexOf('/'))));
-        read.readVersions.put(key, Keys.decodeVersion(client.get(encodeText(key))));
+        XalogClient client = process.clients.get(Keys.getStoreIndex(key));
+        read.readVersions.put(key, Keys.decodeVersion(key, client.get(encodeText(key))));
+        recordOutcome(read, Outcome.COMMITTED);
+    }
+
+    /** Without the flag, the result is held to the standard of any other read. */
+    private void readLastCommittedVersion(String key) {
+        Attempt read = new Attempt(process.createId(), null, "last-committed read", System.nanoTime());
+        LastCommitted<byte[]> result = process.clients.get(Keys.getStoreIndex(key)).getLastCommitted(encodeText(key));
+        (result.hasUndecidedWrite() ? read.flaggedVersions : read.readVersions)
+                .put(key, Keys.decodeVersion(key, result.value()));
         recordOutcome(read, Outcome.COMMITTED);
     }
 

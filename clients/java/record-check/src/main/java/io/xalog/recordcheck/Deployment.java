@@ -28,6 +28,8 @@ final class Deployment implements AutoCloseable {
     final List<Application> applications = new ArrayList<>();
     /** Null without --access-rules. */
     Certificates certificates;
+    /** Null without --snapshots. */
+    SnapshotRecorder snapshotRecorder;
     private final Closer closer = Closer.create();
     private PostgresServer postgres;
 
@@ -51,6 +53,12 @@ final class Deployment implements AutoCloseable {
             if (options.usesPowerLoss) {
                 store.moveToVolumes();
             }
+        }
+        stores.parallelStream().forEach(store -> store.loadColdRegisters(options.coldRegisterCount));
+        if (options.usesSnapshots) {
+            snapshotRecorder = new SnapshotRecorder(stores, options.coldRegisterCount);
+            closer.register(snapshotRecorder::close);
+            snapshotRecorder.startThreads();
         }
         if (options.usesWatcher) {
             closer.register(startWatcher()::close);
@@ -138,7 +146,7 @@ final class Deployment implements AutoCloseable {
         Attempt finalRead = new Attempt("final-read", null, "final read", System.nanoTime());
         FinalState state = new FinalState(new HashMap<>(), finalRead, new HashMap<>(), inDoubtBranches);
         if (inDoubtBranches.isEmpty()) {
-            stores.forEach(store -> store.addFinalState(state));
+            stores.forEach(store -> store.addFinalState(state, Keys.REGISTER_COUNT + options.coldRegisterCount));
             runSql("SELECT id FROM attempts").forEach(id ->
                     state.rowLocations().computeIfAbsent(id, key -> new TreeSet<>()).add(Attempt.POSTGRES_PARTICIPANT));
         }

@@ -21,8 +21,16 @@ enum Fault {
     PAUSE_LEADER,
     LEADER_POWER_LOSS,
     GROUP_POWER_LOSS,
+    /** A member loses its links to its peers, but not those to the clients. */
+    ISOLATE_MEMBER,
+    EMPTY_DISK,
+    OLD_DISK,
     /** Like RESTART_JVM, and the decision log loses its unsynced writes. */
     JVM_POWER_LOSS;
+
+    boolean isMemberFault() {
+        return this == ISOLATE_MEMBER || this == EMPTY_DISK || this == OLD_DISK;
+    }
 
     boolean isPowerLoss() {
         return this == LEADER_POWER_LOSS || this == GROUP_POWER_LOSS || this == JVM_POWER_LOSS;

@@ -41,6 +41,7 @@ final class FaultInjector {
         Options options = deployment.options;
         List<Fault> faults = new ArrayList<>(options.faults);
         faults.removeIf(fault -> fault.isPowerLoss() && !options.usesPowerLoss
+                || fault.isMemberFault() && !options.usesMemberFaults
                 || fault == Fault.REVOKE_JVM && !options.usesAccessRules);
         ExecutorService threads = Executors.newFixedThreadPool(options.concurrentFaultCount);
         CompletionService<Void> results = new ExecutorCompletionService<>(threads);
@@ -64,7 +65,7 @@ final class FaultInjector {
 
     private Void injectFault(Fault fault, Random random) throws Exception {
         switch (fault) {
-            case KILL_LEADER, PAUSE_LEADER, LEADER_POWER_LOSS, GROUP_POWER_LOSS -> {
+            case KILL_LEADER, PAUSE_LEADER, LEADER_POWER_LOSS, GROUP_POWER_LOSS, ISOLATE_MEMBER, EMPTY_DISK, OLD_DISK -> {
                 Store store = deployment.stores.get(random.nextInt(deployment.stores.size()));
                 synchronized (store) {
                     injectStoreFault(fault, store, random);
@@ -102,12 +103,20 @@ final class FaultInjector {
         XalogNode leader = store.group.waitForLeader();
         Thread.sleep(random.nextInt(2000));
         printFault(fault, store + " at " + leader.getEndpoint());
-        if (fault == Fault.PAUSE_LEADER) {
-            leader.getProcess().sendSignal("STOP");
-            Thread.sleep(random.nextInt(500, 4000));
-            leader.getProcess().sendSignal("CONT");
-            return;
+        switch (fault) {
+            case PAUSE_LEADER -> {
+                leader.getProcess().sendSignal("STOP");
+                Thread.sleep(random.nextInt(500, 4000));
+                leader.getProcess().sendSignal("CONT");
+            }
+            case ISOLATE_MEMBER -> new MemberFaults(store, leader, random).isolateMember();
+            case EMPTY_DISK -> new MemberFaults(store, leader, random).emptyDisk();
+            case OLD_DISK -> new MemberFaults(store, leader, random).revertDisk();
+            default -> restartMembers(fault, store, leader, random);
         }
+    }
+
+    private static void restartMembers(Fault fault, Store store, XalogNode leader, Random random) throws Exception {
         List<XalogNode> members = fault == Fault.GROUP_POWER_LOSS ? store.group.getMembers() : List.of(leader);
         // XalogNode.kill waits for the exit, during which the other members would finish their syncs.
         members.forEach(member -> member.getProcess().getHandle().destroyForcibly());

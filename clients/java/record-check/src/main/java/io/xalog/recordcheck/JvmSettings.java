@@ -10,7 +10,7 @@ import java.util.List;
  */
 record JvmSettings(Manager manager, Mode mode, String managerName, String runName, String logDirectory,
         String historyFile, List<String> endpoints, List<String> storeIds, String jdbcUrl, int threadCount, long seed,
-        String tlsDirectory) {
+        String tlsDirectory, int coldRegisterCount) {
     enum Mode {
         /** One resource, with neither a name nor a directory. */
         DISKLESS,

@@ -25,6 +25,16 @@ final class Options {
     @Option(names = "--access-rules", description = "Use mutual TLS and access rules, which REVOKE_JVM needs.")
     boolean usesAccessRules;
 
+    @Option(names = "--member-faults", description = "Isolate members and replace their disks. Only for"
+            + " run-production-shape, which has the packet filter.")
+    boolean usesMemberFaults;
+
+    @Option(names = "--snapshots", description = "Read fleet snapshots and their change feeds beside the bookings.")
+    boolean usesSnapshots;
+
+    @Option(names = "--cold-registers", description = "The further registers of each store, of 4 kB each.")
+    int coldRegisterCount;
+
     @Option(names = "--watch", description = "Run `xalog resolve --watch` throughout, not only in KILL_ALL_JVMS.")
     boolean usesWatcher;
 

@@ -14,7 +14,7 @@ final class PowerLossVolume implements AutoCloseable {
     PowerLossVolume(Path mountPoint) throws IOException {
         directory = Files.createDirectories(mountPoint).toRealPath();
         image = Files.createFile(Path.of(directory + ".img"));
-        runCommand("truncate", "--size=2G", image.toString());
+        runCommand("truncate", "--size=3G", image.toString());
         runCommand("mkfs.ext4", "-q", "-O", "has_journal", "-E", "lazy_journal_init=1", image.toString());
         mountVolume();
     }

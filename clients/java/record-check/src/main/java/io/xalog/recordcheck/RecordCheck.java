@@ -47,6 +47,7 @@ public final class RecordCheck implements Callable<Integer> {
         }
         Random random = new Random(options.seed);
         FinalState state;
+        List<SnapshotRecord> snapshots = List.of();
         try (Deployment deployment = new Deployment(options)) {
             deployment.startProcesses(random);
             FaultInjector injector = new FaultInjector(deployment);
@@ -55,10 +56,17 @@ public final class RecordCheck implements Callable<Integer> {
             injector.lockMillis.forEach(RecordCheck::printLockTimes);
             injector.waitForLoad();
             state = deployment.readFinalState();
+            if (options.usesSnapshots) {
+                snapshots = deployment.snapshotRecorder.finishRecords(state);
+                printSnapshots(snapshots, deployment.snapshotRecorder.failureCounts);
+            }
         }
         List<Attempt> history = HistoryFile.readAttempts(options.getHistoryDirectory());
         printOutcomes(history, state);
         List<Violation> violations = HistoryChecker.findViolations(history, state);
+        if (violations.isEmpty()) {
+            violations = UnlockedReadChecker.findViolations(history, snapshots, state);
+        }
         violations.stream().collect(groupingBy(Violation::kind)).forEach((kind, instances) -> instances.stream()
                 .limit(MAX_PRINTED_VIOLATION_COUNT)
                 .forEach(violation -> System.out.println("violation " + kind + ": " + violation.description())));
@@ -73,11 +81,21 @@ public final class RecordCheck implements Callable<Integer> {
                 sorted.get(sorted.size() / 2), sorted.get(sorted.size() - 1), sorted.size());
     }
 
+    private static void printSnapshots(List<SnapshotRecord> snapshots, Map<String, Long> failureCounts) {
+        System.out.printf("%d snapshots, %d with the flag, %d commits from feeds; failures: %s%n", snapshots.size(),
+                snapshots.stream().filter(snapshot -> !snapshot.flaggedStoreIndexes.isEmpty()).count(),
+                snapshots.stream().flatMap(snapshot -> snapshot.feeds.stream())
+                        .mapToLong(feed -> feed.commits().size()).sum(),
+                failureCounts);
+    }
+
     private static void printOutcomes(List<Attempt> history, FinalState state) {
         Map<String, Map<Attempt.Outcome, Long>> outcomeCounts = history.stream().collect(groupingBy(
                 attempt -> attempt.label, TreeMap::new,
                 groupingBy(attempt -> attempt.outcome, TreeMap::new, counting())));
         outcomeCounts.forEach((label, counts) -> System.out.printf("%-46s %s%n", label, counts));
+        System.out.println(history.stream().filter(read -> !read.flaggedVersions.isEmpty()).count()
+                + " last-committed reads with the flag");
         Map<String, Long> failureCounts = history.stream()
                 .filter(attempt -> attempt.outcome != Attempt.Outcome.COMMITTED || attempt.failure != null)
                 .collect(groupingBy(attempt -> describeFailure(attempt, state), TreeMap::new, counting()));

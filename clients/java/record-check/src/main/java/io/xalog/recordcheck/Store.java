@@ -3,31 +3,44 @@ package io.xalog.recordcheck;
 import static io.xalog.recordcheck.Keys.decodeText;
 import static io.xalog.recordcheck.Keys.encodeText;
 
+import com.google.common.collect.Iterators;
 import io.xalog.client.KeyValueReader.Row;
+import io.xalog.client.LocalTransaction;
+import io.xalog.client.Operations;
+import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
 import io.xalog.testing.Certificates;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
+import io.xalog.v1.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
 /** A group of three, and a client that only reads: it has no fleet, so it finishes no transaction. */
 final class Store implements AutoCloseable {
+    private static final int LOADED_REGISTERS_PER_COMMIT = 200;
+    private static final int REGISTERS_PER_SCAN = 2000;
+
     final int index;
     final XalogGroup group;
     final String id;
     /** Null without --access-rules. */
     final AccessRules rules;
-    private final XalogClient client;
+    final XalogClient client;
+    private final List<XalogClient> memberClients = new ArrayList<>();
     private final Map<XalogNode, PowerLossVolume> volumes = new HashMap<>();
 
     /** With certificates, the members use TLS and access rules. */
@@ -42,6 +55,9 @@ final class Store implements AutoCloseable {
         group = new XalogGroup(directory, options, NetworkProxy.MEMBER_HOST);
         client = configureClient(group.getEndpoint(), certificates).build();
         id = client.getStoreId();
+        for (String address : group.getEndpoint().split("\\+")) {
+            memberClients.add(configureClient(address, certificates).setStoreId(id).build());
+        }
     }
 
     /** certificates is null without TLS. */
@@ -49,6 +65,30 @@ final class Store implements AutoCloseable {
         XalogClient.Builder builder = XalogClient.newBuilder(endpoint);
         return certificates == null ? builder : builder.setTls(
                 certificates.getCertificateFile(), certificates.getKeyFile(), certificates.getCaFile());
+    }
+
+    XalogClient chooseFeedClient(Random random) {
+        return random.nextBoolean() ? client : memberClients.get(random.nextInt(memberClients.size()));
+    }
+
+    /** Writes 40% of them twice, in scattered order, so that the cleaner is about to start. */
+    void loadColdRegisters(int registerCount) {
+        IntStream indexes =
+                IntStream.concat(IntStream.range(0, registerCount), new Random(index).ints(registerCount * 2L / 5, 0,
+                        Math.max(registerCount, 1)));
+        Iterator<String> keys =
+                indexes.mapToObj(offset -> Keys.getRegisterKey(index, Keys.REGISTER_COUNT + offset)).iterator();
+        Iterators.partition(keys, LOADED_REGISTERS_PER_COMMIT).forEachRemaining(
+                batch -> Retries.runTransaction(Duration.ofMinutes(1), () -> writeInitialVersions(batch)));
+    }
+
+    private void writeInitialVersions(List<String> keys) {
+        try (LocalTransaction transaction = client.beginTransaction()) {
+            transaction.execute(keys.stream()
+                    .map(key -> Operations.put(encodeText(key), Keys.encodeVersion(key, Attempt.INITIAL_VERSION)))
+                    .toArray(Operation[]::new));
+            transaction.commit();
+        }
     }
 
     void moveToVolumes() throws Exception {
@@ -84,8 +124,11 @@ final class Store implements AutoCloseable {
                 .map(xid -> xid + " on store " + index).toList();
     }
 
-    void addFinalState(FinalState state) {
-        Workload.scanRegisters(state.finalRead(), client, index, 0, Keys.REGISTER_COUNT);
+    void addFinalState(FinalState state, int registerCount) {
+        for (int startIndex = 0; startIndex < registerCount; startIndex += REGISTERS_PER_SCAN) {
+            Workload.scanRegisters(state.finalRead(), client, index, startIndex,
+                    Math.min(startIndex + REGISTERS_PER_SCAN, registerCount));
+        }
         for (Row row : scanPrefix(Keys.getCounterPrefix(index))) {
             state.counters().put(decodeText(row.key()), Keys.decodeCounter(row.value()));
         }
@@ -103,6 +146,7 @@ final class Store implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
+        memberClients.forEach(XalogClient::close);
         group.close();
         for (PowerLossVolume volume : volumes.values()) {
             volume.close();

@@ -16,5 +16,11 @@ record Violation(Kind kind, String description) {
         NOT_SERIALIZABLE,
         WRONG_COUNTER,
         IN_DOUBT,
+        /** A snapshot or a last-committed read lacks an acknowledged commit that its flag does not excuse. */
+        STALE_READ,
+        /** A snapshot shows only part of an attempt. */
+        SPLIT_SNAPSHOT,
+        /** A feed skips, repeats, reorders or changes a commit, or has one that its snapshot has. */
+        WRONG_FEED,
     }
 }

@@ -22,18 +22,20 @@ final class Workload {
     private final Attempt attempt;
     private final Map<Integer, XalogSession> sessions;
     private final Random random;
+    private final int registerCount;
     /** By store index, the register that the attempt reads and may write. */
     private final Map<Integer, Integer> registerIndexes = new LinkedHashMap<>();
 
-    Workload(Attempt attempt, Map<Integer, XalogSession> sessions, Random random) {
+    Workload(Attempt attempt, Map<Integer, XalogSession> sessions, int coldRegisterCount, Random random) {
         this.attempt = attempt;
         this.sessions = sessions;
         this.random = random;
+        registerCount = Keys.REGISTER_COUNT + coldRegisterCount;
         // With one index for all stores, two attempts that conflict on one store conflict on the others too.
-        int sharedIndex = Keys.chooseRegisterIndex(random);
+        int sharedIndex = Keys.chooseRegisterIndex(random, coldRegisterCount);
         boolean sharesIndex = random.nextBoolean();
-        sessions.keySet().forEach(storeIndex ->
-                registerIndexes.put(storeIndex, sharesIndex ? sharedIndex : Keys.chooseRegisterIndex(random)));
+        sessions.keySet().forEach(storeIndex -> registerIndexes.put(
+                storeIndex, sharesIndex ? sharedIndex : Keys.chooseRegisterIndex(random, coldRegisterCount)));
     }
 
     void runOperations() {
@@ -72,8 +74,8 @@ final class Workload {
     }
 
     private void recordRead(int storeIndex, OperationResult result) {
-        attempt.readVersions.put(
-                getKey(storeIndex), result.hasValue() ? result.getValue().toStringUtf8() : Attempt.INITIAL_VERSION);
+        byte[] value = result.hasValue() ? result.getValue().toByteArray() : null;
+        attempt.readVersions.put(getKey(storeIndex), Keys.decodeVersion(getKey(storeIndex), value));
     }
 
     private void readRegistersInParallel() {
@@ -86,7 +88,7 @@ final class Workload {
     private void readRegister(int storeIndex, XalogSession session) {
         int startIndex = registerIndexes.get(storeIndex);
         if (random.nextInt(4) == 0) {
-            scanRegisters(attempt, session, storeIndex, startIndex, Math.min(startIndex + 3, Keys.REGISTER_COUNT));
+            scanRegisters(attempt, session, storeIndex, startIndex, Math.min(startIndex + 3, registerCount));
         } else {
             recordRead(storeIndex, session.execute(buildRead(storeIndex)).get(0));
         }
@@ -97,9 +99,11 @@ final class Workload {
         List<KeyValueReader.Row> rows = reader.scan(
                 encodeText(getRegisterKey(storeIndex, startIndex)), encodeText(getRegisterKey(storeIndex, endIndex)));
         for (int index = startIndex; index < endIndex; index++) {
-            attempt.readVersions.put(getRegisterKey(storeIndex, index), Attempt.INITIAL_VERSION);
+            String key = getRegisterKey(storeIndex, index);
+            attempt.readVersions.put(key, Keys.decodeVersion(key, null));
         }
-        rows.forEach(row -> attempt.readVersions.put(decodeText(row.key()), decodeText(row.value())));
+        rows.forEach(row -> attempt.readVersions.put(
+                decodeText(row.key()), Keys.decodeVersion(decodeText(row.key()), row.value())));
     }
 
     private Operation[] buildWrites(int storeIndex, List<Integer> writtenIndexes) {
@@ -109,7 +113,7 @@ final class Workload {
         attempt.incrementedKeys.add(counterKey);
         List<Operation> writes = new ArrayList<>(List.of(
                 Operations.put(encodeText(Keys.getRowPrefix(storeIndex) + attempt.id), new byte[0]),
-                Operations.put(encodeText(getKey(storeIndex)), encodeText(attempt.id)),
+                Operations.put(encodeText(getKey(storeIndex)), Keys.encodeVersion(getKey(storeIndex), attempt.id)),
                 Operations.increment(encodeText(counterKey), 1)));
         if (random.nextInt(50) == 0) {
             // The bound always fails. If the writes are deferred, this store votes no while the others vote yes.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering},
@@ -39,7 +39,32 @@ async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitResponse, Client
     client.commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }).await
 }
 
+async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
+    let mut voters = Vec::new();
+    for client in clients {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let HistoryPoint { store_id, incarnation, synced_position, .. } = client.get_history_point().unwrap();
+        voters.push(Voter {
+            store: StoreKey::from_store_id(&store_id.try_into().unwrap()),
+            incarnation,
+            synced_position,
+        });
+    }
+    encode_marked_context(voters.into_iter())
+}
+
 impl Deployment {
+    /// Also returns the directory of its certificate.
+    fn start_watcher(&self, name: &str, endpoints: &[String]) -> (Child, tempfile::TempDir) {
+        let (directory, flags) = write_files(&self.issue_certificate(name));
+        let mut command = Command::new(EXECUTABLE);
+        command
+            .args(["resolve", "--watch", "--endpoints", &endpoints.join(",")])
+            .args(flags)
+            .stdout(Stdio::null());
+        (spawn_dependent_child(command).unwrap(), directory)
+    }
+
     async fn open_coordinator(&self, endpoints: &[String]) -> Coordinator {
         let options = CoordinatorOptions {
             tls: Some(self.issue_certificate("billing")),
@@ -287,26 +312,8 @@ async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
     let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
     let clients =
         endpoints.each_ref().map(|endpoint| deployment.connect_clients(endpoint, ["billing"])[0].clone());
-    let mut voters = Vec::new();
-    for client in &clients {
-        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
-        let HistoryPoint { store_id, incarnation, synced_position, .. } = client.get_history_point().unwrap();
-        voters.push(Voter {
-            store: StoreKey::from_store_id(&store_id.try_into().unwrap()),
-            incarnation,
-            synced_position,
-        });
-    }
-    let (context, create_id) = (encode_marked_context(voters.into_iter()), create_series(1));
-    let start_watcher = |name| {
-        let (directory, flags) = write_files(&deployment.issue_certificate(name));
-        let mut command = Command::new(EXECUTABLE);
-        command
-            .args(["resolve", "--watch", "--endpoints", &endpoints.join(",")])
-            .args(flags)
-            .stdout(Stdio::null());
-        (spawn_dependent_child(command).unwrap(), directory)
-    };
+    let (context, create_id) = (create_marked_context(&clients).await, create_series(1));
+    let start_watcher = |name| deployment.start_watcher(name, &endpoints);
     let (mut foreign_watcher, _files) = start_watcher("inventory");
     for (index, name) in [(0, "billing-2"), (2, "resolver")] {
         // The first booking has both votes, and the second only one.
@@ -334,6 +341,27 @@ async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
         watcher.kill().and_then(|()| watcher.wait()).unwrap();
     }
     foreign_watcher.kill().and_then(|()| foreign_watcher.wait()).unwrap();
+}
+
+/// An open bug: see `journal/bugs/unclaimed-series-accepts-foreign-vote.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the booking has committed on one of its two stores")]
+async fn another_applications_vote_on_a_store_without_a_claim_decides_no_booking() {
+    let deployment = Deployment::new();
+    let nodes = [(); 2].map(|()| deployment.start_node());
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
+    let clients =
+        endpoints.each_ref().map(|endpoint| deployment.connect_clients(endpoint, ["billing"])[0].clone());
+    let (context, xid) = (create_marked_context(&clients).await, create_series(1)(0));
+    prepare_xid(&clients[0], &xid, operation::put("billing/1", ""), &context).await;
+    // `Recover` on the first store shows the XID and the context to every application.
+    let [inventory] = deployment.connect_clients(&endpoints[1], ["inventory"]);
+    prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
+
+    let (mut watcher, _files) = deployment.start_watcher("resolver", &endpoints);
+    let response = clients[0].read(create_get("billing/1", LONG_TIMEOUT)).await.unwrap();
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+    assert!(response.results[0].value.is_none(), "the booking has committed on one of its two stores");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,10 +2,12 @@ package io.xalog.recordcheck;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 
 /** The keys and values of the workload. */
@@ -69,7 +71,7 @@ final class Keys {
     static byte[] encodeVersion(String key, String version) {
         byte[] text = encodeText(version + "\n");
         byte[] value = new byte[isCold(key) ? COLD_VALUE_SIZE : text.length];
-        new Random((key + version).hashCode()).nextBytes(value);
+        new SplittableRandom((key + version).hashCode()).nextBytes(value);
         return ByteBuffer.wrap(value).put(text).array();
     }
 
@@ -78,7 +80,7 @@ final class Keys {
         if (value == null) {
             return isCold(key) ? "absent" : Attempt.INITIAL_VERSION;
         }
-        String version = decodeText(value).lines().findFirst().orElse("");
+        String version = new String(value, 0, Math.max(0, Bytes.indexOf(value, (byte) '\n')), UTF_8);
         return Arrays.equals(value, encodeVersion(key, version)) ? version : "damaged " + version;
     }
 

@@ -56,6 +56,9 @@ public final class RecordCheck implements Callable<Integer> {
             injector.lockMillis.forEach(RecordCheck::printLockTimes);
             injector.waitForLoad();
             state = deployment.readFinalState();
+            for (Store store : deployment.stores) {
+                System.out.println(store + " has " + store.countHistorySegments() + " cleaned segments in its history");
+            }
             if (options.usesSnapshots) {
                 snapshots = deployment.snapshotRecorder.finishRecords(state);
                 printSnapshots(snapshots, deployment.snapshotRecorder.failureCounts);

@@ -115,11 +115,11 @@ final class SnapshotRecorder implements AutoCloseable {
         String prefix = Keys.getCounterPrefix(storeIndex);
         snapshot.scan(encodeText(prefix), encodeText(prefix + "~")).forEach(
                 row -> record.read.readCounters.put(decodeText(row.key()), Keys.decodeCounter(row.value())));
-        Workload.scanRegisters(record.read, snapshot, storeIndex, 0, Keys.REGISTER_COUNT);
+        record.read.readVersions.putAll(Workload.scanRegisters(snapshot, storeIndex, 0, Keys.REGISTER_COUNT));
         if (coldRegisterCount > 0) {
             int startIndex = Keys.REGISTER_COUNT + random.nextInt(coldRegisterCount);
             int endIndex = Math.min(startIndex + SCANNED_COLD_REGISTER_COUNT, Keys.REGISTER_COUNT + coldRegisterCount);
-            Workload.scanRegisters(record.read, snapshot, storeIndex, startIndex, endIndex);
+            record.read.readVersions.putAll(Workload.scanRegisters(snapshot, storeIndex, startIndex, endIndex));
         }
         if (snapshot.hasUndecidedWrite()) {
             record.flaggedStoreIndexes.add(storeIndex);

@@ -15,6 +15,7 @@ import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.Operation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,6 +107,13 @@ final class Store implements AutoCloseable {
         volumes.get(member).dropUnsyncedWrites();
     }
 
+    /** The segments that the cleaner has removed, and that the leader still keeps for feeds. */
+    long countHistorySegments() throws Exception {
+        try (Stream<Path> files = Files.list(group.waitForLeader().getDataDirectory().resolve("log"))) {
+            return files.filter(file -> file.toString().endsWith(".history")).count();
+        }
+    }
+
     List<Integer> listPorts() {
         return group.getMembers().stream().map(member -> Integer.valueOf(member.getEndpoint().split(":")[1])).toList();
     }
@@ -125,10 +133,11 @@ final class Store implements AutoCloseable {
     }
 
     void addFinalState(FinalState state, int registerCount) {
-        for (int startIndex = 0; startIndex < registerCount; startIndex += REGISTERS_PER_SCAN) {
-            Workload.scanRegisters(state.finalRead(), client, index, startIndex,
-                    Math.min(startIndex + REGISTERS_PER_SCAN, registerCount));
-        }
+        IntStream.iterate(0, start -> start < registerCount, start -> start + REGISTERS_PER_SCAN).boxed().toList()
+                .parallelStream()
+                .map(start -> Workload.scanRegisters(
+                        client, index, start, Math.min(start + REGISTERS_PER_SCAN, registerCount)))
+                .forEachOrdered(state.finalRead().readVersions::putAll);
         for (Row row : scanPrefix(Keys.getCounterPrefix(index))) {
             state.counters().put(decodeText(row.key()), Keys.decodeCounter(row.value()));
         }

@@ -11,6 +11,7 @@ import io.xalog.client.XalogSession;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,22 +89,25 @@ final class Workload {
     private void readRegister(int storeIndex, XalogSession session) {
         int startIndex = registerIndexes.get(storeIndex);
         if (random.nextInt(4) == 0) {
-            scanRegisters(attempt, session, storeIndex, startIndex, Math.min(startIndex + 3, registerCount));
+            attempt.readVersions.putAll(
+                    scanRegisters(session, storeIndex, startIndex, Math.min(startIndex + 3, registerCount)));
         } else {
             recordRead(storeIndex, session.execute(buildRead(storeIndex)).get(0));
         }
     }
 
-    /** Records the absent registers too, so that the checker detects a phantom. */
-    static void scanRegisters(Attempt attempt, KeyValueReader reader, int storeIndex, int startIndex, int endIndex) {
+    /** Returns the versions by key, of absent registers too, so that the checker detects a phantom. */
+    static Map<String, String> scanRegisters(KeyValueReader reader, int storeIndex, int startIndex, int endIndex) {
         List<KeyValueReader.Row> rows = reader.scan(
                 encodeText(getRegisterKey(storeIndex, startIndex)), encodeText(getRegisterKey(storeIndex, endIndex)));
+        Map<String, String> versions = new HashMap<>();
         for (int index = startIndex; index < endIndex; index++) {
             String key = getRegisterKey(storeIndex, index);
-            attempt.readVersions.put(key, Keys.decodeVersion(key, null));
+            versions.put(key, Keys.decodeVersion(key, null));
         }
-        rows.forEach(row -> attempt.readVersions.put(
-                decodeText(row.key()), Keys.decodeVersion(decodeText(row.key()), row.value())));
+        rows.forEach(
+                row -> versions.put(decodeText(row.key()), Keys.decodeVersion(decodeText(row.key()), row.value())));
+        return versions;
     }
 
     private Operation[] buildWrites(int storeIndex, List<Integer> writtenIndexes) {

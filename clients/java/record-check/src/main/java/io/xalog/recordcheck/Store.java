@@ -32,6 +32,7 @@ import javax.transaction.xa.XAResource;
 
 /** A group of three, and a client that only reads: it has no fleet, so it finishes no transaction. */
 final class Store implements AutoCloseable {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
     private static final int LOADED_REGISTERS_PER_COMMIT = 200;
     private static final int REGISTERS_PER_SCAN = 2000;
 
@@ -80,7 +81,7 @@ final class Store implements AutoCloseable {
         Iterator<String> keys =
                 indexes.mapToObj(offset -> Keys.getRegisterKey(index, Keys.REGISTER_COUNT + offset)).iterator();
         Iterators.partition(keys, LOADED_REGISTERS_PER_COMMIT).forEachRemaining(
-                batch -> Retries.runTransaction(Duration.ofMinutes(1), () -> writeInitialVersions(batch)));
+                batch -> Retries.runTransaction(RETRY_TIMEOUT, () -> writeInitialVersions(batch)));
     }
 
     private void writeInitialVersions(List<String> keys) {
@@ -135,8 +136,7 @@ final class Store implements AutoCloseable {
     void addFinalState(FinalState state, int registerCount) {
         IntStream.iterate(0, start -> start < registerCount, start -> start + REGISTERS_PER_SCAN).boxed().toList()
                 .parallelStream()
-                .map(start -> Workload.scanRegisters(
-                        client, index, start, Math.min(start + REGISTERS_PER_SCAN, registerCount)))
+                .map(start -> scanRegisters(start, Math.min(start + REGISTERS_PER_SCAN, registerCount)))
                 .forEachOrdered(state.finalRead().readVersions::putAll);
         for (Row row : scanPrefix(Keys.getCounterPrefix(index))) {
             state.counters().put(decodeText(row.key()), Keys.decodeCounter(row.value()));
@@ -145,6 +145,12 @@ final class Store implements AutoCloseable {
             String attemptId = decodeText(row.key()).substring(Keys.getRowPrefix(index).length());
             state.rowLocations().computeIfAbsent(attemptId, key -> new TreeSet<>()).add(Integer.toString(index));
         }
+    }
+
+    /** Parallel scans can exceed --branch-memory, and get OVERLOADED. */
+    private Map<String, String> scanRegisters(int startIndex, int endIndex) {
+        return Retries.callTransaction(
+                RETRY_TIMEOUT, () -> Workload.scanRegisters(client, index, startIndex, endIndex));
     }
 
     @Override

@@ -12,7 +12,8 @@ class RecordCheckTest {
     @Test
     void historyUnderEveryFaultHasNoViolation(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         assertEquals(0,
-                RecordCheck.runCommand("--stores=2", "--concurrent-faults=3", "--access-rules", directory.toString()),
+                RecordCheck.runCommand(
+                        "--stores=2", "--concurrent-faults=3", "--access-rules", "--snapshots", directory.toString()),
                 "the test's output lists the violations, and the history is in " + directory);
     }
 }

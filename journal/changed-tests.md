@@ -251,3 +251,7 @@ It now keeps its ports reserved, and fails with the server's log if that exits. 
 ## A pause in the test of the slow-request log
 
 `a_group_tells_slow_followers_from_the_slow_disk_of_its_leader` now waits until its followers have stopped before it sends its read. Once that read was not logged as slow, probably because a follower confirmed it before SIGSTOP took effect. The assertions are unchanged. No second model has checked this.
+
+## Snapshots in the JTA record check
+
+`RecordCheckTest` now also passes `--snapshots`, and every booking thread makes some last-committed reads. The earlier faults and checks are unchanged. No second model has checked this.

@@ -254,4 +254,4 @@ It now keeps its ports reserved, and fails with the server's log if that exits. 
 
 ## Snapshots in the JTA record check
 
-`RecordCheckTest` now also passes `--snapshots`, and every booking thread makes some last-committed reads. The earlier faults and checks are unchanged. No second model has checked this.
+`RecordCheckTest` now also passes `--snapshots`, and every booking thread makes some last-committed reads. The run of three voters in `recordcheck/check` also has the fault `resume-deposed`. The earlier faults and checks are unchanged. No second model has checked this.

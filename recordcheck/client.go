@@ -192,6 +192,14 @@ func getStream() *Stream {
 	return entry.stream
 }
 
+// abandonStreams makes each later call of getStream search for the leader.
+func abandonStreams() {
+	allStreams.Range(func(stream, _ any) bool {
+		stream.(*Stream).isAbandoned.Store(true)
+		return true
+	})
+}
+
 // sendCall records a copy of template in branch. It returns nil for an unanswered request and for NOT_LEADER.
 func sendCall(stream *Stream, branch *Branch, template Call, request *pb.MultiplexRequest) (*Call, *pb.MultiplexResponse) {
 	isUnary := stream == nil && rand.IntN(20) == 0 && !request.GetExecute().GetBindToStream()

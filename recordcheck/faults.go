@@ -115,6 +115,25 @@ func restartBesideDeadMember(dead *Member) bool {
 	return true
 }
 
+// resumeDeposedLeader pauses the leader until its successor has committed, and resumes it without links to its peers.
+// It then finds the reads that runMemberReader has sent after those commits. Other faults end before the workers,
+// which wait for responseTimeout, reach the successor.
+func resumeDeposedLeader() bool {
+	if getToleratedFailureCount() == 0 {
+		return false
+	}
+	leader := findLeader()
+	leader.command.Process.Signal(syscall.SIGSTOP)
+	isolateMember(leader)
+	abandonStreams()
+	previous := commitCount.Load()
+	waitUntil(10*time.Second, func() bool { return commitCount.Load() > previous+200 })
+	leader.command.Process.Signal(syscall.SIGCONT)
+	sleepRandom(100, 600)
+	setPartition(0)
+	return true
+}
+
 func cutPower(targets ...*Member) {
 	if *volumeSize == "" {
 		failHarness("a power loss needs -volume-size")
@@ -239,6 +258,8 @@ func applyFault(name string, target *Member) bool {
 		target.command.Process.Signal(syscall.SIGCONT)
 		sleepRandom(0, 600)
 		setPartition(0)
+	case "resume-deposed":
+		return resumeDeposedLeader()
 	case "isolate", "isolate-then-kill":
 		isolateMember(target)
 		sleepRandom(300, 3000)

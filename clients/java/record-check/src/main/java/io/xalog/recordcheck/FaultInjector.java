@@ -65,7 +65,8 @@ final class FaultInjector {
 
     private Void injectFault(Fault fault, Random random) throws Exception {
         switch (fault) {
-            case KILL_LEADER, PAUSE_LEADER, LEADER_POWER_LOSS, GROUP_POWER_LOSS, ISOLATE_MEMBER, EMPTY_DISK, OLD_DISK -> {
+            case KILL_LEADER, PAUSE_LEADER, LEADER_POWER_LOSS, GROUP_POWER_LOSS,
+                    ISOLATE_MEMBER, EMPTY_DISK, OLD_DISK -> {
                 Store store = deployment.stores.get(random.nextInt(deployment.stores.size()));
                 synchronized (store) {
                     injectStoreFault(fault, store, random);

@@ -1,20 +1,16 @@
 package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
-import io.xalog.testing.ChildProcess;
-import io.xalog.testing.XalogNode;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,25 +19,21 @@ import picocli.CommandLine;
 
 /** Starts the stores of one backend, preloads them, runs the load generators and audits the result. */
 public final class BookingBenchmark {
-    private static final int PRELOAD_BATCH_SIZE = 2000;
     private static final int SYNC_SAMPLE_COUNT = 101;
-    /** Lets every generator learn the start time of the measurement in advance. */
-    private static final int START_DELAY_MILLIS = 200;
     private static final List<String> LOG_FILE_NAMES = List.of("jvm.log", "node.log");
 
     private final Settings settings;
-    private final List<String> arguments;
     private final Path directory;
     private final Deployment deployment;
-    private final LoadTotals totals;
-    private final List<ChildProcess> generators = new ArrayList<>();
+    private final List<LoadRun> runs = new ArrayList<>();
 
     private BookingBenchmark(String... arguments) throws IOException {
-        this.arguments = List.of(arguments);
         settings = Settings.parseArguments(arguments);
         directory = Files.createTempDirectory(settings.directory.toAbsolutePath(), "xalog-benchmark");
         deployment = new Deployment(settings, directory);
-        totals = new LoadTotals(settings);
+        while (runs.size() < settings.targetRates.length) {
+            runs.add(new LoadRun(List.of(arguments), runs.size(), directory, deployment));
+        }
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -57,7 +49,7 @@ public final class BookingBenchmark {
         }
     }
 
-    /** Returns the results, with their summary on the last line. Deletes the local data, except a failed run's logs. */
+    /** Returns the results, each run's ending with its summary. Deletes the local data, except a failed run's logs. */
     static String runBenchmark(String... arguments) throws Exception {
         BookingBenchmark benchmark = new BookingBenchmark(arguments);
         boolean keepsLogs = true;
@@ -66,7 +58,7 @@ public final class BookingBenchmark {
             keepsLogs = benchmark.settings.keepsLogs;
             return results;
         } finally {
-            benchmark.generators.forEach(ChildProcess::close);
+            benchmark.runs.forEach(LoadRun::close);
             benchmark.deployment.stopStores();
             benchmark.deleteFiles(keepsLogs);
         }
@@ -88,20 +80,49 @@ public final class BookingBenchmark {
         if (settings.phase == Settings.Phase.ALL || settings.phase == Settings.Phase.PRELOAD) {
             deployment.runOnStores((nodeIndex, store) -> store.createSchema());
             deployment.runOnStores((nodeIndex, store) -> preloadStore(store));
+            deployment.addStandbys();
+            printProgress("preloaded");
         }
+        LoadTotals firstTotals = runs.get(0).totals;
         switch (settings.phase) {
             case PRELOAD -> {
                 return "preloaded " + settings.rowCount + " rows in each of " + settings.nodeCount + " stores";
             }
             case LOAD -> {
-                runLoad();
-                return totals.encode();
+                runs.get(0).runLoad();
+                return firstTotals.encode();
             }
             case AUDIT -> Files.readAllLines(settings.loadOutputFile).stream().filter(line -> !line.isBlank())
-                    .forEach(totals::addEncoded);
-            default -> runLoad();
+                    .forEach(firstTotals::addEncoded);
+            default -> {
+                deployment.limitMemory();
+                for (LoadRun run : runs) {
+                    run.runLoad();
+                    printProgress("finished a run");
+                }
+                deployment.removeMemoryLimits();
+            }
         }
-        Results results = totals.computeResults(auditStores(), syncMicros);
+        boolean isAudited = settings.backend != Settings.Backend.NO_OP;
+        if (isAudited) {
+            auditStores();
+            printProgress("audited");
+        }
+        List<String> reports = new ArrayList<>();
+        for (LoadRun run : runs) {
+            reports.add(reportRun(run.totals, isAudited ? run.totals.commitCount.sum() : 0, syncMicros));
+        }
+        return String.join("\n", reports);
+    }
+
+    private void printProgress(String event) {
+        if (settings.showsDetails) {
+            System.err.println(event + " after " + ManagementFactory.getRuntimeMXBean().getUptime() / 1000 + " s");
+        }
+    }
+
+    private String reportRun(LoadTotals totals, long auditedCount, long syncMicros) throws IOException {
+        Results results = totals.computeResults(auditedCount, syncMicros);
         if (settings.resultsFile != null) {
             Files.writeString(settings.resultsFile, results.formatJson() + "\n",
                     StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -110,94 +131,16 @@ public final class BookingBenchmark {
         boolean hasBurstReport = settings.burstStartSeconds > 0 && settings.deadlineMillis > 0;
         return (isSteady && !settings.showsDetails ? "" : totals.timeline.formatSeconds() + "\n")
                 + (settings.showsDetails ? totals.formatDetails() : "")
-                + (hasBurstReport ? totals.timeline.createBurstReport(settings).formatLines() + "\n" : "")
+                + (hasBurstReport ? totals.timeline.createBurstReport(results.settings()).formatLines() + "\n" : "")
                 + results.formatSummary();
     }
 
-    private void runLoad() throws Exception {
-        startGenerators();
-        if (settings.startTime != null) {
-            sleepUntil(settings.startTime.minusSeconds(settings.warmupSeconds));
-        }
-        signalGenerators("start");
-        TimeUnit.SECONDS.sleep(settings.startTime == null ? settings.warmupSeconds : 0);
-        // Class loading and the first connection can take longer than the warm-up and the measurement together.
-        for (ChildProcess generator : generators) {
-            generator.readUntil("committed");
-        }
-        totals.cleanedSegmentCount.add(-deployment.countCleanedSegments());
-        Instant earliestStartTime = Instant.now().plusMillis(START_DELAY_MILLIS);
-        Instant startTime = Objects.requireNonNullElse(settings.startTime, earliestStartTime);
-        if (startTime.isBefore(earliestStartTime)) {
-            throw new IllegalStateException(
-                    "--start-time is " + startTime + ", but the JVMs were ready only at " + earliestStartTime);
-        }
-        signalGenerators(Long.toString(startTime.toEpochMilli()));
-        sleepUntil(startTime);
-        addCpuTimes(-1);
-        if (settings.killedJvmCount > 0) {
-            sleepUntil(startTime.plusSeconds(settings.killSeconds));
-            killGenerators();
-        }
-        List<XalogNode> lostLeaders = deployment.findLeaders(settings.killedLeaderCount);
-        if (!lostLeaders.isEmpty()) {
-            sleepUntil(startTime.plusSeconds(settings.burstStartSeconds + settings.burstSeconds - 1));
-        }
-        if (settings.isLossSilent) {
-            for (XalogNode leader : lostLeaders) {
-                leader.getProcess().sendSignal("STOP");
-            }
-        } else {
-            totals.cpuMicros.add(sumCpuMicros(lostLeaders.stream().map(leader -> leader.getProcess().getHandle())));
-            lostLeaders.parallelStream().forEach(XalogNode::kill);
-        }
-        sleepUntil(startTime.plusSeconds(settings.durationSeconds));
-        // Before the stop, after which the generators and their PostgreSQL backends exit.
-        addCpuTimes(1);
-        signalGenerators("stop");
-        lostLeaders.forEach(XalogNode::kill);
-        totals.cleanedSegmentCount.add(deployment.countCleanedSegments());
-        for (ChildProcess generator : generators) {
-            totals.addEncoded(generator.readUntil("result "));
-        }
-    }
-
-    /** Those of this machine that are among the first --kill-jvms. */
-    private void killGenerators() throws IOException {
-        int count = (int) IntStream.range(0, settings.killedJvmCount)
-                .filter(jvmIndex -> jvmIndex % settings.machineCount == settings.machineIndex).count();
-        List<ChildProcess> victims = generators.subList(0, count);
-        long cpuMicros = sumCpuMicros(victims.stream().map(ChildProcess::getHandle));
-        totals.cpuMicros.add(cpuMicros);
-        totals.jvmCpuMicros.add(cpuMicros);
-        for (ChildProcess victim : victims) {
-            victim.writeLine("kill");
-        }
-        for (ChildProcess victim : victims) {
-            totals.addEncoded(victim.readUntil("result "));
-            victim.close();
-        }
-        victims.clear();
-    }
-
-    private static void sleepUntil(Instant time) throws InterruptedException {
-        TimeUnit.MILLISECONDS.sleep(time.toEpochMilli() - System.currentTimeMillis());
-    }
-
-    private void addCpuTimes(int sign) {
-        totals.cpuMicros.add(sign * sumCpuMicros(ProcessHandle.current().descendants()));
-        totals.jvmCpuMicros.add(sign * sumCpuMicros(generators.stream().map(ChildProcess::getHandle)));
-    }
-
-    /** Returns the number of audited bookings. */
-    private long auditStores() throws Exception {
-        if (settings.backend == Settings.Backend.NO_OP) {
-            return 0;
-        }
+    private void auditStores() throws Exception {
         Audit audit = new Audit(settings.rowCount);
         deployment.runOnStores(audit::checkStore);
-        audit.checkBookings(totals.commitCount.sum(), totals.commitHash.sum(), totals::isUnreported);
-        return totals.commitCount.sum();
+        // JVMs are killed only if there is one run.
+        audit.checkBookings(runs.stream().mapToLong(run -> run.totals.commitCount.sum()).sum(),
+                runs.stream().mapToLong(run -> run.totals.commitHash.sum()).sum(), runs.get(0).totals::isUnreported);
     }
 
     /** The median time to append 4 KiB and sync it. */
@@ -216,38 +159,17 @@ public final class BookingBenchmark {
     }
 
     private void preloadStore(Store store) throws Exception {
-        for (int start = 0; start < settings.rowCount; start += PRELOAD_BATCH_SIZE) {
-            store.insertRows(IntStream.range(start, Math.min(start + PRELOAD_BATCH_SIZE, settings.rowCount))
-                    .mapToObj(account ->
-                            new KeyValueReader.Row(BranchWork.createAccountKey(account), BranchWork.createValue(0)))
-                    .toList());
+        store.insertRows(() -> Stream.concat(createAccountRows(IntStream.range(0, settings.rowCount)),
+                Stream.of(BranchWork.createSailingRow(0))).iterator());
+        if (settings.isXalog()) {
+            store.insertRows(() -> createAccountRows(IntStream.range(0, settings.rowCount)
+                    .filter(account -> account % 100 < settings.deadDataPercent)).iterator());
         }
-        store.insertRows(List.of(BranchWork.createSailingRow(0)));
         store.finishPreload();
     }
 
-    private void startGenerators() throws IOException {
-        List<String> command = ChildProcess.buildJavaCommand(settings.jvmOptions, LoadGenerator.class, arguments);
-        for (int jvmIndex = settings.machineIndex; jvmIndex < settings.jvmCount; jvmIndex += settings.machineCount) {
-            ChildProcess generator = new ChildProcess(command, directory.resolve("jvm" + jvmIndex).resolve("jvm.log"));
-            generators.add(generator);
-            generator.writeLine(jvmIndex + "\t" + deployment.formatConnections());
-        }
-        for (ChildProcess generator : generators) {
-            generator.readUntil("ready");
-        }
-    }
-
-    private void signalGenerators(String signal) throws IOException {
-        for (ChildProcess generator : generators) {
-            generator.checkIsAlive();
-            generator.writeLine(signal);
-        }
-    }
-
-    private static long sumCpuMicros(Stream<ProcessHandle> handles) {
-        return handles
-                .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000)
-                .sum();
+    private static Stream<KeyValueReader.Row> createAccountRows(IntStream accounts) {
+        return accounts.mapToObj(
+                account -> new KeyValueReader.Row(BranchWork.createAccountKey(account), BranchWork.createValue(0)));
     }
 }

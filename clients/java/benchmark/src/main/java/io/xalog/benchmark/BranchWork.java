@@ -13,8 +13,8 @@ record BranchWork(long bookingId, long nodeList, int firstAccount, int secondAcc
     static final int VALUE_SIZE = 400;
     static final byte[] SAILING_KEY = {'s'};
     static final long SAILING_CAPACITY = 1L << 40;
+    static final byte ACCOUNT_PREFIX = 'a';
     private static final int KEY_SIZE = 24;
-    private static final byte ACCOUNT_PREFIX = 'a';
     private static final byte BOOKING_PREFIX = 'b';
     /** Odd, so multiplying by it is a permutation, which scatters the hot accounts over the key space. */
     private static final long SCATTER_FACTOR = 0x9e3779b97f4a7c15L;

@@ -12,8 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,10 +30,17 @@ final class Deployment {
         void run(int nodeIndex, Store store) throws Exception;
     }
 
+    private interface IndexTask {
+        void run(int index) throws Exception;
+    }
+
     private final Settings settings;
     private final Path directory;
     private final List<String> addresses = new ArrayList<>();
     private final List<XalogGroup> groups = new ArrayList<>();
+    private final List<PostgresServer> postgresPrimaries = new ArrayList<>();
+    private final Set<ProcessHandle> trackedServers = new HashSet<>();
+    private final Map<MemoryLimit, Long> memoryLimitBytes = new HashMap<>();
     /** In the order in which they close. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     /** Null without TLS. */
@@ -49,15 +60,69 @@ final class Deployment {
         }
         addresses.addAll(settings.endpoints);
         while (addresses.size() < settings.nodeCount) {
-            addresses.add(startStore(directory.resolve("node" + addresses.size())));
+            addresses.add(startStore(getNodeDirectory(addresses.size())));
         }
-        if (settings.serverMemoryMebibytes > 0) {
-            for (ProcessHandle server : ProcessHandle.current().children().toList()) {
+        int connectionCount = postgresPrimaries.isEmpty() ? 0 : settings.jvmCount * settings.threadCount;
+        trackNewServers(connectionCount * PostgresStore.CONNECTION_MEBIBYTES);
+    }
+
+    private void trackNewServers(int extraMebibytes) throws IOException {
+        for (ProcessHandle server : ProcessHandle.current().children().toList()) {
+            if (settings.serverMemoryMebibytes > 0 && trackedServers.add(server)) {
                 MemoryLimit limit = new MemoryLimit();
                 resources.addLast(limit);
-                limit.limitServer(server, (long) settings.serverMemoryMebibytes << 20);
+                limit.addServer(server);
+                memoryLimitBytes.put(limit, (long) (settings.serverMemoryMebibytes + extraMebibytes) << 20);
             }
         }
+    }
+
+    /** After the preload, because copying PostgreSQL's files is faster than replaying their WAL. */
+    void addStandbys() throws Exception {
+        if (settings.usesGroups) {
+            runInParallel(postgresPrimaries.size(),
+                    index -> PostgresStore.addStandbys(postgresPrimaries.get(index), getNodeDirectory(index)));
+            trackNewServers(0);
+        }
+    }
+
+    /** Applies --server-memory. No file stays cached, because pg_basebackup's pages count for no server. */
+    void limitMemory() throws IOException {
+        if (settings.serverMemoryMebibytes > 0) {
+            ChildProcess.runCommand(List.of("sync", "--file-system", directory.toString()), getLogFile());
+            readLargeFiles(directory, "iflag=nocache", "count=0");
+        }
+        for (Map.Entry<MemoryLimit, Long> entry : memoryLimitBytes.entrySet()) {
+            entry.getKey().setLimit(entry.getValue());
+        }
+    }
+
+    /** Also caches the leaders' files, because the audit's scan would read each row from the disk by itself. */
+    void removeMemoryLimits() throws Exception {
+        for (MemoryLimit limit : memoryLimitBytes.keySet()) {
+            limit.setLimit(Long.MAX_VALUE);
+        }
+        if (settings.serverMemoryMebibytes > 0 && settings.isXalog()) {
+            runInParallel(settings.nodeCount, index -> readLargeFiles(settings.usesGroups
+                    ? groups.get(index).waitForLeader().getDataDirectory() : getNodeDirectory(index), "bs=1M"));
+        }
+    }
+
+    /** Java has no posix_fadvise. A file that a server deletes meanwhile is skipped. */
+    private void readLargeFiles(Path parent, String... ddOperands) throws IOException {
+        List<String> command = new ArrayList<>(List.of("find", parent.toString(), "-ignore_readdir_race", "-type", "f",
+                "-size", "+1M", "-exec", "dd", "if={}", "of=/dev/null", "status=none"));
+        command.addAll(List.of(ddOperands));
+        command.add(";");
+        ChildProcess.runCommand(command, getLogFile());
+    }
+
+    private Path getNodeDirectory(int nodeIndex) {
+        return directory.resolve("node" + nodeIndex);
+    }
+
+    private Path getLogFile() {
+        return directory.resolve("commands.log");
     }
 
     /** Returns the store's address. */
@@ -68,9 +133,7 @@ final class Deployment {
         if (settings.backend == Settings.Backend.POSTGRESQL) {
             var server = new PostgresServer(nodeDirectory, certificates, PostgresStore.listServerSettings(settings));
             resources.push(server);
-            if (settings.usesGroups) {
-                PostgresStore.addStandbys(server, nodeDirectory);
-            }
+            postgresPrimaries.add(server);
             return server.getJdbcUrl();
         }
         List<String> options = new ArrayList<>(settings.serveOptions);
@@ -108,13 +171,19 @@ final class Deployment {
     }
 
     void runOnStores(StoreTask task) throws Exception {
-        List<Callable<Void>> calls = IntStream.range(0, addresses.size()).<Callable<Void>>mapToObj(nodeIndex -> () -> {
+        runInParallel(addresses.size(), nodeIndex -> {
             Store store = settings.openStore(addresses.get(nodeIndex), certificates);
             try {
                 task.run(nodeIndex, store);
             } finally {
                 store.close();
             }
+        });
+    }
+
+    private static void runInParallel(int taskCount, IndexTask task) throws Exception {
+        List<Callable<Void>> calls = IntStream.range(0, taskCount).<Callable<Void>>mapToObj(index -> () -> {
+            task.run(index);
             return null;
         }).toList();
         ExecutorService executor = Executors.newCachedThreadPool();
@@ -136,7 +205,7 @@ final class Deployment {
                 List.of(XalogNode.getBinary(), "status", "--json", "--endpoints=" + String.join(",", addresses)));
         command.addAll(listTlsOptions());
         // The exit status is ignored, because it also reports a member that is only catching up.
-        try (ChildProcess process = new ChildProcess(command, directory.resolve("status.log"))) {
+        try (ChildProcess process = new ChildProcess(command, getLogFile())) {
             return JsonParser.parseString(String.join("", process.readRemainingLines(""))).getAsJsonArray().asList()
                     .stream().map(member -> member.getAsJsonObject().get("cleaned_segments_total"))
                     .filter(Objects::nonNull).mapToLong(JsonElement::getAsLong).sum();

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import javax.transaction.xa.XAResource;
@@ -78,7 +77,7 @@ final class JeStore implements SessionStore, SessionStore.Session {
     }
 
     @Override
-    public void insertRows(List<KeyValueReader.Row> rows) {
+    public void insertRows(Iterable<KeyValueReader.Row> rows) {
         Transaction transaction = environment.beginTransaction(null, null);
         rows.forEach(row -> database.put(transaction, new DatabaseEntry(row.key()), new DatabaseEntry(row.value())));
         transaction.commit();

@@ -74,7 +74,7 @@ final class LoadGenerator {
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         List<String> fields = List.of(input.readLine().split("\t"));
         int jvmIndex = Integer.parseInt(fields.get(0));
-        configureNarayana(settings.managerLog, jvmIndex);
+        configureNarayana(settings.managerLog, settings.getJvmNumber(jvmIndex));
         List<Store> stores = new ArrayList<>();
         for (String address : fields.subList(2, fields.size())) {
             stores.add(settings.openStore(address, settings.usesTls ? new Certificates(Path.of(fields.get(1))) : null));
@@ -97,14 +97,14 @@ final class LoadGenerator {
     }
 
     /** Each log syncs a decision, but not the deletion of a finished one. --jvm-option overrides these properties. */
-    private static void configureNarayana(Settings.ManagerLog log, int jvmIndex) {
+    private static void configureNarayana(Settings.ManagerLog log, int jvmNumber) {
         Class<?> storeClass = switch (log) {
             case JOURNAL -> HornetqObjectStoreAdaptor.class;
             case FILES -> ShadowNoFileLockStore.class;
             case XALOG -> XalogObjectStore.class;
         };
-        Map.of("CoreEnvironmentBean.nodeIdentifier", "jvm" + jvmIndex,
-                "JTAEnvironmentBean.xaRecoveryNodes", "jvm" + jvmIndex,
+        Map.of("CoreEnvironmentBean.nodeIdentifier", "jvm" + jvmNumber,
+                "JTAEnvironmentBean.xaRecoveryNodes", "jvm" + jvmNumber,
                 "CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false",
                 "ObjectStoreEnvironmentBean.objectStoreType", storeClass.getName(),
                 "ObjectStoreEnvironmentBean.objectStoreDir", "decisions",
@@ -118,9 +118,10 @@ final class LoadGenerator {
     private String runThreads(Callable<BookingRunner> runnerFactory, int jvmIndex, BufferedReader input)
             throws Exception {
         List<Thread> threads = new ArrayList<>();
+        int firstThreadNumber = settings.getJvmNumber(jvmIndex) * settings.threadCount;
         for (int threadIndex = 0; threadIndex < settings.threadCount; threadIndex++) {
             BookingRunner runner = runnerFactory.call();
-            long firstBookingId = LoadTotals.getFirstBookingId(jvmIndex * settings.threadCount + threadIndex);
+            long firstBookingId = LoadTotals.getFirstBookingId(firstThreadNumber + threadIndex);
             threads.add(new Thread(() -> runBookings(runner, firstBookingId)));
         }
         System.out.println("ready");
@@ -142,7 +143,7 @@ final class LoadGenerator {
         boolean isKilled = input.readLine().equals("kill");
         addMeasuredCounters(1);
         if (isKilled) {
-            totals.stopRecordingCommits(jvmIndex * settings.threadCount);
+            totals.stopRecordingCommits(firstThreadNumber);
             exitWithResult(totals.encode());
         }
         isRunning = false;

@@ -24,9 +24,13 @@ final class MemoryLimit implements AutoCloseable {
                 .findFirst();
     }
 
-    /** Pages that the server has already used are not counted, so it must not have loaded its data yet. */
-    void limitServer(ProcessHandle server, long limitBytes) throws IOException {
+    /** Evicts the pages that exceed limitBytes. */
+    void setLimit(long limitBytes) throws IOException {
         Files.writeString(limitFile, Long.toString(limitBytes));
+    }
+
+    /** Pages that the server has already used are not counted, so it must not have loaded its data yet. */
+    void addServer(ProcessHandle server) throws IOException {
         addProcess(server);
         for (ProcessHandle process : server.descendants().toList()) {
             addProcess(process);

@@ -2,7 +2,6 @@ package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
 import io.xalog.testing.HookResource;
-import java.util.List;
 import java.util.function.BiConsumer;
 import javax.transaction.xa.XAResource;
 
@@ -44,7 +43,7 @@ final class NoOpStore implements SessionStore, SessionStore.Session {
     }
 
     @Override
-    public void insertRows(List<KeyValueReader.Row> rows) {
+    public void insertRows(Iterable<KeyValueReader.Row> rows) {
     }
 
     @Override

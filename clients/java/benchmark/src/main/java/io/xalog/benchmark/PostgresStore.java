@@ -1,8 +1,12 @@
 package io.xalog.benchmark;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.xalog.client.KeyValueReader;
 import io.xalog.testing.Polling;
 import io.xalog.testing.PostgresServer;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +21,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
 import org.postgresql.xa.PGXADataSource;
 
 /**
@@ -24,6 +30,10 @@ import org.postgresql.xa.PGXADataSource;
  * PREPARED. Reading the rows first adds one.
  */
 final class PostgresStore implements SessionStore {
+    /** The private memory of a backend process, which --server-memory excludes. */
+    static final int CONNECTION_MEBIBYTES = 3;
+    /** The signature of the binary format, no flags and no extension. */
+    private static final byte[] COPY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(ISO_8859_1);
     private static final int STANDBY_COUNT = 2;
     private static final String LOCK_NOT_AVAILABLE = "55P03";
     private static final String SELECT = "SELECT balance, payload FROM kv WHERE key = ? FOR UPDATE;";
@@ -39,7 +49,9 @@ final class PostgresStore implements SessionStore {
     PostgresStore(String url, boolean readsRows) throws SQLException {
         this.readsRows = readsRows;
         dataSource.setUrl(url);
-        connection = DriverManager.getConnection(url + "&reWriteBatchedInserts=true");
+        connection = DriverManager.getConnection(url);
+        // This connection writes only the preload, which precedes the standbys.
+        executeSql("SET synchronous_commit = local");
     }
 
     static List<String> listServerSettings(Settings settings) {
@@ -138,23 +150,36 @@ final class PostgresStore implements SessionStore {
     @Override
     public void createSchema() throws SQLException {
         // The free space lets an update stay in its page, which leaves the index unchanged.
-        executeSql("CREATE TABLE kv (key bytea PRIMARY KEY, balance bigint, payload bytea) WITH (fillfactor = 90)");
+        executeSql("CREATE TABLE kv (key bytea, balance bigint, payload bytea) WITH (fillfactor = 90)");
     }
 
+    /** Replaces all rows. FREEZE needs the TRUNCATE, and spares VACUUM a second write of every page. */
     @Override
-    public void insertRows(List<KeyValueReader.Row> rows) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(INSERT)) {
+    public void insertRows(Iterable<KeyValueReader.Row> rows) throws SQLException, IOException {
+        executeSql("BEGIN; TRUNCATE kv");
+        try (DataOutputStream output = new DataOutputStream(new PGCopyOutputStream(
+                connection.unwrap(PGConnection.class), "COPY kv FROM STDIN (FORMAT binary, FREEZE)"))) {
+            output.write(COPY_HEADER);
             for (KeyValueReader.Row row : rows) {
-                setRow(statement, 1, row.key(), row.value());
-                statement.addBatch();
+                output.writeShort(3);
+                writeField(output, row.key(), 0, row.key().length);
+                writeField(output, row.value(), 0, Long.BYTES);
+                writeField(output, row.value(), Long.BYTES, row.value().length - Long.BYTES);
             }
-            statement.executeBatch();
+            output.writeShort(-1);
         }
+        executeSql("COMMIT");
+    }
+
+    private static void writeField(DataOutputStream output, byte[] bytes, int offset, int length) throws IOException {
+        output.writeInt(length);
+        output.write(bytes, offset, length);
     }
 
     /** The checkpoint also recycles the preload's WAL segments, as in steady state. */
     @Override
     public void finishPreload() throws SQLException {
+        executeSql("ALTER TABLE kv ADD PRIMARY KEY (key)");
         executeSql("VACUUM ANALYZE kv");
         executeSql("CHECKPOINT");
     }

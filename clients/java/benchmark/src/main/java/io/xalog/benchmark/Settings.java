@@ -4,6 +4,7 @@ import io.xalog.testing.Certificates;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,8 +36,9 @@ final class Settings {
     boolean usesGroups;
     @Option(names = "--tls", description = "mutual TLS for the clients and the replication")
     boolean usesTls;
-    @Option(names = "--server-memory", description = "MiB for each server, with its page cache; a quarter becomes"
-            + " --cache-size or shared_buffers. Needs root. 0 is no limit")
+    @Option(names = "--server-memory", description = "MiB for each server during the load, with its page cache; a"
+            + " quarter becomes --cache-size or shared_buffers. A PostgreSQL primary gets "
+            + PostgresStore.CONNECTION_MEBIBYTES + " MiB more for each connection. Needs root. 0 is no limit")
     int serverMemoryMebibytes;
     @Option(names = "--endpoints", split = ",", description = "running, empty stores, instead of --nodes: JDBC URLs,"
             + " or xalog endpoints in which + joins the members of a group")
@@ -56,6 +58,9 @@ final class Settings {
     transient Path loadOutputFile;
     @Option(names = "--rows", description = "preloaded rows in each store")
     int rowCount = 250_000;
+    @Option(names = "--dead-data", description = "percentage of its rows that xalog's preload writes twice, evenly"
+            + " spread. With 40, the cleaner runs from the start, as in a store that has been in use")
+    int deadDataPercent;
     @Option(names = "--zipf", description = "skew of the row choice; 0 is uniform")
     double zipfExponent = 0.7;
     @Option(names = "--hot-sailing", description = "share of bookings, 0 to 1, that also take a slot of one sailing")
@@ -63,8 +68,13 @@ final class Settings {
     @Option(names = "--reads", description = "one of ${COMPLETION-CANDIDATES}. Except with NONE, a booking reads"
             + " and locks its rows on every store, and then writes them. Only xalog can read its stores in parallel")
     Reads reads = Reads.NONE;
-    @Option(names = "--rate", description = "bookings that all JVMs together start in a second, with latency from"
-            + " the intended start; 0 is a closed loop")
+    @Option(names = "--rate", split = ",", description = "bookings that all JVMs together start in a second, with"
+            + " latency from the intended start; 0 is a closed loop. Each of several rates is one run, with new JVMs"
+            + " on the same stores")
+    transient int[] targetRates = {0};
+    @Option(names = "--run-index", hidden = true)
+    int runIndex;
+    /** The element of targetRates at runIndex. */
     int targetRate;
     @Option(names = "--burst-seconds", description = "seconds in which --rate is multiplied by --burst-factor")
     int burstSeconds;
@@ -120,6 +130,14 @@ final class Settings {
         Settings settings = new Settings();
         CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
         commandLine.parseArgs(arguments);
+        settings.targetRate = settings.targetRates[settings.runIndex];
+        if (settings.targetRates.length > 1
+                && (settings.phase != Phase.ALL || settings.killedJvmCount != 0 || settings.killedLeaderCount != 0)) {
+            throw new ParameterException(commandLine, "several rates exclude --phase, --kill-jvms and --kill-leaders");
+        }
+        if (settings.deadDataPercent < 0 || settings.deadDataPercent > 100) {
+            throw new ParameterException(commandLine, "--dead-data must be 0 to 100");
+        }
         if (!settings.endpoints.isEmpty()) {
             if (settings.isEmbedded() || settings.usesGroups || settings.usesTls
                     || settings.serverMemoryMebibytes != 0) {
@@ -158,8 +176,8 @@ final class Settings {
         if (settings.isEmbedded() && (settings.usesGroups || settings.usesTls || settings.serverMemoryMebibytes != 0)) {
             throw new ParameterException(commandLine, "--groups, --tls and --server-memory need xalog or PostgreSQL");
         }
-        if (settings.targetRate < 0 || settings.burstSeconds < 0 || settings.deadlineMillis < 0
-                || settings.burstFactor < 1) {
+        if (Arrays.stream(settings.targetRates).anyMatch(rate -> rate < 0) || settings.burstSeconds < 0
+                || settings.deadlineMillis < 0 || settings.burstFactor < 1) {
             throw new ParameterException(commandLine,
                     "--burst-factor must be positive, and --burst-seconds, --deadline and --rate must not be negative");
         }
@@ -186,6 +204,11 @@ final class Settings {
             settings.reads = Reads.SERIAL;
         }
         return settings;
+    }
+
+    /** Unique among the runs on the same stores. */
+    int getJvmNumber(int jvmIndex) {
+        return runIndex * jvmCount + jvmIndex;
     }
 
     boolean isXalog() {

@@ -2,7 +2,6 @@ package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BiConsumer;
 import javax.transaction.xa.XAResource;
 
@@ -14,7 +13,7 @@ interface Store {
 
     void createSchema() throws Exception;
 
-    void insertRows(List<KeyValueReader.Row> rows) throws Exception;
+    void insertRows(Iterable<KeyValueReader.Row> rows) throws Exception;
 
     /** Completes the background work that the preload caused. */
     void finishPreload() throws Exception;

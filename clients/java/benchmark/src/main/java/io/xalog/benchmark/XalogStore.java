@@ -2,19 +2,27 @@ package io.xalog.benchmark;
 
 import io.xalog.client.KeyValueReader;
 import io.xalog.client.LocalTransaction;
+import io.xalog.client.Operations;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.testing.Certificates;
+import io.xalog.v1.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import javax.transaction.xa.XAResource;
 
 final class XalogStore implements Store {
     private static final int SCAN_PAGE_SIZE = 10_000;
     /** A group may change its leader during the preload. */
     private static final Duration INSERT_TIMEOUT = Duration.ofMinutes(1);
+    private static final int SCAN_CONCURRENCY = 8;
+    private static final int INSERT_BATCH_SIZE = 1000;
+    private static final int INSERT_CONCURRENCY = 6;
 
     private final XalogClient client;
 
@@ -44,13 +52,31 @@ final class XalogStore implements Store {
     }
 
     @Override
-    public void insertRows(List<KeyValueReader.Row> rows) throws Exception {
+    public void insertRows(Iterable<KeyValueReader.Row> rows) {
+        Iterator<KeyValueReader.Row> iterator = rows.iterator();
+        IntStream.range(0, INSERT_CONCURRENCY).parallel().forEach(index -> {
+            for (Operation[] batch = takeBatch(iterator); batch.length > 0; batch = takeBatch(iterator)) {
+                writeBatch(batch);
+            }
+        });
+    }
+
+    private void writeBatch(Operation[] batch) {
         Retries.runTransaction(INSERT_TIMEOUT, () -> {
             try (LocalTransaction transaction = client.beginTransaction()) {
-                rows.forEach(row -> transaction.put(row.key(), row.value()));
+                transaction.submit(batch);
                 transaction.commit();
             }
         });
+    }
+
+    private synchronized Operation[] takeBatch(Iterator<KeyValueReader.Row> rows) {
+        List<Operation> operations = new ArrayList<>();
+        while (operations.size() < INSERT_BATCH_SIZE && rows.hasNext()) {
+            KeyValueReader.Row row = rows.next();
+            operations.add(Operations.put(row.key(), row.value()));
+        }
+        return operations.toArray(new Operation[0]);
     }
 
     @Override
@@ -59,13 +85,26 @@ final class XalogStore implements Store {
 
     @Override
     public void scanRows(BiConsumer<byte[], byte[]> visitor) {
-        byte[] startKey = new byte[0];
+        IntStream.range(0, SCAN_CONCURRENCY).parallel()
+                .forEach(index -> scanRange(getRangeBound(index), getRangeBound(index + 1), visitor));
+    }
+
+    /** The empty key is no bound. */
+    private static byte[] getRangeBound(int index) {
+        return index % SCAN_CONCURRENCY == 0 ? new byte[0]
+                : new byte[] {BranchWork.ACCOUNT_PREFIX, (byte) (index * (1 << Byte.SIZE) / SCAN_CONCURRENCY)};
+    }
+
+    private void scanRange(byte[] firstKey, byte[] endKey, BiConsumer<byte[], byte[]> visitor) {
+        byte[] startKey = firstKey;
         while (true) {
-            List<KeyValueReader.Row> rows = client.scan(startKey, new byte[0], SCAN_PAGE_SIZE);
+            List<KeyValueReader.Row> rows = client.scan(startKey, endKey, SCAN_PAGE_SIZE);
             if (rows.isEmpty()) {
                 return;
             }
-            rows.forEach(row -> visitor.accept(row.key(), row.value()));
+            synchronized (this) {
+                rows.forEach(row -> visitor.accept(row.key(), row.value()));
+            }
             byte[] lastKey = rows.get(rows.size() - 1).key();
             startKey = Arrays.copyOf(lastKey, lastKey.length + 1);
         }

@@ -40,6 +40,13 @@ class BookingBenchmarkTest {
     }
 
     @Test
+    void eachRateIsOneRunOnTheSameStores(@TempDir Path directory) throws Exception {
+        String result = BookingBenchmark.runBenchmark(("--rate=0,50 --dead-data=40 --nodes=2 --rows=3000 --threads=4"
+                + " --warmup=0 --duration=1 --jvm-option=-XX:TieredStopAtLevel=1 --directory=" + directory).split(" "));
+        assertTrue(result.matches(".* audited=[1-9].*\n.* audited=[1-9].*"), result);
+    }
+
+    @Test
     void survivorFinishesTheBookingsOfAKilledJvm(@TempDir Path directory) throws Exception {
         String result = BookingBenchmark.runBenchmark(("--backend=xalog_single_resource --jvms=2 --kill-jvms=1"
                 + " --kill-time=1 --duration=10 --warmup=0 --nodes=2 --rows=20 --threads=4 --rate=400"

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore, watch};
 use xalog_engine::{Engine, Environment, RecoveryProgress};
 use xalog_proto::{Completion, ErrorCode, Request, Response, Xid};
 use xalog_simulation::{DATA_DIRECTORY, World, model::parse_counter, requests::*};
@@ -130,10 +130,13 @@ async fn run_process(world: &World, mut clients: Vec<Client>, process_index: u8)
     engine.write_checkpoint().await?;
 
     let (commits, crash_count) = (Arc::new(Semaphore::new(0)), world.disk.get_crash_count());
+    let load_gate = Arc::new(RwLock::new(()));
     let spawn_client = |mut client: Client| {
         let (engine, disk, commits) = (engine.clone(), world.disk.clone(), commits.clone());
+        let load_gate = load_gate.clone();
         let task = tokio::spawn(async move {
             loop {
+                drop(load_gate.read().await);
                 match client.run_transaction(&engine).await {
                     Ok(is_committed) => commits.add_permits(is_committed.into()),
                     Err(error) if disk.get_crash_count() == crash_count => return Err(error),
@@ -146,20 +149,30 @@ async fn run_process(world: &World, mut clients: Vec<Client>, process_index: u8)
     };
     let mut tasks = futures::future::try_join_all(clients.into_iter().map(spawn_client));
     let clean_continuously = async {
-        // Waiting for `clean_log` to return would not bound the run: the clients add files meanwhile, and
-        // each file slows its remaining steps.
-        let mut workload = std::pin::pin!(async {
+        // The clients add files, and each file slows the remaining steps of `clean_log`. They pause if it has not
+        // returned after `COMMITS_PER_PROCESS` commits, which bounds the run.
+        let call_count = watch::Sender::new(0);
+        let workload = async {
             commits.acquire_many(COMMITS_PER_PROCESS).await?.forget();
+            if *call_count.borrow() == 0 {
+                let _pause = load_gate.write().await;
+                call_count.subscribe().wait_for(|count| *count > 0).await?;
+            }
+            commits.forget_permits(usize::MAX);
+            // The power loss must interrupt the load.
+            commits.acquire().await?.forget();
             while engine.get_status().cleaned_segment_count == 0 {
                 commits.acquire().await?.forget();
             }
             anyhow::Ok(())
-        });
+        };
+        let mut workload = std::pin::pin!(workload);
         loop {
             tokio::select! {
                 result = &mut workload => return result,
                 result = engine.clean_log() => result?,
             }
+            call_count.send_modify(|count| *count += 1);
         }
     };
     tokio::select! { result = clean_continuously => result?, result = &mut tasks => return result }

@@ -255,10 +255,14 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
         let last_time = get_last_time(serde_json::from_str(&result.stdout).unwrap());
         assert!(last_time < intact_time && last_time.is_some() == has_restorable_time, "{result:?}");
         result.assert_failure(8, "fails its checksum");
-        let result = archive.run_restore(&node.directory.path().join(extension), &["--accept-data-loss"]);
+        let data_directory = node.directory.path().join(extension);
+        let result = archive.run_restore(&data_directory, &["--accept-data-loss"]);
         let times = last_time.map_or("no time is restorable".into(), |time| format!("until {time}"));
         assert!(result.stderr.contains(&times), "{result:?}");
         result.assert_failure(8, path.file_name().unwrap().to_str().unwrap());
+        // The restore can be resumed, but no command makes a store of what it has left.
+        let result = run_xalog(&["accept-data-loss", "--data-directory", data_directory.to_str().unwrap()]);
+        result.assert_failure(8, "holds no complete copy of a store");
     }
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "1s", "--base-interval", "1s"]);
     wait_until("the damaged objects are pruned", async || archive.run_verify().exit_code == Some(0)).await;

@@ -1,12 +1,12 @@
 //! The slow-request log, `xalog top` and `/health` name the delay or the limit that a test injects.
 
-use std::{fs, process, time::Duration};
+use std::{
+    fs, process,
+    time::{Duration, Instant},
+};
 
 use futures::future::{join_all, try_join_all};
-use rustix::{
-    fs::{Advice, fadvise},
-    process::{Pid, Signal, kill_process},
-};
+use rustix::fs::{Advice, fadvise};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use xalog_client::{Client, ClientOptions, operation::*};
@@ -24,6 +24,8 @@ const INJECTED_DELAY: &str = "delay_enter=400ms";
 /// Only injected delays exceed it, so that the noise of other tests does not exhaust the log's rate.
 const SERVE_ARGUMENTS: [&str; 3] =
     ["--metrics-listen=127.0.0.1:0", "--log-format=json", "--slow-request-threshold=250ms"];
+/// For how long `top` shows a conflict at least.
+const MIN_WINDOW: Duration = Duration::from_secs(5);
 
 fn list_events(process: &LocalNode, message: &str) -> Vec<Value> {
     let log = fs::read_to_string(&process.log_path).unwrap();
@@ -48,13 +50,6 @@ async fn assert_phase(
     let sum: f64 = ["queue", "lock", "read", "sync", "replication", "other"].map(get_time).iter().sum();
     assert!((sum - get_time("total")).abs() < 1.0, "{event}");
     event
-}
-
-fn has_stopped(process: &LocalNode) -> bool {
-    let threads = fs::read_dir(format!("/proc/{}/task", process.get_process_id().unwrap())).unwrap();
-    threads
-        .filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("status")).ok())
-        .all(|status| status.contains("State:\tT"))
 }
 
 fn select_branch(name: &str) -> (&'static str, String) {
@@ -189,17 +184,10 @@ async fn a_group_tells_slow_followers_from_the_slow_disk_of_its_leader() {
     drop(tracers);
 
     // A read waits for a follower to confirm the leadership.
-    let send_signal = |signal| {
-        for member in &group.members[1..] {
-            kill_process(Pid::from_raw(member.get_process_id().unwrap() as i32).unwrap(), signal).unwrap();
-        }
-    };
-    send_signal(Signal::STOP);
-    // A signal takes effect later than the call, and a running thread could still confirm the read.
-    wait_until("the followers have stopped", async || group.members[1..].iter().all(has_stopped)).await;
+    group.members[1..].iter().for_each(|member| member.pause().unwrap());
     let read = client.read(create_get("absent", Duration::ZERO));
     sleep(DELAY).await;
-    send_signal(Signal::CONT);
+    group.members[1..].iter().for_each(|member| member.resume().unwrap());
     read.await.unwrap();
     assert_phase(
         &group.members[0],
@@ -269,7 +257,7 @@ async fn top_ranks_the_keys_of_a_fleet_and_goes_on_without_a_store() {
     let [node_endpoint, dead_endpoint, paused_endpoint] =
         [&node, &dead_node, &paused_node].map(|node| node.process.get_endpoint());
     dead_node.process.kill().unwrap();
-    kill_process(Pid::from_raw(paused_node.get_process_id() as i32).unwrap(), Signal::STOP).unwrap();
+    paused_node.process.pause().unwrap();
     for endpoint in [&node_endpoint, &group.get_endpoint()] {
         prepare_branch(
             &create_named_client(endpoint, "billing"),
@@ -286,21 +274,35 @@ async fn top_ranks_the_keys_of_a_fleet_and_goes_on_without_a_store() {
 
     let [node_client, group_client] =
         [&node_endpoint, &group.get_endpoint()].map(|endpoint| create_named_client(endpoint, "booking"));
-    let conflicts = [(&node_client, "warm", 1), (&group_client, "hot", 100)];
-    for (client, key, count) in conflicts {
-        for result in join_all((0..count).map(|_| try_get(client, key))).await {
-            assert_eq!(
-                assert_refused(result, ErrorCode::LockConflict).holder.unwrap().client_name,
-                format_client_name("billing")
-            );
-        }
-    }
     // `top` finds the leader from a follower's address.
     let follower_endpoint = group.members[3 - leader_index].get_endpoint();
     let endpoints =
         [&dead_endpoint, &paused_endpoint, &node_endpoint, &follower_endpoint].map(String::as_str).join(",");
-    let result = run_xalog(&["top", "--endpoints", &endpoints, "--json"]);
-    let report: Value = serde_json::from_str(&result.stdout).unwrap();
+    let run_top = || {
+        let result = run_xalog(&["top", "--endpoints", &endpoints, "--json"]);
+        (serde_json::from_str::<Value>(&result.stdout).unwrap(), result)
+    };
+    // On a busy machine, the first conflicts can leave the window before `top` asks. Such an attempt is discarded
+    // whatever it shows, and the next starts from an empty window.
+    let mut attempt = None;
+    wait_until("the conflicts and the report fit in one window", async || {
+        if attempt.is_some() && run_top().0["keys"] != json!([]) {
+            return false;
+        }
+        let start_time = Instant::now();
+        for (client, key, count) in [(&node_client, "warm", 1), (&group_client, "hot", 100)] {
+            for result in join_all((0..count).map(|_| try_get(client, key))).await {
+                assert_eq!(
+                    assert_refused(result, ErrorCode::LockConflict).holder.unwrap().client_name,
+                    format_client_name("billing")
+                );
+            }
+        }
+        attempt = Some(run_top());
+        start_time.elapsed() < MIN_WINDOW
+    })
+    .await;
+    let (report, result) = attempt.unwrap();
     result.assert_failure(6, "no result from 2 of 4 stores");
     let create_key = |endpoint: &str, key: &str, conflict_count: u64| {
         json!({

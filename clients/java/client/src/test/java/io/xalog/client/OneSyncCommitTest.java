@@ -36,6 +36,13 @@ class OneSyncCommitTest extends FleetFixture {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Limits only the wait for a commit's outcome. Healthy requests keep their timeout, which no load exceeds. */
+    private void setOutcomeTimeout(Duration timeout) throws ReflectiveOperationException {
+        Field field = XalogFleet.class.getDeclaredField("requestTimeout");
+        field.setAccessible(true);
+        field.set(fleet, timeout);
+    }
+
     private Future<?> startCommit(Xid branchXid) {
         return runInBackground(() -> {
             resource.commit(branchXid, true);
@@ -200,7 +207,8 @@ class OneSyncCommitTest extends FleetFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void unknownOutcomeIsDecidedByAnotherFleetAndEveryLaterCallFollowsTheVotes(boolean hasEveryVote) throws Exception {
-        useFleet(SHORT_TIMEOUT);
+        useFleet(LONG_TIMEOUT);
+        setOutcomeTimeout(SHORT_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);
         proxies.get(0).disconnectAtVote(Fault.LOSE_RESPONSE);
         proxies.get(1).disconnectAtVote(hasEveryVote ? Fault.LOSE_RESPONSE : Fault.LOSE_REQUEST);
@@ -233,7 +241,8 @@ class OneSyncCommitTest extends FleetFixture {
 
     @Test
     void workWithAnUnknownOutcomeIsNotRepeated() throws Exception {
-        useFleet(SHORT_TIMEOUT);
+        useFleet(LONG_TIMEOUT);
+        setOutcomeTimeout(SHORT_TIMEOUT);
         proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.LOSE_RESPONSE));
         AtomicInteger attemptCount = new AtomicInteger();
         assertXaError(XAException.XAER_RMFAIL, () -> Retries.runTransaction(LONG_TIMEOUT, () -> {
@@ -247,14 +256,12 @@ class OneSyncCommitTest extends FleetFixture {
     /** Narayana would report the exception itself as a commit. */
     @Test
     void uncheckedExceptionAfterTheVotesIsAnUnknownOutcome() throws Exception {
-        useFleet(SHORT_TIMEOUT);
+        useFleet(LONG_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);
         proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.LOSE_RESPONSE));
-        Field timeout = XalogFleet.class.getDeclaredField("requestTimeout");
-        timeout.setAccessible(true);
-        timeout.set(fleet, null);
+        setOutcomeTimeout(null);
         XAException exception = assertThrows(XAException.class, () -> resource.commit(xid, true));
-        timeout.set(fleet, SHORT_TIMEOUT);
+        setOutcomeTimeout(SHORT_TIMEOUT);
         assertEquals(XAException.XAER_RMFAIL, exception.errorCode);
         assertInstanceOf(NullPointerException.class, exception.getCause().getCause());
         startOtherFleet();
@@ -298,7 +305,7 @@ class OneSyncCommitTest extends FleetFixture {
 
     @Test
     void resolverThatLacksAStoreDecidesNothing() throws Exception {
-        useFleet(SHORT_TIMEOUT);
+        useFleet(LONG_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);
         proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.NONE));
         resource.commit(xid, true);
@@ -329,7 +336,8 @@ class OneSyncCommitTest extends FleetFixture {
 
     @Test
     void heuristicDecisionDoesNotKeepTheOutcomesOfLaterTransactions() throws Exception {
-        useFleet(SHORT_TIMEOUT);
+        useFleet(LONG_TIMEOUT);
+        setOutcomeTimeout(SHORT_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);
         proxies.get(0).disconnectAtVote(Fault.NONE);
         proxies.get(1).disconnectAtVote(Fault.LOSE_REQUEST);

@@ -85,7 +85,7 @@ final class Call {
             sendToLeader();
         } else {
             if (response.hasExecute() || response.hasPrepare()) {
-                connection.getLatency().recordLatency(System.nanoTime() - sendNanos);
+                connection.recordLatency(System.nanoTime() - sendNanos);
             }
             result.complete(response);
         }

@@ -40,8 +40,14 @@ final class Connection {
         return opener;
     }
 
-    StoreLatency getLatency() {
-        return latency;
+    void recordLatency(long latencyNanos) {
+        latency.recordLatency(latencyNanos);
+    }
+
+    /** Long.MAX_VALUE while the store is silent or has no stream, because no response then raises the average. */
+    long estimateLatencyNanos() {
+        MultiplexStream stream = findOpenStream();
+        return stream == null || stream.isSilent() ? Long.MAX_VALUE : latency.getAverageNanos();
     }
 
     PendingDecisions getPendingDecisions() {

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class FailureDetector {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** A probe is sent after this many checks without any response. */
+    /** The stream counts as silent, and is probed, after this many checks without any response. */
     private static final int PROBE_CHECK_COUNT = 2;
     /** The search starts after this many. Checks are counted, so that a pause of this JVM is no evidence. */
     private static final int MAX_CHECK_COUNT = 4;
@@ -61,10 +61,6 @@ final class FailureDetector {
             return;
         }
         scheduleCheck();
-        // A single node has no successor, until it reports another voter.
-        if (!members.isGroup()) {
-            return;
-        }
         long responseCount = stream.getResponseCount();
         if (responseCount != checkedResponseCount) {
             checkedResponseCount = responseCount;
@@ -76,6 +72,13 @@ final class FailureDetector {
             unansweredCheckCount++;
         } else if (!stream.acceptsRequests()) {
             stream.close(Status.CANCELLED.withDescription("the node no longer leads"));
+        }
+        if (unansweredCheckCount == PROBE_CHECK_COUNT) {
+            stream.markSilent(responseCount);
+        }
+        // A single node has no successor, until it reports another voter.
+        if (!members.isGroup()) {
+            return;
         }
         if (unansweredCheckCount == PROBE_CHECK_COUNT || silentCheckCount == IDLE_CHECK_COUNT) {
             sendProbe();

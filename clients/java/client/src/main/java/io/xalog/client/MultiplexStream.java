@@ -29,6 +29,8 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     /** Null until the members change. */
     private List<String> updatedAddresses;
     private volatile Status closeStatus;
+    /** The value of responseCount at which the failure detector last found the stream silent. */
+    private volatile long silentResponseCount = -1;
     // Written only by the listener methods, which run on one event loop.
     private volatile long syncedPosition;
     private volatile long responseCount;
@@ -86,6 +88,15 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     long getResponseCount() {
         return responseCount;
+    }
+
+    /** Lasts until the next response after checkedResponseCount. */
+    void markSilent(long checkedResponseCount) {
+        silentResponseCount = checkedResponseCount;
+    }
+
+    boolean isSilent() {
+        return silentResponseCount == responseCount;
     }
 
     /** Reports the members now, and whenever the node repeats the handshake's response because of watch_members. */

@@ -63,8 +63,8 @@ final class NodeApi {
         operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
     }
 
-    StoreLatency getLatency() {
-        return connection.getLatency();
+    long estimateLatencyNanos() {
+        return connection.estimateLatencyNanos();
     }
 
     /** Keeps the store's ID and history in log, and refuses a store that contradicts it. */

@@ -31,8 +31,8 @@ final class ParallelRequests {
     }
 
     /**
-     * The branches on a much slower store go first, because their siblings' locks would delay transactions that never
-     * use that store. JVMs may disagree on the order, so this applies only under Retries.
+     * The branches on a much slower or silent store go first, because their siblings' locks would delay transactions
+     * that never use it. JVMs may disagree on the order, so this applies only under Retries.
      */
     private static List<List<Branch>> planStages(List<Branch> branches) {
         long maxLatencyNanos = 0;
@@ -40,12 +40,13 @@ final class ParallelRequests {
             if (!branch.usesRetries() || branch.mayHoldLocks()) {
                 return List.of(branches);
             }
-            maxLatencyNanos = Math.max(maxLatencyNanos, branch.getClient().getNode().getLatency().getAverageNanos());
+            maxLatencyNanos = Math.max(maxLatencyNanos, branch.getClient().getNode().estimateLatencyNanos());
         }
         List<Branch> slow = new ArrayList<>(branches.size());
         List<Branch> fast = new ArrayList<>(0);
         for (Branch branch : branches) {
-            (branch.getClient().getNode().getLatency().isMuchFaster(maxLatencyNanos) ? fast : slow).add(branch);
+            long latencyNanos = branch.getClient().getNode().estimateLatencyNanos();
+            (StoreLatency.isMuchFaster(latencyNanos, maxLatencyNanos) ? fast : slow).add(branch);
         }
         return fast.isEmpty() ? List.of(branches) : List.of(slow, fast);
     }

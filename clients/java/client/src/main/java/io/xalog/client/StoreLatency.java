@@ -22,7 +22,7 @@ final class StoreLatency {
         return averageNanos;
     }
 
-    boolean isMuchFaster(long otherNanos) {
-        return otherNanos >= Math.max(MIN_SLOW_NANOS, SLOW_RATIO * averageNanos);
+    static boolean isMuchFaster(long latencyNanos, long otherNanos) {
+        return otherNanos >= MIN_SLOW_NANOS && otherNanos / SLOW_RATIO >= latencyNanos;
     }
 }

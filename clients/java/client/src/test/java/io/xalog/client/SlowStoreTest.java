@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -16,7 +17,7 @@ import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The second store is slow. */
+/** The second store is slow, silent or down. */
 class SlowStoreTest extends FleetFixture {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -27,8 +28,11 @@ class SlowStoreTest extends FleetFixture {
     }
 
     @BeforeEach
-    void delayOneResponse() throws Exception {
+    void createFleet() throws Exception {
         useFleet(TIMEOUT);
+    }
+
+    private void delayOneResponse() throws Exception {
         proxies.get(1).setFault(MultiplexRequest::hasExecute, Fault.DELAY_RESPONSE);
         Future<?> read = runInBackground(() -> {
             runWork(xid, (first, second) -> second.get(KEY));
@@ -41,8 +45,12 @@ class SlowStoreTest extends FleetFixture {
         read.get();
     }
 
-    private Void runBooking(Operation slowOperation) throws Exception {
-        return Retries.callTransaction(TIMEOUT, () -> {
+    private long estimateSecondLatencyNanos() {
+        return fleet.getClients().get(1).getNode().estimateLatencyNanos();
+    }
+
+    private Void runBooking(Duration timeout, Operation slowOperation) throws Exception {
+        return Retries.callTransaction(timeout, () -> {
             Xid attemptXid = createXid();
             runWork(attemptXid, (first, second) -> results.addAll(new OperationBatch()
                     .addOperations(first, Operations.add(KEY, 1)).addOperations(second, slowOperation).execute()));
@@ -53,9 +61,33 @@ class SlowStoreTest extends FleetFixture {
 
     @Test
     void bookingLocksNothingElsewhereWhileItWaits() throws Exception {
+        delayOneResponse();
         proxies.get(1).setFault(MultiplexRequest::hasExecute, Fault.DELAY_RESPONSE);
-        Future<?> booking = runInBackground(() -> runBooking(Operations.add(KEY, 2)));
-        waitUntil("the slow branch is sent", () -> countExecutes(1) == 2);
+        assertBookingWaitsForSecondStore();
+    }
+
+    @Test
+    void bookingLocksNothingElsewhereWhileAStoreIsSilent() throws Exception {
+        proxies.get(1).setFault(request -> true, Fault.DELAY_RESPONSE);
+        Future<?> read = runInBackground(() -> fleet.getClients().get(1).get("other".getBytes(UTF_8)));
+        waitUntil("the stream is silent", () -> estimateSecondLatencyNanos() == Long.MAX_VALUE);
+        assertBookingWaitsForSecondStore();
+        read.get();
+        waitUntil("the stream is not silent", () -> estimateSecondLatencyNanos() < Long.MAX_VALUE);
+    }
+
+    @Test
+    void bookingLocksNothingElsewhereWhileAStoreIsDown() throws Exception {
+        proxies.get(1).close();
+        assertThrows(XalogException.class, () -> fleet.getClients().get(1).get(KEY));
+        assertThrows(XalogException.class, () -> runBooking(Duration.ofMillis(200), Operations.add(KEY, 2)));
+        assertEquals(0, countExecutes(0));
+    }
+
+    private void assertBookingWaitsForSecondStore() throws Exception {
+        int earlierCount = countExecutes(1);
+        Future<?> booking = runInBackground(() -> runBooking(TIMEOUT, Operations.add(KEY, 2)));
+        waitUntil("the slow branch is sent", () -> countExecutes(1) > earlierCount);
         Thread.sleep(100);
         assertEquals(0, countExecutes(0));
         proxies.get(1).endFaults();
@@ -65,8 +97,9 @@ class SlowStoreTest extends FleetFixture {
     }
 
     @Test
-    void failureOfTheSlowBranchSendsNoOther() {
-        assertThrows(ConditionFailedException.class, () -> runBooking(Operations.add(KEY, -1, 0)));
+    void failureOfTheSlowBranchSendsNoOther() throws Exception {
+        delayOneResponse();
+        assertThrows(ConditionFailedException.class, () -> runBooking(TIMEOUT, Operations.add(KEY, -1, 0)));
         assertEquals(0, countExecutes(0));
     }
 }

@@ -49,8 +49,8 @@ class SlowStoreTest extends FleetFixture {
         return fleet.getClients().get(1).getNode().estimateLatencyNanos();
     }
 
-    private Void runBooking(Duration timeout, Operation slowOperation) throws Exception {
-        return Retries.callTransaction(timeout, () -> {
+    private Void runBooking(Operation slowOperation) throws Exception {
+        return Retries.callTransaction(TIMEOUT, () -> {
             Xid attemptXid = createXid();
             runWork(attemptXid, (first, second) -> results.addAll(new OperationBatch()
                     .addOperations(first, Operations.add(KEY, 1)).addOperations(second, slowOperation).execute()));
@@ -80,13 +80,15 @@ class SlowStoreTest extends FleetFixture {
     void bookingLocksNothingElsewhereWhileAStoreIsDown() throws Exception {
         proxies.get(1).close();
         assertThrows(XalogException.class, () -> fleet.getClients().get(1).get(KEY));
-        assertThrows(XalogException.class, () -> runBooking(Duration.ofMillis(200), Operations.add(KEY, 2)));
+        // A nested call is not retried.
+        Retries.runTransaction(
+                TIMEOUT, () -> assertThrows(XalogException.class, () -> runBooking(Operations.add(KEY, 2))));
         assertEquals(0, countExecutes(0));
     }
 
     private void assertBookingWaitsForSecondStore() throws Exception {
         int earlierCount = countExecutes(1);
-        Future<?> booking = runInBackground(() -> runBooking(TIMEOUT, Operations.add(KEY, 2)));
+        Future<?> booking = runInBackground(() -> runBooking(Operations.add(KEY, 2)));
         waitUntil("the slow branch is sent", () -> countExecutes(1) > earlierCount);
         Thread.sleep(100);
         assertEquals(0, countExecutes(0));
@@ -99,7 +101,7 @@ class SlowStoreTest extends FleetFixture {
     @Test
     void failureOfTheSlowBranchSendsNoOther() throws Exception {
         delayOneResponse();
-        assertThrows(ConditionFailedException.class, () -> runBooking(TIMEOUT, Operations.add(KEY, -1, 0)));
+        assertThrows(ConditionFailedException.class, () -> runBooking(Operations.add(KEY, -1, 0)));
         assertEquals(0, countExecutes(0));
     }
 }

@@ -46,10 +46,6 @@ impl AdmissionTimeout {
     }
 }
 
-static INCREMENT_FACTOR: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-    std::env::var("INCREMENT_FACTOR").map_or(1.0, |value| value.parse().unwrap())
-});
-
 struct State {
     /// Infinite until the first congestion.
     limit: f64,
@@ -97,10 +93,10 @@ impl State {
         self.congested_ratio += (f64::from(is_congested) - self.congested_ratio) / CONGESTION_SAMPLE_COUNT;
         if !is_congested {
             // The second term is the same for every limit in one round trip, so processes converge to equal limits.
-            self.limit += *INCREMENT_FACTOR * LIMIT_INCREMENT * (1.0 + MIN_CONCURRENCY_LIMIT / self.limit);
+            self.limit += LIMIT_INCREMENT * (1.0 + MIN_CONCURRENCY_LIMIT / self.limit);
             return;
         }
-        if self.congested_ratio > *INCREMENT_FACTOR * CONGESTION_THRESHOLD {
+        if self.congested_ratio > CONGESTION_THRESHOLD {
             self.limit = self.limit.min(self.running_count as f64);
         }
         self.limit = (self.limit - 1.0).max(MIN_CONCURRENCY_LIMIT);

@@ -108,10 +108,6 @@ impl Drop for ExtendedWait<'_> {
     }
 }
 
-static BACKLOG_TURN_FACTOR: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-    std::env::var("BACKLOG_TURN_FACTOR").map_or(1, |value| value.parse().unwrap())
-});
-
 fn compute_key_index(key: &[u8]) -> usize {
     FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT
 }
@@ -213,9 +209,6 @@ impl ContentionPolicy {
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
         let turn_length =
             (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)) * TURN_LENGTH_PERCENT / 100;
-        let is_backlogged = last_turn_us.load(Ordering::Relaxed)
-            > (now - self.start_time + MIN_PASSING_AGE).as_micros() as u64;
-        let turn_length = if is_backlogged { turn_length * *BACKLOG_TURN_FACTOR } else { turn_length };
         let stall_delay = (hold_age / 2).min(MAX_STALL_DELAY);
         // A lost update only gives two requests one turn.
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));

@@ -59,10 +59,6 @@ pub(super) struct HealthMonitor {
     pub unreachable_transfer_count: u64,
 }
 
-fn get_experiment_value(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
 fn is_far_above(delay: Delay, reference: Delay) -> bool {
     delay.get_total() > SLOW_DELAY_FACTOR * reference.get_total() + MIN_DELAY_DIFFERENCE
 }
@@ -83,8 +79,7 @@ impl HealthMonitor {
 
     /// A successor would have to send the same catch-up, or is compared with work that has ended.
     fn is_explained_by_catch_up(&self) -> bool {
-        get_experiment_value("KEEPS_CATCH_UP_RULE", 1) == 1
-            && !self.remaining_catch_up_time.is_zero()
+        !self.remaining_catch_up_time.is_zero()
             && self.report.sustained_delay.get_total() < MAX_CATCH_UP_DELAY
     }
 
@@ -186,12 +181,7 @@ impl Machine {
     }
 
     fn find_faster_successor(&self) -> Option<Successor> {
-        let is_small = self.health.report.sustained_delay.get_total() < MAX_CATCH_UP_DELAY;
-        let extra_time =
-            Duration::from_millis(get_experiment_value("SMALL_DELAY_MS", 0) * u64::from(is_small));
-        let is_due = self.health.slow_time > self.health.get_transfer_delay().max(extra_time)
-            && self.health.slow_time.as_millis() * self.health.report.sustained_delay.get_total().as_millis()
-                >= u128::from(get_experiment_value("HANDOVER_PAUSE_MS", 0).pow(2));
+        let is_due = self.health.slow_time > self.health.get_transfer_delay();
         // A commit that needs this member as a follower would be as slow.
         if !is_due || self.is_slow_from_load() || self.find_stop_objection().is_some() {
             return None;

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem};
 
 use crate::{
-    batch::{BLOCK_SIZE, BatchBuilder},
+    batch::{BLOCK_SIZE, BatchBuilder, copy},
     large_payload::LargePayload,
     record::RecordBuffer,
     segment::{Location, LogPosition, SegmentId},
@@ -83,6 +83,14 @@ impl BatchQueue {
 
     pub fn count_unused_segment_bytes(&self) -> usize {
         self.segment_length.saturating_sub(self.open_batch.get_end_offset(0))
+    }
+
+    /// Whether the open batch is the only one, and leaves its segment too little room for the next batch and its copy.
+    pub fn lacks_room_for_copies(&self) -> bool {
+        self.get_only_batch().filter(|batch| batch.get_body_length() > 0).is_some_and(|batch| {
+            self.count_unused_segment_bytes()
+                < copy::estimate_room(batch.get_body_length(), self.segment_length)
+        })
     }
 
     #[inline]

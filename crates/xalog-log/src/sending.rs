@@ -3,7 +3,7 @@
 //! Whichever thread finds that the next batch may start sends it: a waiter, the receiver of a confirmation or the writer.
 //! The writer thread then acts like a follower, and syncs all that has been sent. See `journal/commit-path.md`.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use parking_lot::MutexGuard;
 
@@ -11,6 +11,7 @@ use crate::{
     batch::BatchBuilder,
     log::{Shared, WriterState},
     replication::LogTip,
+    segment::SegmentId,
     tuning::MAX_DIRECT_SEND_BODY_LENGTH,
     writer::compute_tip,
 };
@@ -30,7 +31,15 @@ pub(crate) struct UnsyncedBatch {
 impl WriterState {
     /// Takes the oldest batch for [`Shared::send_batch`], with the last sequence number that its sync makes durable.
     pub fn begin_send(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
-        let (batch, last_sequence) = self.queue.pop_batch(|segment| shared.get_segment_length(segment))?;
+        let get_segment_length = |segment| shared.get_segment_length(segment);
+        // A batch without a copy would wait for the manifest's two syncs; see `journal/segment-ends.md`.
+        if !self.needs_followers
+            && self.queue.lacks_room_for_copies()
+            && shared.has_spare_after(self.queue.get_open_segment())
+        {
+            self.queue.close_batch(true, get_segment_length);
+        }
+        let (batch, last_sequence) = self.queue.pop_batch(get_segment_length)?;
         (self.is_sending, self.needs_marker) = (true, batch.get_body_length() > 0);
         Some((batch, last_sequence))
     }
@@ -47,6 +56,12 @@ impl WriterState {
 }
 
 impl Shared {
+    /// Whether the writer can leave `segment` without a wait, and without taking space that decisions may need.
+    fn has_spare_after(&self, segment: SegmentId) -> bool {
+        !self.is_out_of_space.load(Ordering::Relaxed)
+            && self.directory.get_manifest().segments.contains_key(&segment.get_successor())
+    }
+
     /// Whether batches may be sent ahead of the local sync. A sync interval limits the followers' syncs too.
     pub fn sends_ahead(&self, state: &WriterState) -> bool {
         state.needs_followers && self.sync_interval.is_zero()

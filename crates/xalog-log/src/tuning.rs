@@ -27,6 +27,10 @@ pub const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 pub const SYNCED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
 /// Without followers, a batch of up to this length is written twice. For a longer one the manifest is cheaper.
 pub const MAX_COPIED_BATCH_LENGTH: u64 = 1 << 20;
+/// Such a log ends a segment while this much is unused, so that a batch longer than the last still gets its copy.
+pub const MIN_COPY_ROOM: usize = 128 << 10;
+/// It thereby gives up at most the segment's length divided by this.
+pub const MAX_COPY_ROOM_DIVISOR: usize = 16;
 
 // Segment sizes.
 

@@ -10,7 +10,10 @@
 use std::ops::Range;
 
 use super::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag};
-use crate::{record::read_u64, tuning::MAX_COPIED_BATCH_LENGTH};
+use crate::{
+    record::read_u64,
+    tuning::{MAX_COPIED_BATCH_LENGTH, MAX_COPY_ROOM_DIVISOR, MIN_COPY_ROOM},
+};
 
 const MASK: u8 = 0x5a;
 
@@ -33,6 +36,12 @@ pub(crate) fn parse_header(
     batch_offsets
         .step_by(BLOCK_SIZE)
         .find_map(|offset| Some((offset, BatchHeader::parse(&header, tag, offset)?)))
+}
+
+/// The bytes that a segment of `segment_length` needs for one more batch of about `batch_length`: one length for the
+/// batch, and three for the two copies and the gap that [`choose_range`] may leave after them.
+pub(crate) fn estimate_room(batch_length: usize, segment_length: usize) -> usize {
+    (4 * batch_length).max(MIN_COPY_ROOM).min(segment_length / MAX_COPY_ROOM_DIVISOR)
 }
 
 /// Where the copy of `batch` goes in a file of `file_length`. It spares the sync stamp after `batch`, and

@@ -1,4 +1,4 @@
-//! The pace of the zero fill of new head segments, in simulated time.
+//! The start and the end of head segments, in simulated time.
 
 use std::{path::Path, time::Duration};
 
@@ -10,6 +10,17 @@ use xalog_platform::{
 };
 
 const SEGMENT_SIZE: u64 = 2 << 20;
+
+fn start_log() -> Log {
+    let scheduler = SimulatedScheduler::new(1);
+    scheduler.set_delays(Delays::NONE);
+    let environment = scheduler.create_environment(&SimulatedDisk::new(1));
+    create_log(&environment, Path::new("/log")).unwrap();
+    let options = LogOptions { segment_size: SEGMENT_SIZE, ..LogOptions::default() };
+    let mut log = RecoveringLog::open(&environment, Path::new("/log"), options).unwrap();
+    log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+    log.start().unwrap()
+}
 
 async fn append_durably(log: &Log, length: usize) {
     let sequence = log.append(&RecordBuffer::from_metadata(vec![7; length])).sequence;
@@ -23,14 +34,7 @@ fn count_spare_segments(log: &Log) -> u64 {
 #[test]
 fn zero_fill_is_spread_over_time_but_never_delays_the_writer() {
     build_runtime().block_on(async {
-        let scheduler = SimulatedScheduler::new(1);
-        scheduler.set_delays(Delays::NONE);
-        let environment = scheduler.create_environment(&SimulatedDisk::new(1));
-        create_log(&environment, Path::new("/log")).unwrap();
-        let options = LogOptions { segment_size: SEGMENT_SIZE, ..LogOptions::default() };
-        let mut log = RecoveringLog::open(&environment, Path::new("/log"), options).unwrap();
-        log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
-        let log = log.start().unwrap();
+        let log = start_log();
 
         // 4 MB/s for 2 s. A fill at 1.5 times that rate takes about two thirds of the time.
         let mut filling_count = 0;
@@ -50,5 +54,27 @@ fn zero_fill_is_spread_over_time_but_never_delays_the_writer() {
         assert!(start_time.elapsed() < Duration::from_millis(20), "{:?}", start_time.elapsed());
         sleep(Duration::from_secs(1)).await;
         assert_eq!(count_spare_segments(&log), 2);
+    });
+}
+
+#[test]
+fn no_small_batch_waits_for_the_manifest_at_the_end_of_a_segment() {
+    build_runtime().block_on(async {
+        let log = start_log();
+        for length in [100, 20_000, 5000, 9000, 100].into_iter().cycle().take(1000) {
+            // The allocator and the recorder write the manifest during this pause, which no timer shares with the append.
+            sleep(Duration::from_millis(1)).await;
+            tokio::task::yield_now().await;
+            let (previous_position, recorded_sequence) =
+                (log.get_end_position(), log.get_manifest().synced_sequence);
+            append_durably(&log, length).await;
+            let position = log.get_end_position();
+            // Opening a segment wakes the allocator.
+            if position.batch.segment == previous_position.batch.segment {
+                assert_eq!(log.get_manifest().synced_sequence, recorded_sequence, "at {position:?}");
+            }
+        }
+        // The batches take 9.8 MB.
+        assert!(log.get_end_position().batch.segment.get_number() >= 4);
     });
 }

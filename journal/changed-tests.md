@@ -242,16 +242,39 @@ A model that wrote neither change found both as strict. The first still requires
 
 ## The JTA record check in CI
 
-`RecordCheckTest` now passes `--access-rules`, which adds TLS and a revocation to the same faults and checks. Its author made that change, and no other model has checked it.
+`RecordCheckTest` now passes `--access-rules`, which adds TLS and a revocation to the same faults and checks. A second model found it stricter: no fault, timeout or check is removed. Nothing asserts that a revocation refuses a request, which only the tests of the access rules do, and CI no longer runs this check in plain text.
 
 ## The SeaweedFS test
 
-It now keeps its ports reserved, and fails with the server's log if that exits. It once timed out before the bucket existed, and the log was lost. The ports were free for seconds while other tests opened connections, which is the probable cause. No limit or assertion on xalog changed. No second model has checked this.
+It now keeps its ports reserved, and fails with the server's log if that exits. It once timed out before the bucket existed, and the log was lost. The ports were free for seconds while other tests opened connections, which is the probable cause. No limit or assertion on xalog changed. A second model found it as strict: a server that exits now fails the test sooner.
+
+`ChildProcess` of the Java tests now waits with `Process.waitFor`, because `onExit` once polled a reused process ID (5521f835). That model found the same exit status and kill, and no other use of `onExit`.
 
 ## A pause in the test of the slow-request log
 
-`a_group_tells_slow_followers_from_the_slow_disk_of_its_leader` now waits until its followers have stopped before it sends its read. Once that read was not logged as slow, probably because a follower confirmed it before SIGSTOP took effect. The assertions are unchanged. No second model has checked this.
+`a_group_tells_slow_followers_from_the_slow_disk_of_its_leader` now waits until its followers have stopped before it sends its read. Once that read was not logged as slow, probably because a follower confirmed it before SIGSTOP took effect. The assertions are unchanged. A second model found it as strict, and replaced its polling of `/proc` with `LocalNode::pause`, which already waits.
 
 ## Snapshots in the JTA record check
 
 `RecordCheckTest` now also passes `--snapshots`, and every booking thread makes some last-committed reads. The run of three voters in `recordcheck/check` also has the fault `resume-deposed`. The earlier faults and checks are unchanged. No second model has checked this.
+
+## Flaky tests before 0.3.0
+
+| Test | Cause | Change |
+|---|---|---|
+| `top_ranks_the_keys_of_a_fleet_…` | With 24 copies on one core, 27 of 96 runs failed. In 26 the report's keys differed, and in each of the ten that were read, conflicts were missing, because `top` shows only the last 5 to 10 s. The log of the original failure is lost | An attempt that takes 5 s or more is discarded unread, and the next starts from an empty window. The counts must still be exact. 21 of 21 runs pass, with 8 and 13 copies on one core; 24 were not tried again |
+| Two cases of `OneSyncCommitTest` | Each failed in a `put` without a fault, in a run of the class that took 150 s instead of 27. The request timeout of 2 s, which only an unknown outcome needs, also applied to healthy requests | Only the wait for the outcome has 2 s, and requests have a minute, as in the other cases. No assertion changes. A stall of a healthy request for less than a minute now passes. `FleetTwoPhaseTest` (3 s) and one case of `SiblingResolverTest` (1 s) need their requests to time out, and keep that exposure |
+| `a_process_that_keeps_writing_to_a_full_volume_…` | [An open bug](bugs/k28-another-process-takes-the-reserve.md) | None: it is right to fail |
+| `check-upgrade` | At a load average of 160, a slow leader handed over during the fleet backup, which [fails it](../docs/backup.md) | The backup is repeated only if a member has logged such a transfer during it |
+| `check-planted-bugs` | Five unpatched runs of 50,000 schedules preceded any patch, and the fastest took 8 minutes | The seed or test that reports a bug must pass without the patch. A violation in another seed of the unpatched code is now left to the simulation's own runs |
+
+### Attempts to restore strictness
+
+| Test | Result |
+|---|---|
+| `counter_threads` | Restored in part. Each process again needs one whole `clean_log`, which starts under load. If it has not returned after 1,500 commits, the clients pause until it does, and then continue until the power loss |
+| `verify_names_a_damaged_object_until_it_is_pruned` | Restored: `accept-data-loss` must refuse what the failed restore has left |
+| `a_majority_of_a_group_has_a_restore_once_it_is_recorded` | Gone with the records of restores |
+| The uptime in `a_rollback_of_an_unknown_xid_is_unproven_…` | Stays: the old form required a wrong answer |
+| `clients_that_stop_reading_their_scans_…`, and the full window beside a stalled branch | Stay: the old forms fail if a busy machine makes a request miss its deadline, which is allowed |
+| `OVERLOADED` on the winner of an election, and recordcheck's image without a current member | Still wider than necessary. The first case occurred in one of about 2,500 seeds, too rarely to validate a narrower condition |

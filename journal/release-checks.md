@@ -22,7 +22,7 @@ Each run has four stores: a node, a node with one mirror, and two with two mirro
 | 0.2.0 | 20,546 rows, 21 in doubt | 1,864 | 69,303 |
 | 0.1.0 | 20,699 rows, 42 in doubt | 1,706 | - |
 
-The script runs no JVM. The Java tests import the managers' own logs, but no check opens a decision log that the Java client of 0d4ad8fc has written.
+`check-upgrade` runs no JVM, so a separate script killed a JVM and three nodes of 0d4ad8fc with one booking in doubt, and restarted all as the new release, without recompiling the application. Under both managers, a logged commit was delivered, an undecided booking was rolled back, and the next one committed. It had no database branch.
 
 ### Planted bugs
 

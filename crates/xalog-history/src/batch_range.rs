@@ -6,14 +6,15 @@ use tokio::sync::Semaphore;
 use xalog_log::{Batch, ConfirmedLog, HistoryPosition, Location, batch::padding::remove_padding};
 use xalog_platform::Environment;
 
-use crate::{BatchDecoder, BatchStream, HistorySource, StreamError};
+use crate::{BatchDecoder, BatchStream, HistorySource, StreamError, batch_stream::PAGE_LOG_BYTES};
 
 /// A range ends with the batch that reaches either limit.
 const MAX_UNPADDED_BYTES: usize = 8 << 20;
 const MAX_PADDED_BYTES: usize = 32 << 20;
 
 pub struct BatchRange {
-    pub unpadded_batches: Vec<u8>,
+    /// In parts, so that they are not copied again.
+    pub unpadded_batches: Vec<Vec<u8>>,
     /// Of the last record.
     pub position: HistoryPosition,
     pub next_batch: Location,
@@ -47,6 +48,9 @@ impl BatchDecoder for BatchCopier {
         let tip = batch.compute_tip();
         self.unpadded_byte_count += bytes.len();
         self.padded_byte_count += batch.bytes.len();
+        if output.unpadded_batches.is_empty() {
+            output.unpadded_batches.reserve(PAGE_LOG_BYTES + bytes.len());
+        }
         output.unpadded_batches.extend(bytes);
         output.next_batch = Some(tip.next_batch);
         output.is_full =
@@ -77,7 +81,7 @@ pub async fn read_batch_range(
             Err(_) if !range.unpadded_batches.is_empty() => break,
             result => result?,
         };
-        range.unpadded_batches.extend(page.output.unpadded_batches);
+        range.unpadded_batches.extend(Some(page.output.unpadded_batches).filter(|part| !part.is_empty()));
         (range.position, range.next_batch) =
             (page.position, page.output.next_batch.unwrap_or(range.next_batch));
         if page.output.is_full || page.has_caught_up {

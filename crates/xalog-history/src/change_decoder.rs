@@ -12,7 +12,7 @@ use xalog_engine::{
 };
 use xalog_index::Value;
 use xalog_log::{Batch, ConfirmedLog, LogError, Record, RecordFinder};
-use xalog_proto::{CommittedBranch, RowChange};
+use xalog_proto::{CommittedBranch, EncodedChanges, EncodedCommits, RowChange};
 
 use crate::{
     BatchDecoder, BatchStream, HistorySource, Page, Readiness, StreamError, batch_stream::PAGE_LOG_BYTES,
@@ -22,15 +22,17 @@ use crate::{
 /// Beyond this, the oldest prepared writes are dropped, and read again at their commit.
 const MAX_CACHED_BYTES: usize = 4 << 20;
 const PAGE_BYTES: usize = 1 << 20;
+/// Of a cached vote, without its changes.
+const ENTRY_OVERHEAD: usize = 128;
 
-fn measure_changes(changes: &[RowChange]) -> usize {
-    let measure = |change: &RowChange| size_of::<RowChange>() + change.key.len() + change.value().len();
-    size_of::<CommittedBranch>() + changes.iter().map(measure).sum::<usize>()
+fn measure_changes(changes: &EncodedChanges) -> usize {
+    ENTRY_OVERHEAD + changes.as_bytes().len()
 }
 
 /// The user's key, if `key` is that of a row under `key_prefix`.
 pub(crate) fn strip_row_space<'a>(key: &'a [u8], key_prefix: &[u8]) -> Option<&'a [u8]> {
-    key.strip_prefix(&[ROW_SPACE]).filter(|key| key.starts_with(key_prefix))
+    // With AVX-512, glibc's `memcmp` takes a microcode assist for the dangling pointer of an empty slice.
+    key.strip_prefix(&[ROW_SPACE]).filter(|key| key_prefix.is_empty() || key.starts_with(key_prefix))
 }
 
 /// The writes of `record` to rows under `key_prefix`. `keys` are those of its metadata.
@@ -64,9 +66,7 @@ fn list_changes(
 
 #[derive(Default)]
 pub struct Commits {
-    pub commits: Vec<CommittedBranch>,
-    /// Their memory.
-    pub byte_count: usize,
+    pub commits: EncodedCommits,
     /// The text of the [`FeedPosition::branches`] after the page.
     included_branches: String,
     salt: u64,
@@ -83,7 +83,7 @@ impl Page<Commits> {
 pub struct ChangeDecoder {
     key_prefix: Vec<u8>,
     /// By the sequence number of the prepare record.
-    prepared_changes: BTreeMap<u64, Vec<RowChange>>,
+    prepared_changes: BTreeMap<u64, EncodedChanges>,
     cached_bytes: usize,
     finder: RecordFinder,
     overlay: SnapshotOverlay,
@@ -105,6 +105,7 @@ impl ChangeDecoder {
     }
 
     fn cache_changes(&mut self, sequence: u64, changes: Vec<RowChange>) {
+        let changes = EncodedChanges::new(changes);
         self.cached_bytes += measure_changes(&changes);
         self.prepared_changes.insert(sequence, changes);
         while self.cached_bytes > MAX_CACHED_BYTES
@@ -114,12 +115,12 @@ impl ChangeDecoder {
         }
     }
 
-    /// Returns the commit in `record`, without its position, if that has any change.
+    /// Returns the commit in `record`, without its position, if that has any change. The cached ones come apart.
     fn decode_commit(
         &mut self,
         log: &ConfirmedLog,
         record: &Record<'_>,
-    ) -> Result<Option<CommittedBranch>, StreamError> {
+    ) -> Result<Option<(EncodedChanges, CommittedBranch)>, StreamError> {
         let (decision, writes) = match decode_record(record)? {
             LogRecord::Update { decision: Some(decision), writes } => (decision, writes),
             // A larger one would evict all others.
@@ -131,14 +132,14 @@ impl ChangeDecoder {
         };
         let cached_changes =
             decision.prepare_sequence.and_then(|sequence| self.prepared_changes.remove(&sequence));
-        self.cached_bytes -= cached_changes.as_deref().map_or(0, measure_changes);
+        self.cached_bytes -= cached_changes.as_ref().map_or(0, measure_changes);
         if self.overlay.remove_branch(&decision)? {
             return Ok(None);
         }
         if !decision.outcome.is_committed() {
             return Ok(None);
         }
-        let mut changes = match (cached_changes, decision.prepare_sequence) {
+        let mut changes = match (&cached_changes, decision.prepare_sequence) {
             (None, Some(sequence)) => {
                 self.finder.visit_record(log, sequence, |prepare| match decode_record(prepare)? {
                     LogRecord::Prepare(vote) if vote.id == decision.id => {
@@ -148,17 +149,49 @@ impl ChangeDecoder {
                         .to_error(format!("record {sequence} is not the vote of branch {}", decision.id))),
                 })?
             }
-            (changes, _) => changes.unwrap_or_default(),
+            _ => Vec::new(),
         };
         let mut own_changes = list_changes(record, &writes, &self.key_prefix)?;
         self.overlay.adjust_counters(&mut own_changes);
         changes.extend(own_changes);
-        Ok((!changes.is_empty()).then(|| CommittedBranch {
+        let cached_changes = cached_changes.unwrap_or_default();
+        if changes.is_empty() && cached_changes.as_bytes().is_empty() {
+            return Ok(None);
+        }
+        let commit = CommittedBranch {
             position: String::new(),
             xid: Some(decision.id.to_xid()),
             commit_time_unix_ms: i64::from(decision.time_unix_s) * 1000,
             changes,
-        }))
+        };
+        Ok(Some((cached_changes, commit)))
+    }
+
+    /// Like [`BatchDecoder::decode_batch`], but an error may leave a part of the commits in `output`.
+    fn add_commits(
+        &mut self,
+        log: &ConfirmedLog,
+        batch: &Batch<'_>,
+        sequence: u64,
+        output: &mut Commits,
+    ) -> Result<ControlFlow<u64>, StreamError> {
+        let manifest = log.directory.get_manifest();
+        for record in batch.parse_records() {
+            let record = record?;
+            if record.sequence <= sequence {
+                continue;
+            }
+            if let Some((cached_changes, commit)) = self.decode_commit(log, &record)? {
+                let history = manifest.get_history_position(record.sequence);
+                let position = format_signed_position(history, &self.overlay.branches, output.salt);
+                output.commits.add_commit(&cached_changes, &CommittedBranch { position, ..commit });
+            }
+            // The commits of one small batch may have gigabytes of prepared writes, also outside `key_prefix`.
+            if output.commits.0.len() >= PAGE_BYTES || self.finder.read_byte_count >= PAGE_LOG_BYTES {
+                return Ok(ControlFlow::Break(record.sequence));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 }
 
@@ -192,28 +225,9 @@ impl BatchDecoder for ChangeDecoder {
         sequence: u64,
         output: &mut Commits,
     ) -> Result<ControlFlow<u64>, StreamError> {
-        let (manifest, mut commits, mut byte_count) =
-            (log.directory.get_manifest(), Vec::new(), output.byte_count);
-        let (mut flow, branch_count) = (ControlFlow::Continue(()), self.overlay.branches.0.len());
-        for record in batch.parse_records() {
-            let record = record?;
-            if record.sequence <= sequence {
-                continue;
-            }
-            if let Some(commit) = self.decode_commit(log, &record)? {
-                let history = manifest.get_history_position(record.sequence);
-                let position = format_signed_position(history, &self.overlay.branches, output.salt);
-                byte_count += measure_changes(&commit.changes) + position.len();
-                commits.push(CommittedBranch { position, ..commit });
-            }
-            // The commits of one small batch may have gigabytes of prepared writes, also outside `key_prefix`.
-            if byte_count >= PAGE_BYTES || self.finder.read_byte_count >= PAGE_LOG_BYTES {
-                flow = ControlFlow::Break(record.sequence);
-                break;
-            }
-        }
-        output.commits.append(&mut commits);
-        output.byte_count = byte_count;
+        let (length, branch_count) = (output.commits.0.len(), self.overlay.branches.0.len());
+        let result = self.add_commits(log, batch, sequence, output);
+        let flow = result.inspect_err(|_| output.commits.0.truncate(length))?;
         if self.overlay.branches.0.len() < branch_count {
             output.included_branches = self.overlay.branches.to_string();
         }

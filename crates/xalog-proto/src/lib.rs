@@ -2,6 +2,7 @@
 
 mod id_formats;
 mod marked_context;
+mod partial_encoding;
 mod xid;
 
 use std::time::Duration;
@@ -18,7 +19,10 @@ pub use marked_context::{
 };
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;
+pub use partial_encoding::{EncodedChanges, EncodedCommits, put_bulk_field_header};
 pub use prost::bytes::Bytes;
+#[cfg(feature = "grpc")]
+pub use tonic_prost::ProstDecoder;
 pub use xid::ParseXidError;
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.

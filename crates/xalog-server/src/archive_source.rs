@@ -2,18 +2,26 @@
 
 use std::sync::Arc;
 
+use axum::{
+    Router,
+    extract::{self, State},
+    response,
+    routing::any,
+};
+use futures::stream;
+use prost::Message;
 use tokio::sync::Semaphore;
-use tonic::Status;
+use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::Environment;
 use xalog_history::{StreamError, read_batch_range};
 use xalog_log::{HistoryPosition, Location, SegmentId};
 use xalog_proto::{
     BatchCursor, ErrorCode, GetLogEndRequest, LogEnd, ReadBatchesRequest, ReadBatchesResponse,
-    RecoverRequest, Request, Response,
-    archive_source_server::{ArchiveSource, ArchiveSourceServer},
+    RecoverRequest, Request, Response, put_bulk_field_header,
 };
 
 use crate::{
+    framing::{decode_request, send_encoded_messages},
     node::ServerState,
     status_code::{convert_to_status, create_error},
 };
@@ -23,15 +31,28 @@ const MAX_CALL_COUNT: usize = 4;
 /// The most threads that archivers take together.
 const MAX_READ_COUNT: usize = 1;
 
-pub(crate) struct ArchiveSourceService {
+struct ArchiveSourceService {
     node: Arc<ServerState>,
     calls: Semaphore,
     reads: Semaphore,
 }
 
-pub(crate) fn create_service(node: Arc<ServerState>) -> ArchiveSourceServer<ArchiveSourceService> {
+pub(crate) fn create_routes(node: Arc<ServerState>) -> Router {
     let (calls, reads) = (Semaphore::new(MAX_CALL_COUNT), Semaphore::new(MAX_READ_COUNT));
-    ArchiveSourceServer::new(ArchiveSourceService { node, calls, reads })
+    let get_log_end = async |State(service): State<Arc<ArchiveSourceService>>, call| {
+        send_reply(service.get_log_end(call).await.map(|log_end| vec![log_end.encode_to_vec()]))
+    };
+    let read_batches = async |State(service): State<Arc<ArchiveSourceService>>, call| {
+        send_reply(service.read_batches(call).await)
+    };
+    Router::new()
+        .route("/xalog.v1.ArchiveSource/GetLogEnd", any(get_log_end))
+        .route("/xalog.v1.ArchiveSource/ReadBatches", any(read_batches))
+        .with_state(Arc::new(ArchiveSourceService { node, calls, reads }))
+}
+
+fn send_reply(parts: Result<Vec<Vec<u8>>, Status>) -> response::Response {
+    parts.map_or_else(Status::into_http, |parts| send_encoded_messages(stream::iter([Ok(parts)])))
 }
 
 fn encode_cursor(position: HistoryPosition, next_batch: Location) -> BatchCursor {
@@ -46,13 +67,11 @@ fn convert_stream_error(error: StreamError) -> Status {
     convert_to_status(error.into())
 }
 
-#[tonic::async_trait]
-impl ArchiveSource for ArchiveSourceService {
-    async fn get_log_end(
-        &self,
-        call: tonic::Request<GetLogEndRequest>,
-    ) -> Result<tonic::Response<LogEnd>, Status> {
-        let engine = self.node.wait_for_engine(call.metadata()).await?;
+impl ArchiveSourceService {
+    async fn get_log_end(&self, call: extract::Request) -> Result<LogEnd, Status> {
+        let (parts, body) = call.into_parts();
+        let GetLogEndRequest { includes_cursor } = decode_request(body).await?;
+        let engine = self.node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await?;
         // Unlike `GetStoreInfo`, this passes the read barrier.
         let barrier = Request::Recover(RecoverRequest { page_size: 1, ..RecoverRequest::default() });
         // Before the barrier, which makes the decisions that it has seen durable.
@@ -69,29 +88,28 @@ impl ArchiveSource for ArchiveSourceService {
         let sequence = engine.get_durable_sequence();
         let (identity, manifest) = (log.directory.get_identity(), log.directory.get_manifest());
         let mut cursor = None;
-        if call.get_ref().includes_cursor {
+        if includes_cursor {
             let position = manifest.get_history_position(log.sequence);
             let next_batch = Environment::from_os().run_blocking(move || Ok(log.find_next_batch()?)).await;
             let next_batch =
                 next_batch.unwrap_or(Err(StreamError::NoLeader)).map_err(convert_stream_error)?;
             cursor = Some(encode_cursor(position, next_batch));
         }
-        Ok(tonic::Response::new(LogEnd {
+        Ok(LogEnd {
             store_id: identity.store_id.0.into(),
             salt: identity.salt,
             position: manifest.get_history_position(sequence).to_string(),
             cursor,
             member_addresses: self.node.member.list_voter_addresses(),
             oldest_vote_sequence,
-        }))
+        })
     }
 
-    async fn read_batches(
-        &self,
-        call: tonic::Request<ReadBatchesRequest>,
-    ) -> Result<tonic::Response<ReadBatchesResponse>, Status> {
-        self.node.wait_for_phase(call.metadata()).await?;
-        let ReadBatchesRequest { cursor, last_sequence } = call.into_inner();
+    /// Returns the parts of an encoded [`ReadBatchesResponse`].
+    async fn read_batches(&self, call: extract::Request) -> Result<Vec<Vec<u8>>, Status> {
+        let (parts, body) = call.into_parts();
+        let ReadBatchesRequest { cursor, last_sequence } = decode_request(body).await?;
+        self.node.wait_for_phase(&MetadataMap::from_headers(parts.headers)).await?;
         let BatchCursor { position, segment_id, offset } = cursor.unwrap_or_default();
         let next_batch = Location { segment: SegmentId(segment_id), offset };
         let Some(position) = position.parse().ok().filter(|_| next_batch.segment.is_head()) else {
@@ -108,6 +126,8 @@ impl ArchiveSource for ArchiveSourceService {
         );
         let range = range.await.map_err(convert_stream_error)?;
         let cursor = Some(encode_cursor(range.position, range.next_batch));
-        Ok(tonic::Response::new(ReadBatchesResponse { batches: range.unpadded_batches, cursor }))
+        let mut header = ReadBatchesResponse { batches: Vec::new(), cursor }.encode_to_vec();
+        put_bulk_field_header(&mut header, range.unpadded_batches.iter().map(Vec::len).sum());
+        Ok([header].into_iter().chain(range.unpadded_batches).collect())
     }
 }

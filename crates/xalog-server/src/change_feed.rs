@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
+use axum::{
+    extract::{Request, State},
+    response::Response,
 };
+use futures::{TryStreamExt, stream};
+use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tonic::Status;
+use tonic::metadata::MetadataMap;
 use xalog_engine::{Environment, FeedPosition};
 use xalog_history::{BatchStream, ChangeDecoder};
-use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_server::ChangeFeed};
+use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse};
 
 use crate::{
     authorization::Authorizer,
     connection::ConnectionInfo,
+    framing::{decode_request, send_encoded_messages},
     group::create_not_leader_error,
     metrics::{Metric, list_metrics},
     node::ServerState,
@@ -105,10 +108,8 @@ impl Subscription {
         ))
     }
 
-    async fn read_response(
-        &mut self,
-        stream: ChangeStream,
-    ) -> Result<(SubscribeResponse, ChangeStream), Error> {
+    /// Returns the parts of an encoded [`SubscribeResponse`].
+    async fn read_response(&mut self, stream: ChangeStream) -> Result<(Vec<Vec<u8>>, ChangeStream), Error> {
         self.large_page_permit = None;
         if self.prefers_leader
             && self.has_caught_up
@@ -120,7 +121,7 @@ impl Subscription {
         let (page, stream) = stream.read_page(&limits.reads).await?;
         // After the wait, so that no commit from after a revocation is sent.
         self.authorizer.authorize_feed(&self.key_prefix)?;
-        let byte_count = page.output.byte_count.min(LARGE_PAGE_BUDGET_BYTES);
+        let byte_count = page.output.commits.0.len().min(LARGE_PAGE_BUDGET_BYTES);
         if byte_count > MAX_SMALL_PAGE_BYTES {
             let permit =
                 limits.large_page_bytes.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
@@ -134,29 +135,28 @@ impl Subscription {
         self.has_caught_up = page.has_caught_up;
         let (position, member_addresses) =
             (page.format_feed_position(), std::mem::take(&mut self.member_addresses));
-        Ok((SubscribeResponse { commits: page.output.commits, position, member_addresses }, stream))
+        let remainder = SubscribeResponse { commits: Vec::new(), position, member_addresses };
+        Ok((vec![page.output.commits.0, remainder.encode_to_vec()], stream))
     }
 }
 
-pub(crate) struct ChangeFeedService(pub Arc<ServerState>);
+pub(crate) const SUBSCRIBE_PATH: &str = "/xalog.v1.ChangeFeed/Subscribe";
 
-#[tonic::async_trait]
-impl ChangeFeed for ChangeFeedService {
-    type SubscribeStream = BoxStream<'static, Result<SubscribeResponse, Status>>;
-
-    async fn subscribe(
-        &self,
-        call: tonic::Request<SubscribeRequest>,
-    ) -> Result<tonic::Response<Self::SubscribeStream>, Status> {
-        self.0.wait_for_phase(call.metadata()).await?;
-        let authorizer = Authorizer::new(&self.0, ConnectionInfo::from_extensions(call.extensions()).caller);
-        let state = Subscription::open(self.0.clone(), authorizer, call.into_inner())
-            .await
-            .map_err(convert_to_status)?;
-        let responses = stream::try_unfold(state, |(mut subscription, stream)| async move {
-            let (response, stream) = subscription.read_response(stream).await?;
-            Ok(Some((response, (subscription, stream))))
-        });
-        Ok(tonic::Response::new(responses.map_err(convert_to_status).boxed()))
-    }
+pub(crate) async fn serve_subscription(State(node): State<Arc<ServerState>>, call: Request) -> Response {
+    let (parts, body) = call.into_parts();
+    let open_subscription = async {
+        let request = decode_request(body).await?;
+        node.wait_for_phase(&MetadataMap::from_headers(parts.headers)).await?;
+        let authorizer = Authorizer::new(&node, ConnectionInfo::from_extensions(&parts.extensions).caller);
+        Subscription::open(node.clone(), authorizer, request).await.map_err(convert_to_status)
+    };
+    let state = match open_subscription.await {
+        Ok(state) => state,
+        Err(status) => return status.into_http(),
+    };
+    let responses = stream::try_unfold(state, |(mut subscription, stream)| async move {
+        let (response, stream) = subscription.read_response(stream).await?;
+        Ok(Some((response, (subscription, stream))))
+    });
+    send_encoded_messages(responses.map_err(convert_to_status))
 }

@@ -3,7 +3,11 @@
 //! tonic's own framing allocates for every request that is announced, and keeps a stream's largest
 //! buffers for as long as the stream lives. Neither is bounded across connections.
 
-use std::task::{Context, Poll};
+use std::{
+    future::ready,
+    iter,
+    task::{Context, Poll},
+};
 
 use axum::{
     body::{Body, BodyDataStream},
@@ -18,8 +22,8 @@ use prost::{
     bytes::{Buf, BufMut, Bytes},
 };
 use tokio::time::timeout;
-use tonic::Status;
-use xalog_proto::{ErrorCode, MAX_REQUEST_SIZE};
+use tonic::{Status, Streaming};
+use xalog_proto::{ErrorCode, MAX_REQUEST_SIZE, ProstDecoder};
 
 use crate::{
     status_code::{convert_to_status, create_error},
@@ -133,12 +137,44 @@ pub(crate) fn encode_stream<T: Message>(
         if !batch.is_empty() {
             return Poll::Ready(Some(Ok(Frame::data(convert_batch(batch)))));
         }
-        Poll::Ready(final_status.take().map(|status: Status| {
-            let mut trailers = HeaderMap::new();
-            status.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
-        }))
+        Poll::Ready(final_status.take().map(create_trailers))
     };
-    let mut response = Response::new(Body::new(StreamBody::new(stream::poll_fn(poll_frame))));
+    create_response(stream::poll_fn(poll_frame))
+}
+
+/// The only message of a call, within tonic's default limit of size.
+pub(crate) async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T, Status> {
+    let message = Streaming::new_request(ProstDecoder::<T>::default(), body, None, None).message().await?;
+    message.ok_or_else(create_truncation_error)
+}
+
+/// The response of a call whose messages are each encoded already, in parts that are not copied. It ends with the first
+/// error.
+pub(crate) fn send_encoded_messages(
+    messages: impl Stream<Item = Result<Vec<Vec<u8>>, Status>> + Send + 'static,
+) -> Response {
+    let frames = messages.chain(stream::once(ready(Err(Status::ok(""))))).flat_map(|message| {
+        stream::iter(match message {
+            Ok(parts) => {
+                let mut prefix = Vec::new();
+                put_prefix(&mut prefix, parts.iter().map(Vec::len).sum());
+                let parts = iter::once(prefix).chain(parts).filter(|part| !part.is_empty());
+                parts.map(|part| Ok(Frame::data(part.into()))).collect()
+            }
+            Err(status) => vec![create_trailers(status)],
+        })
+    });
+    create_response(frames)
+}
+
+fn create_trailers(status: Status) -> Result<Frame<Bytes>, Status> {
+    let mut trailers = HeaderMap::new();
+    status.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
+}
+
+/// The transport reads no frame after the trailers.
+fn create_response(frames: impl Stream<Item = Result<Frame<Bytes>, Status>> + Send + 'static) -> Response {
+    let mut response = Response::new(Body::new(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
     response
 }

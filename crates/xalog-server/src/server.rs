@@ -23,8 +23,7 @@ use xalog_access::RuleFile;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
 use xalog_proto::{
-    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, change_feed_server::ChangeFeedServer,
-    resource_manager_server::ResourceManagerServer,
+    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
 use xalog_replication::{
     ReplicationError,
@@ -37,7 +36,7 @@ use crate::{
     acceptor::Acceptor,
     admin::AdminService,
     authorization::AuthorizedRoutes,
-    change_feed::ChangeFeedService,
+    change_feed::{SUBSCRIBE_PATH, serve_subscription},
     diagnostics::DiagnosticsRecorder,
     health::HealthService,
     multiplex::open_stream,
@@ -127,11 +126,11 @@ fn build_routes(node: &Arc<ServerState>) -> AuthorizedRoutes {
         .layer(middleware::map_response(attach_reservation))
         .route_layer(middleware::from_fn_with_state(node.request_limits.clone(), receive_unary_request))
         .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()))
+        .route(SUBSCRIBE_PATH, any(serve_subscription).with_state(node.clone()))
+        .merge(crate::archive_source::create_routes(node.clone()))
         .route(CALL_PATH, any(serve_replication).with_state(node.member.clone()));
     let routes = Routes::from(routes)
         .add_service(AdminServer::new(AdminService(node.clone())))
-        .add_service(ChangeFeedServer::new(ChangeFeedService(node.clone())))
-        .add_service(crate::archive_source::create_service(node.clone()))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"));

@@ -51,13 +51,12 @@ class CommittedBranch:
 
     @property
     def changes(self) -> list[RowChange]:
+        # A slice avoids the IndexError that ends the iteration of a repeated field.
         return [
-            RowChange(
-                change.key,
-                change.value or (b"" if change.HasField("value") else None),
-                change.is_value_damaged,
-            )
-            for change in self._message.changes
+            RowChange(change.key, value)
+            if (value := change.value)
+            else RowChange(change.key, b"" if change.HasField("value") else None, change.is_value_damaged)
+            for change in self._message.changes[:]
         ]
 
 

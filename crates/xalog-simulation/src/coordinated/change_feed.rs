@@ -46,7 +46,8 @@ impl SnapshotReader<'_> {
                 }
                 Some(result) => result?.0,
             };
-            let (page_position, commits) = (page.format_feed_position(), page.output.commits);
+            let (page_position, commits) =
+                (page.format_feed_position(), page.output.commits.decode_commits()?);
             let applied_count = commits.len().min(cluster.choose_index(2 * commits.len() + 1));
             for commit in &commits[..applied_count] {
                 let is_repeated = |key: &Vec<u8>| key != BOOKING_COUNT_KEY && copy.rows.contains_key(key);

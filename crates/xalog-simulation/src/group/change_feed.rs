@@ -104,10 +104,11 @@ async fn read_pages(
                 (page, stream) = stream.read_page(&permits).await?;
                 let name =
                     if member.get_leading_engine().is_some() { "from a leader" } else { "from a follower" };
-                add_count(name, page.output.commits.len() as u64);
+                let commits = page.output.commits.decode_commits().expect("a page is valid");
+                add_count(name, commits.len() as u64);
                 let consumer = &mut *consumer.borrow_mut();
                 consumer.position = Some(page.format_feed_position().parse().expect("a page has a position"));
-                consumer.commits.extend(page.output.commits);
+                consumer.commits.extend(commits);
             }
             Ok(())
         };

@@ -161,7 +161,7 @@ impl Store {
         loop {
             let page;
             (page, stream) = stream.read_page(&Semaphore::new(1)).await?;
-            pages.push(page.output.commits);
+            pages.push(page.output.commits.decode_commits().unwrap());
             if page.has_caught_up {
                 return Ok(pages);
             }
@@ -297,7 +297,7 @@ async fn a_feed_needs_the_decision_of_a_one_sync_branch_only_for_its_counters() 
             loop {
                 let page;
                 (page, stream) = stream.read_page(&Semaphore::new(1)).await?;
-                if let Some(commit) = page.output.commits.into_iter().next() {
+                if let Some(commit) = page.output.commits.decode_commits().unwrap().into_iter().next() {
                     return Ok(commit);
                 }
             }

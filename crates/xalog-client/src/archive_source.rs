@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, iter, time::Duration};
+use std::{collections::BTreeSet, iter};
 
 use tokio::time::{Instant, timeout};
 use tonic::{Status, transport::Channel};
@@ -15,11 +15,6 @@ use crate::{
     split_endpoint,
 };
 
-/// A follower learns late of the last records, so a smaller backlog would become two chunks for little gain.
-const MIN_FOLLOWER_RECORD_COUNT: u64 = 10_000;
-const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(1);
-const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-
 /// A client for the `ArchiveSource` service of `archive.proto`.
 pub struct ArchiveSource {
     members: MemberSet,
@@ -30,7 +25,6 @@ pub struct ArchiveSource {
     leader: Option<Leader>,
     /// Since then, no member that answers has had the requested batches.
     refusal_time: Option<Instant>,
-    follower_failure_time: Option<Instant>,
 }
 
 fn convert_status(address: &str, status: &Status) -> ClientError {
@@ -53,7 +47,6 @@ impl ArchiveSource {
             reported_addresses: Vec::new(),
             leader: None,
             refusal_time: None,
-            follower_failure_time: None,
         })
     }
 
@@ -80,34 +73,12 @@ impl ArchiveSource {
         Ok(log_end)
     }
 
-    /// Relieves the leader of a large backlog. `None` if the leader must be asked.
-    async fn read_from_follower(&mut self, request: &ReadBatchesRequest) -> Option<ReadBatchesResponse> {
-        let sequence: u64 = request.cursor.as_ref()?.position.rsplit('-').next()?.parse().ok()?;
-        if request.last_sequence < sequence + MIN_FOLLOWER_RECORD_COUNT
-            || self.follower_failure_time.is_some_and(|time| time.elapsed() < FOLLOWER_RETRY_INTERVAL)
-        {
-            return None;
-        }
-        let leader_address = self.get_leader_address()?;
-        let address = self.reported_addresses.iter().rfind(|address| *address != leader_address)?;
-        let result = timeout(FOLLOWER_TIMEOUT, self.read_from_member(address, request.clone())).await;
-        let Ok(Ok(response)) = result else {
-            self.follower_failure_time = Some(Instant::now());
-            return None;
-        };
-        (!response.batches.is_empty()).then_some(response)
-    }
-
     /// Asks the leader, and then each other member. Fails with `HISTORY_EXPIRED` or `DATA_CORRUPTED` only once all
     /// lack the batches, or the rest have not answered for the options' `request_timeout`.
     pub async fn read_batches(
         &mut self,
         request: ReadBatchesRequest,
     ) -> Result<ReadBatchesResponse, ClientError> {
-        if let Some(response) = self.read_from_follower(&request).await {
-            self.refusal_time = None;
-            return Ok(response);
-        }
         let first_address =
             self.leader.as_ref().map_or(&self.configured_addresses[0], |leader| &leader.address);
         let mut addresses =

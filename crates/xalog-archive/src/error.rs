@@ -1,5 +1,6 @@
 use std::{
-    io,
+    error::Error,
+    io, iter,
     path::{Path, PathBuf},
 };
 
@@ -14,7 +15,7 @@ pub enum ArchiveError {
     Damaged { object: String, reason: String },
     #[error("archive object {object} has version {version}, which needs a later release")]
     UnsupportedVersion { object: String, version: u32 },
-    #[error("cannot access the archive: {0}")]
+    #[error("cannot access the archive: {}", describe_with_cause(.0))]
     Storage(Box<object_store::Error>),
     #[error("cannot access {0:?}: {1}")]
     LocalFile(PathBuf, io::Error),
@@ -27,6 +28,13 @@ pub enum ArchiveError {
     /// A store cannot continue its chain.
     #[error("{0}")]
     Gap(String),
+}
+
+/// `object_store`'s own text omits why a connection failed, such as an untrusted certificate.
+pub(crate) fn describe_with_cause(error: &object_store::Error) -> String {
+    let causes = iter::successors(error.source(), |&error| error.source());
+    let (text, root_cause) = (error.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
+    if text.contains(&root_cause) { text } else { format!("{text}: {root_cause}") }
 }
 
 impl ArchiveError {

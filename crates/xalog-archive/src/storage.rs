@@ -13,7 +13,7 @@ use object_store::{
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{ArchiveError, Result, layout::parse_round_number};
+use crate::{ArchiveError, Result, error::describe_with_cause, layout::parse_round_number};
 
 const MAGIC: &[u8] = b"XALOGARC";
 const HEADER_SIZE: usize = MAGIC.len() + 8 + 4;
@@ -64,7 +64,7 @@ impl Archive {
                 let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
                 let prefix = Path::parse(prefix).map_err(|error| to_error(&error))?;
-                Arc::new(PrefixStore::new(bucket.map_err(|error| to_error(&error))?, prefix))
+                Arc::new(PrefixStore::new(bucket.map_err(|error| to_error(&describe_with_cause(&error)))?, prefix))
             }
             _ => return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX")),
         };

@@ -1,16 +1,20 @@
 #!/usr/bin/env bash
 # Sourced from the repository's root. Starts a group of three of the binary in `xalog`, under TMPDIR and on three ports
-# from FIRST_PORT. Sets `directory`, `addresses` and `endpoint`.
+# from FIRST_PORT. Sets `directory`, `addresses` and `endpoint`. With FOLLOWER_PARENT=/dev/shm the followers stand for
+# other machines, and leave the disk to the leader.
 : "${xalog:?}"
 directory=$(mktemp -d)
-trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+follower_directory=$(mktemp -d -p "${FOLLOWER_PARENT:-$directory}")
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory" "$follower_directory"' EXIT
 
 addresses=()
 for index in 0 1 2; do addresses+=("127.0.0.1:$((${FIRST_PORT:-7420} + index))"); done
 endpoint=$(IFS=+ && echo "${addresses[*]}")
 $xalog init --data-directory "$directory/0" >/dev/null
 for index in 0 1 2; do
-  $xalog serve --data-directory "$directory/$index" --listen "${addresses[index]}" --leader-priority $((index == 0)) \
+  ((index == 0)) && parent=$directory || parent=$follower_directory
+  $xalog serve --data-directory "$parent/$index" --allow-unsafe-file-system \
+    --listen "${addresses[index]}" --leader-priority $((index == 0)) \
     --peer "${addresses[(index + 1) % 3]},${addresses[(index + 2) % 3]}" >"$directory/$index.log" 2>&1 &
 done
 until (($($xalog members --endpoint "$endpoint" 2>/dev/null | grep -c counting) == 2)); do

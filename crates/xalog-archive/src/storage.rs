@@ -64,7 +64,10 @@ impl Archive {
                 let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
                 let prefix = Path::parse(prefix).map_err(|error| to_error(&error))?;
-                Arc::new(PrefixStore::new(bucket.map_err(|error| to_error(&describe_with_cause(&error)))?, prefix))
+                Arc::new(PrefixStore::new(
+                    bucket.map_err(|error| to_error(&describe_with_cause(&error)))?,
+                    prefix,
+                ))
             }
             _ => return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX")),
         };

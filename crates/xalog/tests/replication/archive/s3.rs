@@ -101,3 +101,16 @@ async fn full_scale_s3_archive_survives_races_and_an_outage_and_is_pruned() {
     archive.variables[4].1 = "wrong-secret".into();
     archive.run_verify().assert_failure(1, "SignatureDoesNotMatch");
 }
+
+#[tokio::test]
+async fn a_failed_connection_to_the_bucket_names_its_cause() {
+    let (socket, mut archive) = (TcpSocket::new_v4().unwrap(), TestArchive::create());
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    archive.url = "s3://bucket/fleet".into();
+    archive.variables = vec![
+        ("AWS_ENDPOINT", format!("https://{}", socket.local_addr().unwrap())),
+        ("AWS_ACCESS_KEY_ID", "test-key".into()),
+        ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
+    ];
+    archive.run_verify().assert_failure(1, "Connection refused");
+}

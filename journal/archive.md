@@ -37,8 +37,12 @@ One run of the final code, in a debug build on six cores of a busy AMD EPYC, wit
 | `verify --archive`, from the page cache | 0.8 s |
 | `extract-backup` of 218 MiB | 1.5 s. All 309,210 rows equalled the store's |
 
+## HTTPS
+
+A model ran the archiver once against SeaweedFS with a private authority in `SSL_CERT_FILE`, beside a node with 10,000 branches/s, and paused the server for 3 s. `verify` passed, and the restored store's 200,001 rows equalled the original's. Without that variable, `verify` said only "error sending request", and without any authority "builder error", because `object_store`'s text omits the root cause. Errors now end with it.
+
 ## Open
 
-- Amazon's S3 and HTTPS are not tested. The refusal of a server that ignores `If-None-Match` has no test.
+- Amazon's S3 is not tested, and HTTPS has no automated test. The refusal of a server that ignores `If-None-Match` has no test.
 - Bases are full copies, although sealed segments never change, and at most one starts in each round.
 - In a directory, an archiver that is killed during a write leaves `object_store`'s temporary file, whose name has a `#`. Pruning does not see it.

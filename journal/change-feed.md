@@ -132,3 +132,52 @@ The roofline is the member's one reading thread, which Rust reaches. Python need
 ## A check under kills
 
 A model ran eight Python writers against three members with TLS for 10 s, and killed each member once. The Python feed and `xalog changes` both had exactly the 4,951 acknowledged commits, in the same order, and none of 1,239 rolled-back writes. The run had no prepared branches.
+
+## Tuning
+
+**Profile.** In a catch-up, the member read a page and then encoded it on a request thread, in turn, so it bounded every client. `memcmp` had 10% of its samples. The only comparison on that path was that of each key with the empty prefix; the likely cause is the microcode assist that glibc's masked load takes on an empty slice's dangling pointer. It left the profile's top entries with a check for the empty prefix.
+
+**Attempt 1, kept: encode where the log is read.** The reader caches each vote's changes in their encoded form and appends commits to one buffer. The request thread sends that buffer, or the archive's pages, without a copy. With the check above, the member's CPU time for 566 MB of feed fell from 2.66 s to 1.48 and 1.55 s, on six cores of a busy machine. The two were not timed apart.
+
+**Attempt 2, removed: followers serve.** The archiver read a backlog of over 10,000 records from a follower (commit LOSER), and the feed used another.
+
+These figures are from an idle 32-core AMD EPYC VM, whose sync latency was not recorded, with builds without LTO. One load ran at the peak rate while consumers were started and stopped, with 3 s for each cell, so they only rank. Every cell has the default history. Each has thousands of branches/s, and the leader's µs of CPU for a branch.
+
+| Three members on one disk | None | Feed | None | Both | Both on followers | None |
+|---|---|---|---|---|---|---|
+| Before | 95, 64 | 91, 73 | 98, 62 | 57, 65 | | 59, 54 |
+| | 105, 52 | 102, 60 | 103, 56 | 38, 68 | | 49, 50 |
+| | 113, 48 | 110, 56 | 88, 57 | 93, 67 | | 101, 54 |
+| After | 105, 54 | 101, 63 | 105, 54 | 52, 64 | 58, 59 | 63, 53 |
+| | 114, 49 | 117, 54 | 120, 48 | 57, 59 | 60, 49 | 62, 49 |
+| | 107, 52 | 96, 62 | 107, 53 | 86, 62 | 47, 51 | 54, 51 |
+
+In five of six runs the rate halved after about 15 s, and stayed there without consumers, with request threads half idle. That looks like a limit of the shared disk, which took about 1 GB/s, and it may be a part of the earlier 16.5%. So the followers' stores were moved to tmpfs, to stand for other machines:
+
+| Only the leader on the disk, after | None | Both | None | Loss against the mean, and against the later one |
+|---|---|---|---|---|
+| | 125, 58 | 126, 64 | 146, 50 | 6.6%, 13% |
+| | 131, 53 | 128, 63 | 142, 51 | 6.4%, 10% |
+| | 130, 55 | 126, 64 | 142, 51 | 7.1%, 11% |
+
+The leader pays about 10 µs a branch for both, of which 6 are on reading threads. Attempt 1 changed neither that nor the peak rate beyond the noise, and stays for the catch-up. Attempt 2 took the reading threads from 7 or 8 µs to 1, but the disk hid any gain in the rate, and a stalled follower would delay a round. A feed can still name a follower. With the leader's store on tmpfs too, a node spends 90 µs more on blocking threads, probably because tmpfs has no non-blocking reads, so that is no control.
+
+**Clients.** Python's `changes` now slices the repeated field, and reads the damage flag only for an empty value. Alternating runs on the busy machine, with the new member, in MB/s:
+
+| Python | Runs | Verdict |
+|---|---|---|
+| Before | 200, 186, 183 | |
+| With the slice | 211, 212, 206 | Kept |
+| And one receiving thread instead of a timer for each response | 232, 224, 210 | Within the noise; a prototype, not committed |
+| And gRPC's experimental single-threaded stream | 224, 168, 204 | No gain; not committed |
+
+Java's client is unchanged. Its benchmark had compiled itself in the timed run, and took 1.4 s for one commit, so it is now compiled first; both figures follow. SerialGC changed nothing.
+
+| Target | Result on the idle machine | Roofline | Attempts | What bounds it |
+|---|---|---|---|---|
+| Feed and archive cost under 10% | 6.4 to 7.1% in windows of 3 s with the disk for the leader alone, and the history on both sides. Not shown for 60 s, or on one shared disk | No loss, with idle cores | 1 and 2 | The leader's 10 µs, and in this rig the disk |
+| Lag, p99 10 ms, on a follower | Met: 6.3, 5.9, 7.0 ms, in runs of 6 s | The leader's lag and a round trip | `WaitForConfirmation`, and the pacing above | The follower's sync, by argument |
+| The same on a learner | Met: 6.0, 5.9, 6.6 ms | The same | The same | The same |
+| Catch-up at 200 MB/s, of about 1 GB, in Rust | Met: 369, 362, 344 | The member's one reading thread | 1 | Checksums and copies on that thread |
+| In Java | Met: 246, 264, 226. With the compilation, as before: 200, 217, 197 | Rust's rate | 1 | Start-up and warm-up of the JVM |
+| In Python | Met: 210, 228; the driver's timeout cut off a third run | One interpreter, at 5 ms of CPU for each MB | 1, and the slice | The interpreter |

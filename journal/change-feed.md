@@ -139,7 +139,7 @@ A model ran eight Python writers against three members with TLS for 10 s, and ki
 
 **Attempt 1, kept: encode where the log is read.** The reader caches each vote's changes in their encoded form and appends commits to one buffer. The request thread sends that buffer, or the archive's pages, without a copy. With the check above, the member's CPU time for 566 MB of feed fell from 2.66 s to 1.48 and 1.55 s, on six cores of a busy machine. The two were not timed apart.
 
-**Attempt 2, removed: followers serve.** The archiver read a backlog of over 10,000 records from a follower (commit LOSER), and the feed used another.
+**Attempt 2, removed: followers serve.** The archiver read a backlog of over 10,000 records from a follower (commit 48b6b081), and the feed used another.
 
 These figures are from an idle 32-core AMD EPYC VM, whose sync latency was not recorded, with builds without LTO. One load ran at the peak rate while consumers were started and stopped, with 3 s for each cell, so they only rank. Every cell has the default history. Each has thousands of branches/s, and the leader's µs of CPU for a branch.
 

@@ -156,7 +156,7 @@ pub(crate) fn get_common_prefix_length(left: &[u8], right: &[u8]) -> usize {
 
 /// Orders like `Ord` for slices, without the call of `memcmp`, which dominates for short keys.
 #[inline]
-pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     let length = get_common_prefix_length(left, right);
     left.get(length).cmp(&right.get(length))
 }

@@ -39,7 +39,7 @@ pub use builder::{IndexBuilder, SortBuffer, SortOptions};
 pub use direction::Direction;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
-pub use key::{Key, compare_keys, hash_key, set_hash_seed};
+pub use key::{Key, hash_key, set_hash_seed};
 pub use relocation::Replacement;
 pub use repair::{RepairPlan, TableRewrite};
 pub use scan::{ScanPage, ScanWitness};

@@ -422,10 +422,7 @@ impl Stream for MultiplexStream {
             if this.requests.is_none() && this.tasks.is_empty() && this.count_held_replies() == 0 {
                 return Poll::Ready(this.final_status.take().map(Err));
             }
-            // Even an empty set would register the waker, for each request.
-            if !this.member_updates.is_empty()
-                && let Poll::Ready(Some(response)) = this.member_updates.poll_next_unpin(context)
-            {
+            if let Poll::Ready(Some(response)) = this.member_updates.poll_next_unpin(context) {
                 return Poll::Ready(Some(Ok(response)));
             }
             let has_changed = this.poll_tasks(context)

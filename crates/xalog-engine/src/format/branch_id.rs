@@ -3,7 +3,6 @@
 use std::{cmp::Ordering, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use xalog_index::compare_keys;
 use xalog_proto::{MAX_CLIENT_NAME_LENGTH, MAX_XID_PART_LENGTH, Xid};
 
 use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
@@ -131,10 +130,9 @@ pub(crate) fn get_transaction_key(key: &[u8]) -> Option<&[u8]> {
 
 /// By format ID, then global transaction ID, then branch qualifier.
 impl Ord for BranchId {
-    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let transaction_order = compare_keys(self.get_transaction_key(), other.get_transaction_key());
-        transaction_order.then_with(|| compare_keys(self.get_qualifier(), other.get_qualifier()))
+        let transaction_order = self.get_transaction_key().cmp(other.get_transaction_key());
+        transaction_order.then_with(|| self.get_qualifier().cmp(other.get_qualifier()))
     }
 }
 

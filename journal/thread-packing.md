@@ -48,7 +48,7 @@ above 8 ms in another run, 76 had mostly waited for a lock, 23 for the leader's 
 leader then took 148 to 163 µs, no less than before. A thread's connections are now divided among all others.
 
 That rule ran only on six oversubscribed cores, at 12,000/s from 16 processes, with a limit of 90%. There the leader took 141 to 153 µs before packing, apart from one stalled run, 120 to 125 with the first rule and 106 to 122 with the second. **But the p50 rose,**
-from 3.8 to 5.2 ms, to 4.6 to 5.4, and to 4.5 to 6.9: fewer threads get a smaller share of contended cores. So the limit became 80%, which was not measured.
+from 3.8 to 5.2 ms, to 4.6 to 5.4, and to 4.5 to 6.9: fewer threads get a smaller share of contended cores. So the limit became 80%, which was [measured later](segment-ends.md#the-merge-rule-by-itself).
 
 ## Tried without enough gain
 

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use xalog_platform::file_system::ReadMode;
+
 use crate::{
     Direction, Entry, Index, IndexError, IndexView, Key, PinnedState,
     key::{compare_keys, hash_key},
     memtable::get_shard_index,
     merge::{Merge, Precedence},
+    table::Table,
     tuning::MAX_SCAN_BATCH_SIZE,
 };
 
@@ -56,6 +59,36 @@ impl IndexView {
 }
 
 impl Index {
+    /// Returns fewer than `part_count` ascending keys, strictly between `start` and `end`, that divide the largest run
+    /// of `view` about evenly. A range that is a small part of one table may get none.
+    pub fn find_split_keys(
+        &self,
+        view: &IndexView,
+        start: &Key,
+        end: &Key,
+        part_count: usize,
+    ) -> Result<Vec<Key>, IndexError> {
+        let get_size = |table: &Table| table.file.metadata.get_size();
+        let sum_sizes = |tables: &&[Table]| tables.iter().map(get_size).sum::<u64>();
+        let runs = view.0.list_runs().map(|run| run.select_tables(start, Some(end)));
+        let tables = runs.max_by_key(sum_sizes).unwrap_or_default();
+        let part_size = sum_sizes(&tables).div_ceil(part_count as u64);
+        let (mut keys, mut split_offset) = (Vec::new(), part_size);
+        for table in tables {
+            while split_offset < get_size(table) {
+                let fences = &table.file.get_root(&self.storage, ReadMode::Blocking)?.fences;
+                let key =
+                    fences.get_key((fences.extents.len() as u64 * split_offset / get_size(table)) as usize);
+                if *keys.last().unwrap_or(start) < key && key < *end {
+                    keys.push(key);
+                }
+                split_offset += part_size;
+            }
+            split_offset -= get_size(table);
+        }
+        Ok(keys)
+    }
+
     /// Visits the entries of `view` from `position` up to `end`, as a [`Sweep`] yields them, and stops after about
     /// `max_count`. Moves `position` past the visited ones, except after an error.
     pub fn sweep_view(

@@ -284,7 +284,8 @@ impl OperationExecutor<'_> {
     ) -> Result<(), RequestError> {
         let (marks, now) = (marks.clone(), Instant::now());
         let advance = move |read: &SnapshotRead, node: &Node, _| {
-            Ok(marks.advance_sweep(&node.state.index, &read.snapshot, segment, now)?)
+            let thread_count = node.environment.scheduler.get_parallelism();
+            Ok(marks.advance_sweep(&node.state.index, &read.snapshot, segment, now, thread_count)?)
         };
         match self.run_in_snapshot(read, 0, advance).await? {
             SweepStep::Advanced => {}

@@ -11,10 +11,12 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_index::{Index, IndexError, Key, Value};
+use xalog_index::{Index, IndexError, Value};
 use xalog_log::SegmentId;
+use xalog_platform::parallel::run_jobs;
 
 use super::rows::Snapshot;
 use crate::{
@@ -32,6 +34,8 @@ const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const RANDOM_READ_BYTES: u64 = 16 << 10;
 /// A random read costs about as much as sweeping this many entries.
 const MAX_SWEEP_COUNT: u64 = 128;
+/// A sweep divides its range into this many parts, each with its own thread.
+const SWEEP_PART_COUNT: usize = 4;
 const MARK_SIZE: usize = size_of::<u32>();
 
 #[derive(Default)]
@@ -81,13 +85,36 @@ struct Sweep {
     first_segment: SegmentId,
     /// The lowest one whose marks did not fit.
     end_segment: Option<SegmentId>,
-    position: Key,
+    /// Disjoint parts of the scan's range. Each step advances all of them.
+    remaining_ranges: Vec<KeyRange>,
     segments: BTreeMap<SegmentId, UnsortedMarks>,
     memory_bytes: usize,
     max_memory_bytes: usize,
     row_count: u64,
     /// Those with a value of the range, marked or not. Only a sweep from the start of the log lists them.
     used_segments: Option<HashSet<SegmentId, FixedState>>,
+}
+
+/// Returns the segment, offset and length of the first values of `range`, and moves its start past them.
+fn list_values(
+    index: &Index,
+    snapshot: &Snapshot,
+    range: &mut KeyRange,
+) -> Result<Vec<(SegmentId, u32, u32)>, IndexError> {
+    let (mut values, mut position) = (Vec::new(), range.start.clone());
+    let mut changed_keys = snapshot.list_changed_keys(range).peekable();
+    let max_count = MAX_SWEEP_STEP_ENTRY_COUNT / SWEEP_PART_COUNT;
+    index.sweep_view(&snapshot.cut.view, &mut position, &range.end, max_count, |key, entry| {
+        let Value::Location { segment, offset, length } = entry.value else { return };
+        while changed_keys.next_if(|changed_key| changed_key[..] < *key).is_some() {}
+        if changed_keys.peek().is_some_and(|changed_key| changed_key[..] == *key) {
+            return;
+        }
+        values.push((SegmentId(segment), offset, length));
+    })?;
+    drop(changed_keys);
+    range.start = position;
+    Ok(values)
 }
 
 impl Sweep {
@@ -108,31 +135,24 @@ impl Sweep {
     }
 
     /// Returns whether the sweep is complete. After an error it cannot continue.
-    fn advance(&mut self, index: &Index, snapshot: &Snapshot, end: &Key) -> Result<bool, IndexError> {
-        let range = KeyRange { start: self.position.clone(), end: end.clone() };
-        let mut position = range.start.clone();
-        let mut changed_keys = snapshot.list_changed_keys(&range).peekable();
-        index.sweep_view(
-            &snapshot.cut.view,
-            &mut position,
-            end,
-            MAX_SWEEP_STEP_ENTRY_COUNT,
-            |key, entry| {
-                let Value::Location { segment, offset, length } = entry.value else { return };
-                while changed_keys.next_if(|changed_key| changed_key[..] < *key).is_some() {}
-                if changed_keys.peek().is_some_and(|changed_key| changed_key[..] == *key) {
-                    return;
-                }
-                let segment = SegmentId(segment);
-                self.row_count += 1;
-                self.used_segments.iter_mut().for_each(|segments| _ = segments.insert(segment));
-                if segment >= self.first_segment && self.end_segment.is_none_or(|end| segment < end) {
-                    self.add_mark(segment, offset, length);
-                }
-            },
-        )?;
-        self.position = position;
-        Ok(self.position == *end)
+    fn advance(
+        &mut self,
+        index: &Index,
+        snapshot: &Snapshot,
+        thread_count: usize,
+    ) -> Result<bool, IndexError> {
+        let workers = &mut vec![(); thread_count.min(self.remaining_ranges.len())];
+        let values =
+            run_jobs(workers, &mut self.remaining_ranges, |(), range| list_values(index, snapshot, range))?;
+        for (segment, offset, length) in values.into_iter().flatten() {
+            self.row_count += 1;
+            self.used_segments.iter_mut().for_each(|segments| _ = segments.insert(segment));
+            if segment >= self.first_segment && self.end_segment.is_none_or(|end| segment < end) {
+                self.add_mark(segment, offset, length);
+            }
+        }
+        self.remaining_ranges.retain(|range| range.start != range.end);
+        Ok(self.remaining_ranges.is_empty())
     }
 
     fn summarize_range(&self, snapshot: &Snapshot) -> Option<RangeSummary> {
@@ -212,7 +232,7 @@ impl ScanMarks {
         Some(Sweep {
             first_segment: segment.unwrap_or(SegmentId(0)),
             end_segment: None,
-            position: self.range.start.clone(),
+            remaining_ranges: Vec::new(),
             segments: BTreeMap::new(),
             memory_bytes: 0,
             max_memory_bytes: self.max_memory_bytes - used_bytes,
@@ -228,6 +248,7 @@ impl ScanMarks {
         snapshot: &Snapshot,
         segment: Option<SegmentId>,
         now: Instant,
+        thread_count: usize,
     ) -> Result<SweepStep, IndexError> {
         let Some(mut slot) = self.sweep.try_lock() else { return Ok(SweepStep::Busy) };
         // Another request's step may have preceded this one.
@@ -239,7 +260,14 @@ impl ScanMarks {
         let Some(mut sweep) = slot.take().or_else(|| self.start_sweep(segment, now)) else {
             return Ok(SweepStep::Busy);
         };
-        if !sweep.advance(index, snapshot, &self.range.end)? {
+        if sweep.remaining_ranges.is_empty() {
+            let KeyRange { start, end } = self.range.clone();
+            let split_keys = index.find_split_keys(&snapshot.cut.view, &start, &end, SWEEP_PART_COUNT)?;
+            let bounds = [start].into_iter().chain(split_keys).chain([end]);
+            sweep.remaining_ranges =
+                bounds.tuple_windows().map(|(start, end)| KeyRange { start, end }).collect();
+        }
+        if !sweep.advance(index, snapshot, thread_count)? {
             *slot = Some(sweep);
             return Ok(SweepStep::Advanced);
         }

@@ -270,10 +270,18 @@ impl Simulation {
                     self.get_visible_entries(&model)
                 );
             }
-            let (mut position, end, mut entries) = (Key::default(), Key::from(END_KEY), Vec::new());
-            while position != end {
-                let add_entry = |key: &[u8], entry| entries.push((Key::from(key), entry));
-                self.index.sweep_view(&view, &mut position, &end, 1 + model.len() / 3, add_entry).unwrap();
+            let (mut position, last_end, mut entries) = (Key::default(), Key::from(END_KEY), Vec::new());
+            let split_keys =
+                self.index.find_split_keys(&view, &position, &last_end, 1 + model.len() % 4).unwrap();
+            assert!(split_keys.len() <= model.len() % 4);
+            for end in split_keys.into_iter().chain([last_end]) {
+                assert!(position < end);
+                while position != end {
+                    let add_entry = |key: &[u8], entry| entries.push((Key::from(key), entry));
+                    self.index
+                        .sweep_view(&view, &mut position, &end, 1 + model.len() / 3, add_entry)
+                        .unwrap();
+                }
             }
             assert!(entries.is_sorted_by(|left, right| left.0 < right.0));
             assert_eq!(

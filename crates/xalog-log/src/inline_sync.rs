@@ -4,7 +4,7 @@
 //! would have had to wait for the next sync anyway. Large batches, slow disks and anything unusual
 //! are left to the writer thread, so that requests run while it syncs. See `journal/threading.md`.
 
-use std::{future::poll_fn, task::Poll};
+use std::{future::poll_fn, sync::Arc, task::Poll};
 
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -48,6 +48,7 @@ impl Shared {
             // A task that waits for a follower's confirmation does not return to write later records.
             && state.unconfirmed.is_empty()
             && !self.is_closing()
+            && Arc::strong_count(&self.inline_sync_suspensions) == 1
             // The thread would neither submit nor finish its cold reads during the sync.
             && self.directory.environment.file_system.count_pending_reads() == 0
     }

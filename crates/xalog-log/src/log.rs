@@ -125,6 +125,8 @@ pub(crate) struct Shared {
     pub is_out_of_space: AtomicBool,
     pub is_closing: AtomicBool,
     pub syncs_inline: bool,
+    /// See [`Log::suspend_inline_syncs`].
+    pub inline_sync_suspensions: Arc<()>,
     pub sync_interval: Duration,
     pub writer_signal: Notify,
     /// A batch is left for a waiter to write.
@@ -251,6 +253,7 @@ impl Log {
             is_out_of_space: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
             syncs_inline: options.syncs_inline,
+            inline_sync_suspensions: Arc::default(),
             sync_interval: options.sync_interval,
             writer_signal: Notify::new(),
             waiter_signal: Notify::new(),
@@ -328,6 +331,11 @@ impl Log {
     /// Whether a wait that starts now may block its thread for a sync.
     pub fn may_sync_inline(&self) -> bool {
         self.0.syncs_inline && !self.0.sends_ahead(&self.0.state.lock())
+    }
+
+    /// Leaves each sync to the writer thread until the result is dropped, so that none delays a request.
+    pub fn suspend_inline_syncs(&self) -> Arc<()> {
+        self.0.inline_sync_suspensions.clone()
     }
 
     /// Returns [`LogError::Closed`] after an orderly close.

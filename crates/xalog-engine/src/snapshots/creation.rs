@@ -126,8 +126,12 @@ impl Node {
         let memory_bytes =
             2 * (self.state.index.get_memtable_bytes() + self.admission.get_prepared_bytes() as usize);
         self.snapshots.add_lease(snapshot_id, request.timeout_ms, memory_bytes)?;
-        let parameters =
-            Parameters { exact_range, store_count, start_sequence: self.log.get_end_position().sequence };
+        let parameters = Parameters {
+            exact_range,
+            store_count,
+            start_sequence: self.log.get_end_position().sequence,
+            inline_sync_suspension: (store_count > 1).then(|| self.log.suspend_inline_syncs()),
+        };
         self.wait_for_recent_votes().await;
 
         let (mut stage, mut content) = (Stage::Incomplete(parameters, Step::Created), Some(Content::Created));
@@ -236,7 +240,7 @@ impl Node {
     async fn run_step(
         self: &Arc<Self>,
         snapshot_id: u64,
-        parameters: Parameters,
+        mut parameters: Parameters,
         previous_step: Step,
         contents: Contents,
     ) -> Result<(Stage, Option<Content>), RequestError> {
@@ -250,6 +254,7 @@ impl Node {
                     )
                 }
                 Step::Holding(hold) => {
+                    parameters.inline_sync_suspension = None;
                     let cut = self.take_cut(hold).await?;
                     let questions = cut.branches.iter().map(Question::from_branch).collect();
                     (Step::Cut(cut), Content::Questions(questions))

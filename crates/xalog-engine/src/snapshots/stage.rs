@@ -12,6 +12,8 @@ pub struct Parameters {
     pub store_count: usize,
     /// The end of the log when `CreateSnapshot` arrived.
     pub start_sequence: u64,
+    /// For a fleet, until the cut. A step that waited behind an inline sync would extend every store's hold.
+    pub inline_sync_suspension: Option<Arc<()>>,
 }
 
 pub enum Step {

@@ -1,10 +1,11 @@
 //! Which records share a sync, and when it starts, if waiters sync.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, pin::pin, sync::Arc, time::Duration};
 
+use futures::poll;
 use tokio::{
     task::yield_now,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::{
@@ -111,4 +112,29 @@ async fn records_of_inline_syncs_are_replayed() {
         }
         log.close().await;
     }
+}
+
+#[test]
+fn a_suspension_leaves_syncs_to_the_writer_thread_and_its_end_strands_no_waiter() {
+    build_runtime().block_on(async {
+        let scheduler = SimulatedScheduler::new(1);
+        let log = open_log_with_scheduler(LogOptions::default(), &scheduler).await;
+        sleep(Duration::from_millis(20)).await;
+        // Only the writer thread stops there.
+        let mut hold = scheduler.hold_point("log.before_write");
+        log.wait_until_durable(append_record(&log)).await.unwrap();
+
+        let suspension = log.suspend_inline_syncs();
+        let mut wait = pin!(log.wait_until_durable(append_record(&log)));
+        // This wakes the writer thread, which then finds that the batch is left to the waiter again.
+        assert!(poll!(&mut wait).is_pending());
+        drop(suspension);
+        timeout(Duration::from_secs(1), wait).await.unwrap().unwrap();
+
+        let _suspension = log.suspend_inline_syncs();
+        tokio::select! {
+            _ = log.wait_until_durable(append_record(&log)) => panic!("the waiter has synced"),
+            () = hold.wait_until_reached() => {}
+        }
+    });
 }

@@ -322,8 +322,7 @@ impl Checkpointer {
                     .store(result.as_ref().is_err_and(StoreError::is_storage_full), Ordering::Relaxed);
                 answer_requests(requests, &result);
                 match result {
-                    // Each plan ranks every segment. A second worker joins at a later checkpoint.
-                    Ok(()) => cleaner_trigger.wake_one_worker(),
+                    Ok(()) => cleaner_trigger.wake_workers(),
                     Err(error) => {
                         report_error(error);
                         sleep(STORAGE_FULL_RETRY_INTERVAL).await;

@@ -24,11 +24,6 @@ impl Trigger {
         self.notify.notify_one();
     }
 
-    /// For work that one worker can find. If all are busy, the first to finish runs again.
-    pub fn wake_one_worker(&self) {
-        self.notify.notify_one();
-    }
-
     pub async fn wait_for_wake(&self) {
         self.notify.notified().await;
     }

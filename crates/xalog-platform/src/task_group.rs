@@ -50,8 +50,6 @@ pub struct TaskGroupUsage {
     pub poll_time: Duration,
     /// The sum of the squares of their durations, in square microseconds.
     pub squared_poll_time_us: u64,
-    /// See [`TaskGroup::record_bulk_transfer`].
-    pub has_bulk_transfer: bool,
     pub is_polling: bool,
     pub is_empty: bool,
 }
@@ -103,11 +101,6 @@ impl TaskGroup {
             Vec::from_iter(members.tasks.iter().map(|(id, task)| self.create_runner(*id, task.clone())));
         drop(members);
         runners.into_iter().for_each(|runner| drop(runtime.spawn(runner)));
-    }
-
-    /// For work whose polls are each short, but which fills any idle time of its thread.
-    pub fn record_bulk_transfer(&self) {
-        self.0.usage.lock().has_bulk_transfer = true;
     }
 
     pub fn get_runtime(&self) -> Handle {

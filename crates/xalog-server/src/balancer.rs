@@ -18,7 +18,7 @@ use xalog_platform::task_group::{TaskGroup, TaskGroupUsage};
 use self::placement::{ConnectionSample, Placement};
 use crate::{
     request_threads::RequestThread,
-    tuning::{BALANCING_INTERVAL, BULK_TRANSFER_DELAY, MAX_SAMPLED_DELAY},
+    tuning::{BALANCING_INTERVAL, MAX_SAMPLED_DELAY},
 };
 
 struct State {
@@ -103,21 +103,14 @@ impl Balancer {
             load.add_sample(1.0 - compute_load(idle_time.saturating_sub(previous_idle_time)));
         }
         for index in (0..groups.len()).rev() {
-            let TaskGroupUsage {
-                poll_time,
-                squared_poll_time_us,
-                poll_count,
-                has_bulk_transfer,
-                is_polling,
-                is_empty,
-            } = groups[index].take_usage();
+            let TaskGroupUsage { poll_time, squared_poll_time_us, poll_count, is_polling, is_empty } =
+                groups[index].take_usage();
             // A poll of length d is running for d / interval of the arrivals, and makes them wait d / 2.
             let delay =
                 Duration::from_micros(squared_poll_time_us / (2 * interval.as_micros() as u64).max(1));
-            let min_delay = if has_bulk_transfer { BULK_TRANSFER_DELAY } else { Duration::ZERO };
             let sample = ConnectionSample {
                 load: compute_load(poll_time),
-                delay: delay.clamp(min_delay, MAX_SAMPLED_DELAY),
+                delay: delay.min(MAX_SAMPLED_DELAY),
                 has_finished_poll: poll_count > 0,
                 is_polling,
             };
@@ -143,7 +136,7 @@ mod tests {
     use tokio_util::sync::CancellationToken;
 
     use super::*;
-    use crate::{request_threads::start_request_threads, tuning::MERGE_TICK_COUNT};
+    use crate::request_threads::start_request_threads;
 
     /// Echoes bytes, and returns the client's end.
     async fn add_echo_connection(balancer: &Balancer) -> TcpStream {
@@ -195,32 +188,5 @@ mod tests {
             never = balancer.run(commit_tasks.clone()) => match never {},
         }
         assert_eq!(commit_tasks.get_runtime().id(), Handle::current().id());
-    }
-
-    #[tokio::test]
-    async fn a_connection_with_a_bulk_transfer_is_separated_from_the_others() {
-        let stop_token = CancellationToken::new();
-        let _stop_guard = stop_token.clone().drop_guard();
-        let balancer =
-            Balancer::new(start_request_threads(NonZeroUsize::new(2).unwrap(), &stop_token).unwrap());
-        let groups = [(); 2].map(|()| balancer.create_group());
-        for group in &groups {
-            group.spawn(std::future::pending());
-            balancer.add_connection(group.clone());
-        }
-        let wait_for_separation = async {
-            let mut separated_tick_count = 0;
-            // The connections of a thread that is only blocked would be merged again.
-            while separated_tick_count < 2 * MERGE_TICK_COUNT {
-                groups[0].record_bulk_transfer();
-                sleep(BALANCING_INTERVAL).await;
-                let is_separated = groups[0].get_runtime().id() != groups[1].get_runtime().id();
-                separated_tick_count = if is_separated { separated_tick_count + 1 } else { 0 };
-            }
-        };
-        tokio::select! {
-            result = timeout(Duration::from_secs(60), wait_for_separation) => result.unwrap(),
-            never = balancer.run(TaskGroup::new(Handle::current())) => match never {},
-        }
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xalog_engine::Reply;
 use xalog_platform::task_group::TaskGroup;
-use xalog_proto::{ErrorCode, ReadRequest, Request, Response, operation::Kind};
+use xalog_proto::{ErrorCode, ReadRequest, Request, Response};
 
 use crate::{
     budget::{Budget, Reservation},
@@ -18,8 +18,8 @@ use crate::{
     eviction::{ReplyPool, SendProgress},
     status_code::{create_buffer_error, create_error},
     tuning::{
-        MAX_REPLY_MEMORY_WAIT, MIN_BULK_PAGE_SIZE, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE,
-        PRESENCE_CHECK_INTERVAL, SEND_BATCH_SIZE,
+        MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE, PRESENCE_CHECK_INTERVAL,
+        SEND_BATCH_SIZE,
     },
 };
 
@@ -28,18 +28,11 @@ pub(crate) fn copy_read(request: &Request) -> Option<ReadRequest> {
     if let Request::Read(read) = request { Some(read.clone()) } else { None }
 }
 
-fn has_snapshot_scan(read: &ReadRequest) -> bool {
-    read.operations
-        .iter()
-        .any(|operation| matches!(&operation.kind, Some(Kind::Scan(scan)) if scan.snapshot_id != 0))
-}
-
 /// The responses of one stream, or of the unary calls of one connection.
 pub(crate) struct ReplyBudget {
     pub memory: Arc<Budget>,
     pool: Arc<ReplyPool>,
     progress: Arc<SendProgress>,
-    tasks: TaskGroup,
     _eviction_guard: DropGuard,
 }
 
@@ -50,13 +43,7 @@ impl ReplyBudget {
             (pool.clone().evict_when_stalled(progress.clone(), close_signal), CancellationToken::new());
         tasks.spawn(stop_token.clone().run_until_cancelled_owned(eviction).map(drop));
         let memory = Budget::new(&pool.memory);
-        Arc::new(Self {
-            memory,
-            pool: pool.clone(),
-            progress,
-            tasks: tasks.clone(),
-            _eviction_guard: stop_token.drop_guard(),
-        })
+        Arc::new(Self { memory, pool: pool.clone(), progress, _eviction_guard: stop_token.drop_guard() })
     }
 
     pub fn reserve_reply(&self, size: usize) -> Option<Reservation> {
@@ -81,9 +68,6 @@ impl ReplyBudget {
             let size = reply.response.encoded_len();
             if size < MIN_RESERVED_REPLY_SIZE {
                 return reply;
-            }
-            if size >= MIN_BULK_PAGE_SIZE && read.as_ref().is_some_and(has_snapshot_scan) {
-                self.tasks.record_bulk_transfer();
             }
             let (has_capacity, exceeds_node_memory) =
                 (self.memory.has_capacity(), self.exceeds_node_memory(size));

@@ -51,11 +51,6 @@ pub const MAX_SHARED_DELAY: Duration = Duration::from_micros(150);
 /// The weight of one interval in that average. With [`MAX_SAMPLED_DELAY`], one long request counts for about 4 s.
 pub const DELAY_SMOOTHING_FACTOR: f64 = 0.01;
 pub const MAX_SAMPLED_DELAY: Duration = Duration::from_millis(100);
-/// The least delay of an interval with a large page of a snapshot's scan. Each poll is short, but a request waits
-/// for the pages of all of an export's connections; see `journal/scans-beside-bookings.md`.
-pub const BULK_TRANSFER_DELAY: Duration = Duration::from_millis(2);
-/// A smaller page is no bulk transfer.
-pub const MIN_BULK_PAGE_SIZE: usize = 32 << 10;
 /// One interval with this load shows a backlog, so a burst gets more threads without waiting for the average.
 pub const BACKLOG_LOAD: f64 = 0.98;
 /// A move must lower the higher load of its two threads by this much, so that noise moves nothing.

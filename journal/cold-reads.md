@@ -111,3 +111,11 @@ A later build committed 21,323 branches/s on the idle machine, with 2.5 cores an
 | 3; 16; 4; no | 29.7, 22.8, 26.3 | 25.2, 22.8 |
 
 More threads gain nothing, which fits the connection's own thread as the limit. Smaller batches may gain 10%, which is within this noise and was not confirmed on an idle machine, so nothing changed. The target of 25,000 stays missed.
+
+### A last comparison
+
+A profile of one connection was as flat as before. Three request threads were busy for 79%, 66% and 35% of the time, and no function of the node exceeded 4%. The spreading variants above, admission of one miss in 256 and four loads for a read were compared twice more, but others had saturated the disk: reads took 2 to 9 ms, and every variant committed 2,900 to 5,100 branches/s. The idle machine's runs exceeded their timeout. Nothing changed.
+
+| Target | Result | Roofline | Attempts | What bounds it |
+|---|---|---|---|---|
+| 25,000 branches/s on one connection | **Missed**: 21,323 to 24,180 | 30,000 to 38,000, from 68,000 to 87,000 reads/s at 2.3 for a branch | Direct reads; the lookahead; two more threads; spreading sooner | The connection's thread, which decodes and starts every request, and sends every reply |

@@ -41,3 +41,42 @@ The first run in log order waited for a branch in doubt that an aborted load had
 **Bookings' p99 within 1.5 times** is missed at 1.8. That slower version had 1.45 in one run, at 300 MB/s. Reads of 64 KiB and two pages at once were tried on a busy machine, whose noise exceeded any difference.
 
 By extrapolation, 2 TB take about 4 hours with a 16 GiB cache: 3 TB of log at 600 MB/s, and 10 sweeps of 4.6 billion entries at 200 ns each, which leaves room for a cold index.
+
+## A parallel sweep
+
+Nothing is read during a sweep, and at 2 TB the sweeps would take longer than the reads. A sweep now divides its range at the fences of the largest run, and each step lists the values of four parts on four threads. One thread then adds the marks, so their memory and their rules are unchanged.
+
+These are whole exports of the store above, on an idle machine without LTO, alternating through temporary switches. The same VM read the log's files at 1,851, 1,936 and 2,033 MB/s with four direct readers of 128 KiB, and `dd` wrote to tmpfs at 2,300 to 2,400.
+
+| Variant | Seconds | The node's reads, MB/s | JSON, MB/s |
+|---|---|---|---|
+| One part | 3.94, 4.79, 4.36 | 545, 591, 660 | 862, 709, 780 |
+| **Four parts** | 3.22, 4.19, 4.05 | 668, 676, 712 | 1,056, 811, 840 |
+| And the export discards its JSON | 3.03, 3.71, 3.77 | 710, 764, 747 | |
+| And eight pages at once, of 1 MiB in reads of 512 KiB | 2.52, 2.98, 2.69 | 799, 903, 990 | |
+
+The guess that the export's one writing thread was the limit was wrong: it costs 6 to 11%. The last row would put 4 MiB in the disk's queue, ahead of each sync, so it was not kept.
+
+## Bookings beside an export
+
+The idle machine's runs of these variants exceeded their timeout and printed nothing. What follows is from six reserved cores of a busy machine, whose disk others used, so it only ranks. Whole exports alternated under one load of 2,250 bookings/s. The figures are medians of the seconds' p50 and p99.
+
+| Variant | First run: p50; p99, ms; MB/s. 3 or 4 exports each, without output | Second run, 8 exports each |
+|---|---|---|
+| No export | 2.3; 8.4 | 2.0; 7.2 |
+| A sweep in one part | 3.2; 9.4; 448 | |
+| **Four parts** | 3.5; 8.9; 523 | 3.6; 11.5; 463 |
+| The export's connections on request threads of their own (`fa80ee63`, removed by `c97f05bf`) | 2.6; 7.0; 586 | 3.1; 10.3; 456 |
+| Two pages at once | 2.5; 8.2; 279 | |
+| `IOPRIO_CLASS_IDLE` for the pages' reads, under `mq-deadline` | 3.2; 11.2; 392 | |
+
+Separate threads lowered the p50 in 8 of 11 pairs, but their p99 is within the noise. Two pages halve the export's rate, and a store of 2 TB always has bookings.
+
+In three of four runs, bookings took 100 to 800 ms for several seconds of the first exports. Smaller loads without an export had such periods too, while others saturated the disk, and a run that sampled the node's blocked threads and memory had none. The cause was not established.
+
+The benchmark had two faults. It deleted each output between two exports, which lowered the earlier rates and spared the bookings; that is fixed. And an export that is killed keeps its marks for 30 s, so a third one in that time reads in key order, which spoiled one comparison.
+
+| Target | Result | Roofline | Attempts | What bounds it |
+|---|---|---|---|---|
+| Half of the disk's read limit | **Missed**: 35 to 36% of the sequential limit. Met against the random one | 1,850 to 2,030 MB/s | Log order; the parallel sweep; deeper and larger reads, which reached 43 to 49% without output | The disk is idle during sweeps, and each of four pages reads and then decodes |
+| Bookings' p99 within 1.5 times | **Missed**: 1.8 on the idle machine above; 1.1 and 1.6 on the busy one | 1 | [16 reads in flight](snapshots.md#on-an-idle-machine); separate threads; two pages; an idle I/O class | Only a slower scan clearly helps, so probably the disk's queue |

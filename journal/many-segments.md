@@ -54,10 +54,32 @@ One that copied about 20 KiB took 5.5, 5.6 and 6.2 s. It tried six times to open
 
 ## What still grows
 
-The target of no cost that grows is missed for checkpoints. The checkpoint has each segment's live bytes, and 48 MiB of scattered updates change most of them, so no delta would shrink it. Its 1.4 MB and the manifest's 0.4 MB are written whole on every member, and the standby decodes the checkpoint. Of the leader's 250 ms, about 75 are the cleaner's three plans after each checkpoint and 50 the checkpoint itself, both at a low priority. Waking only one of the cleaner's threads would save two plans, and was not tried.
+The target of no cost that grows is missed for checkpoints. The checkpoint has each segment's live bytes, and 48 MiB of scattered updates change most of them, so no delta would shrink it. Its 1.4 MB and the manifest's 0.4 MB are written whole on every member, and the standby decodes the checkpoint. Of the leader's 250 ms, about 75 are the cleaner's three plans after each checkpoint and 50 the checkpoint itself, both at a low priority. Waking only one of the cleaner's threads [was tried](#one-plan-after-a-checkpoint).
 
 A new leader's first snapshot to each follower is whole, and reads one header of each segment. Commits do not wait for it, unless the follower needs a catch-up. That was measured only on tmpfs.
 
 ## A failed measurement
 
 Restarting the filled group with segments of 64 MiB, to measure it under load, let the cleaner merge the small ones: fewer than 400 were left a few minutes later. The costs under load must be measured at the small size, for each checkpoint.
+
+## One plan after a checkpoint
+
+A checkpoint wakes both of the cleaner's workers and leaves a permit, which makes three plans. `7e8a55f2` wakes one. With 50,140 segments, in three alternating runs of 10 checkpoints on a busy machine:
+
+| | Leader, ms of CPU time for a checkpoint | Follower |
+|---|---|---|
+| **Both workers** | 98, 83, 99 | 29 to 38 |
+| One | 72, 74, 84 | 30 to 42 |
+
+`9cb25a3d` removes it. The other schedule made two deterministic tests fail, one of them with a full volume that refused deletes for good. That is [a known bug](bugs/k28-another-process-takes-the-reserve.md), which the present schedule shows too, in 1 of 64 seeds with `XALOG_SEED_FACTOR=8`. But 20 ms at a low priority are not worth the risk of making it more frequent.
+
+## The idle leader again
+
+The stress scenario fills a group on tmpfs for at most 160 s, and passes if the idle leader takes less than 0.05 cores, or at most twice what it took at 100 segments. It ends with an error instead of a pass below 35,000 segments, and the fill has one branch in flight. That is probably why an earlier run on an overloaded machine had no verdict; its output was not kept. On six reserved cores, `0c0c2340` **passed** in one run, with 0.040 cores at 49,918 segments and 0.030 at 98.
+
+| Target: no growth in | Result | Roofline | Attempts | What bounds it |
+|---|---|---|---|---|
+| An idle leader | Met: 0.040 cores against 0.030 | 0.02 | [Above](#an-idle-leader) | A plan every 10 s |
+| A failover | Met: 0.55 to 0.58 s | A small store's | | |
+| A checkpoint | **Missed**: 83 to 99 ms on the leader at 50,000 segments | A few ms, to encode and write about 1.3 MB | Incremental snapshots; no listings; one plan | The table is copied, encoded and ranked whole. No function has more than 7% of the profile |
+| An incremental backup | **Missed**: 3.5 to 3.9 s | Reading the whole backup once | A listing in place of opens. There was no second attempt | Each run verifies the whole backup, by design |

@@ -24,3 +24,5 @@ cargo test --release -p xalog-index --test index full_scale_reads -- --ignored -
 The smaller size alone gains nothing, which was a wrong guess. The rows pay 0.28 reads for the XID's 0.75. An eviction now skips at most 2,048 blocks, because 64 turns under the cache's lock could stall every miss.
 
 A real node in `xalog bench-storage outcomes --count 30000000 --xid-styles random` read 51,631 blocks for 691,923 branches beside 31 million outcomes, which is 0.075, from `xalog_index_block_reads_total`. That run was not repeated with the old code.
+
+It was not repeated for 0.3.0 either. Until then the index's cache, filters and tables had not changed, and its lookups only in names.

@@ -136,3 +136,19 @@ The last row is the price of keeping a scan out of a full page cache. A commit s
 | **Direct once the cache is full** | 123, 112, 110 | 4.2, 2.4; on the idle machine 2.8 and 3.5 |
 
 In both stalls the node read 400 to 520 MB/s and returned under 60, so its small page cache was probably thrashing. Other work disturbed all five runs. Bookings come first, so the direct reads stay. Exports now [read in the order of the log](log-order-scans.md).
+
+## The hold's tail
+
+A store holds until the slowest store has answered the second step. A single node syncs small batches on its request thread, so that answer, and the third step, waited behind a sync. Two changes were built behind temporary switches, and alternated from snapshot to snapshot. The machine was an idle 32-core AMD EPYC VM with one disk, the build had no LTO, and 40 nodes of 20,000 rows ran 30,000 bookings/s. Each of three runs had only 6 to 10 snapshots for each variant, and the host delayed the second run.
+
+| Variant | Median hold, ms | Maximum |
+|---|---|---|
+| Before | 8.0, 11.1, 7.2 | 9.2, 14.5, 7.8 |
+| **No inline sync from the first step to the cut** | 4.9, 7.3, 4.6 | 7.5, 13.1, 8.2 |
+| A hold ends after 8 ms, and the client starts again; the sum of its attempts | 6.2, 15.3, 6.6 | 11.7, 25.6, 17.5 |
+
+The short timeout bounds each pause, but adds pauses, and would fail every creation from a distant client. The suspension should also save about one sync where each node has its own disk, which was not measured. A leader that sends ahead has no inline sync, and gains nothing.
+
+| Target | Result | Roofline | Attempts | What bounds it |
+|---|---|---|---|---|
+| At most 10 ms | 24 of 25 holds; **missed** by one of 13.1 ms | One round to 40 stores, for which [a fleet backup](fleet-backup.md) took 3.3 to 7.2 ms under the same rate | The two above | Probably the slowest of 40 processes' waits for a CPU, which they share with the load. The tail followed the host's delays |

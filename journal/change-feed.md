@@ -86,7 +86,7 @@ No file is recycled until the history is full, so short runs overstate its cost.
 
 ## On an idle machine
 
-A 32-core AMD EPYC VM, builds without LTO, and one disk for all members. Its sync latency was not recorded. [The manual](../docs/change-feed.md#speed) has the commands.
+A 32-core AMD EPYC VM, builds without LTO, and one disk for all members. Its sync latency was not recorded. [`benchmarks/change-feed/run`](../benchmarks/change-feed/run) has the commands.
 
 **Cost, target 10%: missed at 16.5%.** Alternating runs of 60 s. The leader served `xalog changes --json` and an archive on tmpfs. The first run with consumers waited 8 s for the host's CPUs, and all others under 1.4 s.
 

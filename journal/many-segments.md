@@ -52,6 +52,8 @@ It slept for 1 ms after each segment of 16 KiB, so its cost was that of 1,000 wa
 
 One that copied about 20 KiB took 5.5, 5.6 and 6.2 s. It tried six times to open a staged copy of each file. With a listing instead it takes 3.5, 3.8 and 3.9 s. The rest grows with the bytes, by design: each run reads the whole backup from its device, because nothing else scrubs it. Checking only a part in each run would end that promise, and was not built.
 
+Twelve threads for that check instead of four gained nothing. With 50,400 segments and the backup on tmpfs, on a busy machine, alternating runs took 1.9, 2.0 and 2.0 s instead of 2.0, 1.8 and 1.9, with more CPU time.
+
 ## What still grows
 
 The target of no cost that grows is missed for checkpoints. The checkpoint has each segment's live bytes, and 48 MiB of scattered updates change most of them, so no delta would shrink it. Its 1.4 MB and the manifest's 0.4 MB are written whole on every member, and the standby decodes the checkpoint. Of the leader's 250 ms, about 75 are the cleaner's three plans after each checkpoint and 50 the checkpoint itself, both at a low priority. Waking only one of the cleaner's threads [was tried](#one-plan-after-a-checkpoint).
@@ -82,4 +84,4 @@ The stress scenario fills a group on tmpfs for at most 160 s, and passes if the 
 | An idle leader | Met: 0.040 cores against 0.030 | 0.02 | [Above](#an-idle-leader) | A plan every 10 s |
 | A failover | Met: 0.55 to 0.58 s | A small store's | | |
 | A checkpoint | **Missed**: 83 to 99 ms on the leader at 50,000 segments | A few ms, to encode and write about 1.3 MB | Incremental snapshots; no listings; one plan | The table is copied, encoded and ranked whole. No function has more than 7% of the profile |
-| An incremental backup | **Missed**: 3.5 to 3.9 s | Reading the whole backup once | A listing in place of opens. There was no second attempt | Each run verifies the whole backup, by design |
+| An incremental backup | **Missed**: 1.8 to 2.0 s at 50,000 segments | Reading the whole backup once | [A listing in place of opens; more threads](#incremental-backups) | Each run verifies the whole backup, by design |

@@ -98,7 +98,9 @@ public final class BookingBenchmark {
                 deployment.limitMemory();
                 for (LoadRun run : runs) {
                     run.runLoad();
-                    printProgress("finished a run");
+                    Results results = run.totals.computeResults(0, syncMicros);
+                    printProgress("unaudited run: " + results.bookingsPerSecond() + " bookings/s, p99 "
+                            + results.p99Millis() + " ms,");
                 }
                 deployment.removeMemoryLimits();
             }
@@ -116,7 +118,7 @@ public final class BookingBenchmark {
     }
 
     private void printProgress(String event) {
-        if (settings.showsDetails) {
+        if (settings.showsDetails || settings.serverMemoryMebibytes > 0) {
             System.err.println(event + " after " + ManagementFactory.getRuntimeMXBean().getUptime() / 1000 + " s");
         }
     }

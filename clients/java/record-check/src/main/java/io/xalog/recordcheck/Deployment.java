@@ -38,7 +38,10 @@ final class Deployment implements AutoCloseable {
     }
 
     void startProcesses(Random random) throws Exception {
-        postgres = new PostgresServer(options.directory.resolve("postgres"), "fsync=off");
+        // Two JVMs use it, each with two connections for each thread.
+        int connectionCount = 100 + 4 * options.threadCount;
+        postgres = new PostgresServer(options.directory.resolve("postgres"), "fsync=off",
+                "max_connections=" + connectionCount, "max_prepared_transactions=" + connectionCount);
         closer.register(postgres::close);
         runSql("CREATE TABLE attempts (id text PRIMARY KEY)");
         if (options.usesAccessRules) {

@@ -1,5 +1,7 @@
 # JTA measurements with the single resource
 
+[A later trace](jta-latency-causes.md) divides the tail into its causes, and has the last table of the targets.
+
 ## With the thin channel: `52eeef7a`
 
 Each row is one run on a 32-core AMD EPYC VM with one ext4 disk, syncs of 0.29 to 0.45 ms, JDK 17 and nodes built without LTO, so none is a published figure. Eight JVMs of 32 threads ran four stores at Zipf 0.7, unless noted. Serial is `-XX:+UseSerialGC -Xmn128m`, which PostgreSQL was not run with. The last column is the time for which the VM's cores waited for a busy host, in a run of 55 to 100 s. Every audit passed, the cleaner ran, and no booking was aborted.

@@ -211,7 +211,12 @@ impl File for fs::File {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        // Since Linux 6.13, a query of the timestamps makes the next write update the inode, and the next write of every
+        // other file too; see `journal/group-limits.md`. A seccomp filter may deny `statx`.
+        match rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, StatxFlags::SIZE) {
+            Ok(status) => Ok(status.stx_size),
+            Err(_) => Ok(self.metadata()?.len()),
+        }
     }
 
     fn drop_cache(&self) -> io::Result<()> {

@@ -10,8 +10,8 @@ The leader's 148 to 163 µs for a branch also looked like a regression from the 
 Unless a section says otherwise, the runs are from otherwise idle 32-core AMD EPYC VMs with one ext4 disk without a journal, syncs of 0.22 to 0.37 ms, and no LTO. They are short, and rank options. Every audit passed.
 `benchmarks/member-costs` ran `single-node.toml` with 100,000 keys on one group without TLS. Narayana ran in four JVMs on four groups with TLS, at Zipf 0.7.
 
-In a table of variants, each column is **one run** in which all members switched variants every 250 ms, in a shuffled order, so each variant had 2 to 4 s. The commit
-"Record the variants of a group's commit path" has them in `benchmarks/group-limits.patch`, which applies to `0c0c2340`.
+In a table of variants, each column is **one run** in which all members switched variants every 250 ms, in a shuffled order, so each variant had 2 to 4 s.
+`a9f8ee76` has them in `benchmarks/group-limits.patch`, which applies to `0c0c2340`, and `77e27290` removes it.
 
 ## The 87 µs were another method
 

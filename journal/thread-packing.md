@@ -60,6 +60,8 @@ from 3.8 to 5.2 ms, to 4.6 to 5.4, and to 4.5 to 6.9: fewer threads get a smalle
 
 ## Against the targets
 
+[A later entry](group-limits.md) has further attempts and newer figures for groups.
+
 `0d4ad8fc` and the build with the first merge rule alternated three times, for 3 to 6 s each. One node or group ran `single-node.toml` with 100,000 keys, without TLS: saturated from 6 coordinators with 1,024 in flight, or at a rate from 16 processes.
 
 | Figure | `0d4ad8fc` | Now | Limit | Target | Result |

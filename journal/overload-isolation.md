@@ -96,6 +96,8 @@ So conflicts and deadlocks cost about 13 points, and the rest is the disk, on wh
 
 ## The targets
 
+[burst-recovery.md](burst-recovery.md#the-targets) has later results for the missed ones.
+
 | Target | Result |
 |---|---|
 | A follower with half the disk speed stops nothing; a refill keeps p99 within 1.5x | Not measured again; see [slow-follower.md](slow-follower.md) and [refill.md](refill.md) |

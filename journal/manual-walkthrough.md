@@ -17,3 +17,32 @@ It found no wrong answer, and these faults:
 | `status` exited with 0 for a stopped group | The leader stays in office while a `joining` follower answers its heartbeats | It needs an admitted follower |
 | A transfer just after a replacement elected the old leader, once in 11 runs | That one counted only the candidates whose pre-votes had arrived | Members wait for the chosen successor, and the command tries twice |
 | `verify` said that a fleet backup "holds no store" | It knew only single stores | It checks each store of the cut |
+
+## Release 0.3.0
+
+The tester was a model that had written none of xalog. It installed `3fe8748d` from a fresh clone, with an empty Maven repository and a new Python environment, and then moved the clone away. The examples ran on one machine in private network namespaces, with local addresses and paths for the manual's.
+
+| Followed | Result |
+|---|---|
+| The README without `scripts/test`; the guide | As printed |
+| The guide's application, diskless, on two groups with TLS and the manual's certificates. One leader was killed after the fifth booking | 3,000 booked and billed, then `sold out`; the JVM wrote no file |
+| A group, a transfer, a rolling restart, `finalize-upgrade` with one binary, and the four commands that change members | As described |
+| Backups of a fleet and a store, a rehearsal, both restores, the fleet check, and `salvage` of an intact store | As described |
+| An archive in a directory, and a restore to a second before an overwrite | The earlier value |
+| The opening examples for reads, the change feed, counters, access rules, `top`, metrics, import and export | As described |
+| The Python page; the Rust client's and the coordinator's examples in a new crate; the Java snapshot and test examples in a new project | As described |
+| Each subcommand and flag in the manual, against `--help` | Two hidden aliases: `xalog mirrors`, now named only for old binaries, and the one below |
+
+Not followed: systemd and the production build, Kubernetes, S3, an upgrade from an earlier release, a database beside xalog, and the runbook's repairs. No request was slow, so the slow-request log and the keys of `top` were not seen.
+
+It found no wrong answer, and these faults:
+
+| Fault | Fix |
+|---|---|
+| The TLS example ran `xalog branches` before the node listened, and failed | It repeats the command |
+| The runbook used `dump --backup-directory`, an alias that `--help` omits | It uses `--data-directory` |
+| The log format's `dump` example failed beside a running node | The page says to stop it |
+| The upgrade page opened with the rolling procedure, which no upgrade to 0.3.0 can use, and named releases by format alone | It says so first, and maps formats to releases |
+| `status` exits with 0 while a follower is down; an export writes some counters as text; `top` has the column `LIMITS`. The manual omitted all three | It has them |
+| Four pages kept measured figures | They are removed, or link to the journal |
+| The `status` run that passes the fleet check still prints `awaits the check of its fleet restore` | Not fixed. The manual says that its exit status counts |

@@ -149,7 +149,9 @@ final class Deployment implements AutoCloseable {
         Attempt finalRead = new Attempt("final-read", null, "final read", System.nanoTime());
         FinalState state = new FinalState(new HashMap<>(), finalRead, new HashMap<>(), inDoubtBranches);
         if (inDoubtBranches.isEmpty()) {
-            stores.forEach(store -> store.addFinalState(state, Keys.REGISTER_COUNT + options.coldRegisterCount));
+            stores.parallelStream().map(store -> store.readRegisters(Keys.REGISTER_COUNT + options.coldRegisterCount))
+                    .forEachOrdered(finalRead.readVersions::putAll);
+            stores.forEach(store -> store.addFinalState(state));
             runSql("SELECT id FROM attempts").forEach(id ->
                     state.rowLocations().computeIfAbsent(id, key -> new TreeSet<>()).add(Attempt.POSTGRES_PARTICIPANT));
         }

@@ -34,7 +34,7 @@ import javax.transaction.xa.XAResource;
 final class Store implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
     private static final int LOADED_REGISTERS_PER_COMMIT = 200;
-    private static final int REGISTERS_PER_SCAN = 2000;
+    private static final int REGISTERS_PER_SCAN = 1000;
 
     final int index;
     final XalogGroup group;
@@ -133,11 +133,16 @@ final class Store implements AutoCloseable {
                 .map(xid -> xid + " on store " + index).toList();
     }
 
-    void addFinalState(FinalState state, int registerCount) {
-        IntStream.iterate(0, start -> start < registerCount, start -> start + REGISTERS_PER_SCAN).boxed().toList()
-                .parallelStream()
-                .map(start -> scanRegisters(start, Math.min(start + REGISTERS_PER_SCAN, registerCount)))
-                .forEachOrdered(state.finalRead().readVersions::putAll);
+    /** Scans one range at a time, because parallel scans of large values exceed --branch-memory. */
+    Map<String, String> readRegisters(int registerCount) {
+        Map<String, String> versions = new HashMap<>();
+        for (int startIndex = 0; startIndex < registerCount; startIndex += REGISTERS_PER_SCAN) {
+            versions.putAll(scanRegisters(startIndex, Math.min(startIndex + REGISTERS_PER_SCAN, registerCount)));
+        }
+        return versions;
+    }
+
+    void addFinalState(FinalState state) {
         for (Row row : scanPrefix(Keys.getCounterPrefix(index))) {
             state.counters().put(decodeText(row.key()), Keys.decodeCounter(row.value()));
         }
@@ -147,7 +152,6 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** Parallel scans can exceed --branch-memory, and get OVERLOADED. */
     private Map<String, String> scanRegisters(int startIndex, int endIndex) {
         return Retries.callTransaction(
                 RETRY_TIMEOUT, () -> Workload.scanRegisters(client, index, startIndex, endIndex));

@@ -278,3 +278,20 @@ It now keeps its ports reserved, and fails with the server's log if that exits. 
 | The uptime in `a_rollback_of_an_unknown_xid_is_unproven_…` | Stays: the old form required a wrong answer |
 | `clients_that_stop_reading_their_scans_…`, and the full window beside a stalled branch | Stay: the old forms fail if a busy machine makes a request miss its deadline, which is allowed |
 | `OVERLOADED` on the winner of an election, and recordcheck's image without a current member | Still wider than necessary. The first case occurred in one of about 2,500 seeds, too rarely to validate a narrower condition |
+
+The model that made the changes of these two tables has had no second reader.
+
+## Changes after 0c0c2340
+
+A model that wrote none of them read each change to an existing test, checker or planted bug in `0c0c2340..87f33218`, apart from its own above. None is weaker. It did not review the new checkers and the new Spin model, and ran only the simulation and its planted bugs.
+
+| Change | Verdict |
+|---|---|
+| `SlowStoreTest` delays a response in each case that needs it, and waits for one more `Execute` instead of the second | As strict: the same setup and assertions, and two new cases |
+| The JTA record check has last-committed reads, snapshots, feeds, faults of members and verified cold values, and CI passes `--snapshots` | Stricter. An unflagged last-committed read must meet the standard of any read. The larger volume and PostgreSQL's connection limit only admit the larger load |
+| Its planted bug `reader-unlocks-early` runs with 32 threads instead of 8 | The same fault and the same required violation. CI's smaller load is less likely to find it |
+| `recordcheck/check` adds `resume-deposed` | A new fault. The run has the same 20 s, so each other fault is drawn less often |
+| The index's model sweeps up to four parts | Stricter: the same entries in the same order, and a quarter of the cases still sweep the whole range |
+| The feed's tests decode a page's commits, and `head_allocation.rs`, `change_feed.rs` and the watcher's test share helpers | No assertion changes |
+| `feed-first-batch-repeated` and `snapshot-marks-changed-keys` follow their code | The same faults, and both are caught |
+| `another_applications_vote_on_a_store_without_a_claim_decides_no_booking` | A new expected failure, for [an open bug](bugs/unclaimed-series-accepts-foreign-vote.md) |

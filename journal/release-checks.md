@@ -1,6 +1,18 @@
 # The checks before release 0.3.0
 
-Three checks are too slow for CI: upgrades from the released binaries, the planted bugs, and the reproduction scripts of earlier bugs. A model that wrote none of the product's changes ran them twice, on a 32-core machine that other work kept at a load average of 50 to 230. [Changed tests](changed-tests.md#flaky-tests-before-030) has the flaky tests.
+Three checks are too slow for CI: upgrades from the released binaries, the planted bugs, and the reproduction scripts of earlier bugs. A model that wrote none of the product's changes ran them twice, on a 32-core machine that other work kept at a load average of 40 to 230. [Changed tests](changed-tests.md#flaky-tests-before-030) has the flaky tests.
+
+## The final code
+
+These ran on 87f33218, which has the released product code.
+
+| Check | Result |
+|---|---|
+| `scripts/check-upgrade` from format 3 and 0.2.0, and its first two checks from 0.1.0 | Pass in their first run, with a debug build. The crashes left 934, 2,206 and 1,310 branches in doubt |
+| The Java client's decision logs of format 3 | Four of four cases pass |
+| `scripts/check-planted-bugs`, in seven shards | 182 of 182 caught, in 25 minutes |
+| The unpatched simulation, from seed 0 | No violation in 50,289 schedules of a node, 20,016 of a group, 20,160 coordinated ones, 20,175 with snapshots and 10,016 with a feed. As many from seed 100,000 had passed on 29e6b010 |
+| 117 reproduction scripts, adapted as below | None shows its bug. `stalled-catch-up-fills-leader` again found its load too slow for a verdict, and passed on reserved cores |
 
 ## The first run
 

@@ -283,12 +283,13 @@ The model that made the changes of these two tables has had no second reader.
 
 ## Changes after 0c0c2340
 
-A model that wrote none of them read each change to an existing test, checker or planted bug in `0c0c2340..87f33218`, apart from its own above. None is weaker. It did not review the new checkers and the new Spin model, and ran only the simulation and its planted bugs.
+A model that wrote none of them read each change to an existing test, checker or planted bug in `0c0c2340..1444b59e`, apart from its own above. None is weaker. It did not review the new checkers and the new Spin model, and ran only the simulation and its planted bugs.
 
 | Change | Verdict |
 |---|---|
 | `SlowStoreTest` delays a response in each case that needs it, and waits for one more `Execute` instead of the second | As strict: the same setup and assertions, and two new cases |
 | The JTA record check has last-committed reads, snapshots, feeds, faults of members and verified cold values, and CI passes `--snapshots` | Stricter. An unflagged last-committed read must meet the standard of any read. The larger volume and PostgreSQL's connection limit only admit the larger load |
+| Its final read scans smaller ranges, one at a time on each store | As strict: it reads the same registers with the same timeout |
 | Its planted bug `reader-unlocks-early` runs with 32 threads instead of 8 | The same fault and the same required violation. CI's smaller load is less likely to find it |
 | `recordcheck/check` adds `resume-deposed` | A new fault. The run has the same 20 s, so each other fault is drawn less often |
 | The index's model sweeps up to four parts | Stricter: the same entries in the same order, and a quarter of the cases still sweep the whole range |

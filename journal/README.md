@@ -153,7 +153,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
 - [Deleted claims of XIDs count as live until their segment is cleaned](bugs/deleted-claims-count-as-live.md)
 - [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
-- [A position with branches in doubt can make a feed use more than its share](bugs/feed-position-exceeds-limits.md) (open, in part)
 - [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
 - [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
@@ -166,6 +165,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
 - [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
 - [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
+- [Another application can vote in a series on a store that has no claim of it](bugs/unclaimed-series-accepts-foreign-vote.md)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 - [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
 - [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md) (open, in part)
@@ -296,6 +296,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
+- [A position with branches in doubt could exceed a feed's limits](bugs/feed-position-exceeds-limits.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [A file transfer copies a damaged index table to the followers](bugs/file-transfer-copies-damaged-table.md)
 - [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)

@@ -43,6 +43,8 @@ An option marked † was rejected by argument, and not built.
 | [Scans in log order](log-order-scans.md) | A sweep of the index marks the rows, and the log is read sequentially | One disk read for each row |
 | [A branch's cost in a group](group-costs.md) | One sync on followers, commits that share a sync, and no padding on the wire | A second sync for the extent of a follower's write |
 | [A leader's commit path](commit-path.md) | Commit on any write quorum, and send batches ahead of the leader's sync | Waiting for that sync |
+| [What bounds a group](group-limits.md) | A query of only a file's length keeps its inode clean; the targets stay missed | Late members; lockstep; an inline sync; LZ4 |
+| [Segment ends](segment-ends.md) | An unreplicated log ends a segment while its copies have room | Dropping the periodic manifest write |
 | [Degraded leaders](degraded-leaders.md) | Each member reports one delay; a much slower leader hands over | A detector for each cause† |
 | [Refilling a member](refill.md) | Paced, and mostly without a pin: p99 rises 1.2 to 1.5 times | Copying at full speed: 1.5 to 9.5 times |
 | [Many segments](many-segments.md) | A copy-on-write list with cached aggregates | A persistent map†; larger segments† |
@@ -97,6 +99,7 @@ An option marked † was rejected by argument, and not built.
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
 | [Overload from many processes](congestion.md) | The node signals congestion, and each client limits its concurrency | Shedding in the node |
 | [Isolating an overload](overload-isolation.md) | A retry queues as if it had begun 1 s later | Oldest first; strict priority |
+| [Recovery from a burst](burst-recovery.md) | A silent store's branch runs first | Other weights of congestion; a fixed limit |
 | [One slow store](slow-store.md) | Its branch runs first | Earlier rollbacks†; a limit on its waiters† |
 | [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
 | [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
@@ -117,6 +120,7 @@ An option marked † was rejected by argument, and not built.
 | [Supported pools](java-supported-resources.md) | A short tested list, and refusals | Guards that inspect call stacks |
 | [The client's CPU time](java-client-cpu.md), and [JTA measurements](jta-measurements.md) | One network thread for all stores | Commits from that thread; delayed commits |
 | [The Java transport](java-transport.md) | A thin gRPC channel on Netty's HTTP/2 codec | grpc-java's channel; sockets of our own |
+| [What bounds a booking](jta-latency-causes.md) | The hottest row is always locked | Commits from the event loop |
 | [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
 | [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 
@@ -137,10 +141,12 @@ An option marked † was rejected by argument, and not built.
 | [Check of JTA](jta-record-check.md) | No violation among 179,212 bookings under 904 faults | |
 | [Check of the commit path](commit-path-check.md) | Power losses after slow syncs; no lost or wrong answer | The earlier faults, which missed a planted bug |
 | [Check of the known losses](known-losses-check.md) | Two wrong answers, both fixed | |
+| [Final check of the promises](final-check.md) | No violation in production shape; a forged vote stays open | |
+| [Checks of the release](release-checks.md) | Upgrades, 182 planted bugs and 117 earlier reproductions | |
 
 ## Records
 
-[A check of access rules, fences and forced removals](third-check.md), [a check of restores to a time](restore-check.md), [a fleet under Narayana](fleet-under-narayana.md), [what the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[A check of access rules, fences and forced removals](third-check.md), [a check of restores to a time](restore-check.md), [a fleet under Narayana](fleet-under-narayana.md), [what the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [a review of changed tests](changed-tests.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md), [0.2.0](measurements-0.2.0.md) and [0.3.0](measurements-0.3.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
 
 ## Bugs
 

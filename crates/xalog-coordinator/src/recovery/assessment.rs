@@ -325,6 +325,7 @@ mod tests {
                 is_heuristic: has_word("heuristic"),
                 was_unknown: has_word("was_unknown"),
                 age_ms: has_word("prepared").then_some(2000),
+                is_reused: false,
                 precedes_accepted_loss: has_word("restored") && has_word("prepared"),
                 earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),
                 in_doubt: has_word("prepared").then(|| InDoubtBranch {

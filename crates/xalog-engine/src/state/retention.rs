@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use xalog_log::{CREATION_VERSION_PROPERTY, Log, Manifest};
 use xalog_platform::scheduler::Scheduler;
 
-use crate::options::EngineOptions;
+use crate::{format::records::PrepareRecord, options::EngineOptions};
 
 /// The manifest property with a [`ClockState`]. Followers and backups get it with the manifest. An old or
 /// missing value only delays expiry.
@@ -252,4 +252,15 @@ fn get_wall_time_ms(scheduler: &dyn Scheduler) -> u64 {
 /// Saturates, so that an outcome from a clock beyond the year 2106 does not look old.
 fn to_timestamp(time_ms: u64) -> u32 {
     (time_ms / 1000).try_into().unwrap_or(u32::MAX)
+}
+
+/// An upper bound for the age of a vote, or `None` if its branch started before the node did. The monotonic clock may
+/// stop while the machine is suspended, and the wall clock may step back, so the greater of their ages counts.
+pub(crate) fn measure_vote_age_ms(
+    start_time: Option<Instant>,
+    vote: &PrepareRecord,
+    unix_time_ms: i64,
+) -> Option<u64> {
+    let wall_age_ms = unix_time_ms.saturating_sub(vote.time_unix_ms).max(0) as u64;
+    start_time.map(|time| (time.elapsed().as_millis() as u64).max(wall_age_ms))
 }

@@ -497,20 +497,24 @@ class GetBranchRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class GetBranchResponse(_message.Message):
-    __slots__ = ("state", "in_doubt", "heuristic", "was_heuristic", "may_have_lost_records", "has_unproven_rollback")
+    __slots__ = ("state", "in_doubt", "heuristic", "was_heuristic", "may_have_lost_records", "has_unproven_rollback", "age_ms", "retained_age_ms")
     STATE_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
     WAS_HEURISTIC_FIELD_NUMBER: _ClassVar[int]
     MAY_HAVE_LOST_RECORDS_FIELD_NUMBER: _ClassVar[int]
     HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     in_doubt: InDoubtBranch
     heuristic: HeuristicBranch
     was_heuristic: bool
     may_have_lost_records: bool
     has_unproven_rollback: bool
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., was_heuristic: _Optional[bool] = ..., may_have_lost_records: _Optional[bool] = ..., has_unproven_rollback: _Optional[bool] = ...) -> None: ...
+    age_ms: int
+    retained_age_ms: int
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., was_heuristic: _Optional[bool] = ..., may_have_lost_records: _Optional[bool] = ..., has_unproven_rollback: _Optional[bool] = ..., age_ms: _Optional[int] = ..., retained_age_ms: _Optional[int] = ...) -> None: ...
 
 class ForgetRequest(_message.Message):
     __slots__ = ("xid",)

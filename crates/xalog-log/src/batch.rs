@@ -88,7 +88,11 @@ impl SegmentTag {
 
 /// What a batch of `format` XORs into its header checksum.
 fn get_checksum_mask(format: u32) -> u32 {
-    if format == TEST_FORMAT_VERSION { 0x5555_5555 } else { 0 }
+    match format {
+        ..=4 => 0,
+        TEST_FORMAT_VERSION => 0x5555_5555,
+        _ => 0x3333_3333,
+    }
 }
 
 fn read_seed(header: &[u8]) -> ChecksumSeed {

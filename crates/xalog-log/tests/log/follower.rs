@@ -8,7 +8,7 @@ use xalog_log::{
     RecordBuffer, RecoveringLog, SegmentId,
     batch::BLOCK_SIZE,
     create_log,
-    format::{FORMAT_VERSION, TEST_FORMAT_VARIABLE, TEST_FORMAT_VERSION},
+    format::{MIN_ACTIVE_FORMAT, TEST_FORMAT_VARIABLE, TEST_FORMAT_VERSION},
     metadata_file,
 };
 use xalog_platform::{
@@ -408,7 +408,7 @@ async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
     while follower.get_tip() < Some(source.get_tip()) {
         append_next_batch(&source, &mut follower).await.unwrap();
     }
-    assert_eq!(read_format(), FORMAT_VERSION);
+    assert_eq!(read_format(), MIN_ACTIVE_FORMAT);
     let (file_set_manifest, tip) = (follower.get_directory().get_manifest(), follower.get_tip());
     source.raise_active_format(TEST_FORMAT_VERSION).unwrap();
     source.wait_until_durable(source.append(&RecordBuffer::from_metadata(vec![7])).sequence).await.unwrap();
@@ -417,7 +417,7 @@ async fn a_follower_raises_its_manifest_before_a_batch_of_a_later_format() {
     append_next_batch(&source, &mut follower).await.unwrap_err();
     drop(follower);
     let mut follower = open_follower(&disk).unwrap();
-    assert_eq!((read_format(), follower.get_tip()), (FORMAT_VERSION, tip));
+    assert_eq!((read_format(), follower.get_tip()), (MIN_ACTIVE_FORMAT, tip));
     append_next_batch(&source, &mut follower).await.unwrap();
     assert_eq!(read_format(), TEST_FORMAT_VERSION, "after the append");
     follower

@@ -103,7 +103,7 @@ async fn a_log_of_an_earlier_format_has_the_current_version_before_its_first_new
 
     let (_log, numbers, _) = open_log(&disk, None).unwrap();
     assert_eq!(numbers, [0]);
-    assert_eq!(metadata_file::peek_version(&read_manifest()), Some(xalog_log::format::MIN_ACTIVE_FORMAT));
+    assert_eq!(metadata_file::peek_version(&read_manifest()), Some(xalog_log::format::FORMAT_VERSION));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! Fixed schedules of `finalize-upgrade`. [`Cluster`] asserts that no binary gets a format that it lacks.
 
-use xalog_log::format::{FORMAT_VERSION, TEST_FORMAT_VERSION};
+use xalog_log::format::{FORMAT_VERSION, MIN_ACTIVE_FORMAT, TEST_FORMAT_VERSION};
 
 use super::{FAILOVER_TICKS, assert_no_commit, cluster::Cluster, list_roles};
 use crate::{control::*, tuning::DEMOTION_TIMEOUT_TICKS};
@@ -49,7 +49,7 @@ fn a_step_that_only_the_leader_has_stored_is_undone_by_its_successor() {
     followers.into_iter().for_each(|index| cluster.replace_binary(index, FORMAT_VERSION));
     cluster.cut_links.clear();
     cluster.wait_until_healthy();
-    assert!(cluster.nodes.iter().all(|node| node.disk.get_format() == FORMAT_VERSION));
+    assert!(cluster.nodes.iter().all(|node| node.disk.get_format() == MIN_ACTIVE_FORMAT));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
-use xalog_log::{format::FORMAT_VERSION, metadata_file};
+use xalog_log::{format::MIN_ACTIVE_FORMAT, metadata_file};
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
 use super::get_parent_directory;
@@ -81,7 +81,7 @@ impl ProgressFile {
         let write_file = || {
             // The directory is the user's, where any fixed temporary name may be in use.
             let mut file = NamedTempFile::with_prefix_in(".xalog-progress-", &directory)?;
-            file.write_all(&metadata_file::encode(FORMAT_VERSION, progress))?;
+            file.write_all(&metadata_file::encode(MIN_ACTIVE_FORMAT, progress))?;
             file.as_file().sync_data().map(|()| file)
         };
         let file = write_file().with_context(describe_failure)?;

@@ -2,6 +2,8 @@
 //!
 //! It turns each store's response into an [`Answer`], and applies the rule of the coordinator's recovery.
 
+use std::collections::BTreeSet;
+
 use xalog_proto::{
     BranchState, GetTransactionResponse, InDoubtBranch, OutcomeExpiry, TransactionBranch, Xid,
 };
@@ -70,8 +72,11 @@ impl Assessment {
 struct TransactionDescription {
     format_id: i32,
     is_in_doubt: bool,
-    /// The least age that a store reports for a vote. A commit follows every vote, so it is younger.
+    /// The greatest age of a vote in doubt, unless one is unknown. A commit follows every vote, so it is younger than
+    /// all of them but a late duplicate.
     vote_age_ms: Option<u64>,
+    /// A branch in doubt has the XID of an earlier transaction, to which any outcome may belong.
+    is_reused: bool,
     /// Empty unless xalog's coordinator has listed them.
     participants: Vec<StoreKey>,
     /// Empty unless the transaction is marked.
@@ -88,13 +93,24 @@ fn is_coordinator_format(format_id: i32) -> bool {
     MARKED_FORMAT_IDS.contains(&format_id) || format_id == LEGACY_FORMAT_ID
 }
 
+/// The stores that the Java client's `BranchContext` names: a run ID, and then " STORE_ID/..." or " STORE_ID:..." for
+/// each sibling that writes. The list may be incomplete.
+fn list_sibling_stores(context: &[u8]) -> impl Iterator<Item = StoreKey> {
+    context.split(|byte| *byte == b' ').skip(1).filter_map(|word| {
+        let (digits, suffix) = word.split_first_chunk::<32>()?;
+        let store_id = hex::decode(digits).ok().filter(|_| matches!(suffix.first(), Some(b'/' | b':')))?;
+        store_id.first_chunk().copied().map(StoreKey)
+    })
+}
+
 impl TransactionDescription {
     fn new(
         format_id: i32,
         oldest_vote: Option<&InDoubtBranch>,
-        vote_age_ms: Option<u64>,
+        votes: &[&TransactionBranch],
         earlier_timeline_ids: Vec<u64>,
     ) -> Self {
+        let ages_ms: Option<Vec<_>> = votes.iter().map(|vote| vote.age_ms).collect();
         let own_vote = oldest_vote.filter(|_| is_coordinator_format(format_id));
         let context = own_vote.map_or(&[][..], |vote| &vote.coordinator_context);
         let voters = decode_marked_context(context)
@@ -105,7 +121,8 @@ impl TransactionDescription {
         Self {
             format_id,
             is_in_doubt: oldest_vote.is_some(),
-            vote_age_ms,
+            vote_age_ms: ages_ms.and_then(|ages_ms| ages_ms.into_iter().max()),
+            is_reused: votes.iter().any(|vote| vote.is_reused),
             participants,
             voters,
             earlier_timeline_ids,
@@ -117,12 +134,16 @@ impl TransactionDescription {
             || get_store_key(response).is_some_and(|key| self.participants.contains(&key))
     }
 
-    /// A vote of unknown age may be older than any outcome.
     fn may_have_expired(&self, response: &GetTransactionResponse) -> bool {
+        response.is_expired || self.may_exceed_retention(response)
+    }
+
+    /// Whether the store may have discarded a commit, and then started its XID again for a late duplicate. A vote of
+    /// unknown age may be older than any outcome.
+    fn may_exceed_retention(&self, response: &GetTransactionResponse) -> bool {
         let may_be_older = |retained_age_ms| self.vote_age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
-        response.is_expired
-            || (OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
-                && response.retained_age_ms.is_some_and(may_be_older))
+        OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
+            && response.retained_age_ms.is_some_and(may_be_older)
     }
 
     /// Whether the store is an old or restored copy that may lack records of the transaction.
@@ -146,6 +167,18 @@ impl TransactionDescription {
         let convert_branch = |branch: &TransactionBranch| {
             let evidence = Evidence::from_state(branch.state(), branch.is_heuristic);
             let may_have_lost_records = may_have_lost_records && self.is_in_doubt;
+            if self.is_reused && !matches!(evidence, Evidence::Inconclusive | Evidence::NotVoted) {
+                return (
+                    Answer::LOST,
+                    "has an outcome that may be that of an earlier transaction with this ID",
+                );
+            }
+            if matches!(evidence, Evidence::RolledBack | Evidence::NotVoted)
+                && self.is_in_doubt
+                && self.may_exceed_retention(response)
+            {
+                return (Answer::LOST, "may have started its branch again after the expiry of a commit");
+            }
             let predicate = match branch.state() {
                 _ if may_have_lost_records && evidence != Evidence::Committed => LOSS_PREDICATE,
                 BranchState::Committed => "has committed",
@@ -218,11 +251,11 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     let list_responses = || answers.iter().filter_map(|(_, response)| *response);
     let oldest_vote =
         list_responses().filter_map(find_oldest_vote).min_by_key(|vote| vote.prepare_time_unix_ms);
-    let vote_age_ms =
-        list_responses().flat_map(|response| &response.branches).filter_map(|branch| branch.age_ms).min();
+    let votes = Vec::from_iter(
+        list_responses().flat_map(|response| &response.branches).filter(|branch| branch.in_doubt.is_some()),
+    );
     let earlier_timeline_ids = list_earlier_timeline_ids(list_responses());
-    let description =
-        TransactionDescription::new(xid.format_id, oldest_vote, vote_age_ms, earlier_timeline_ids);
+    let description = TransactionDescription::new(xid.format_id, oldest_vote, &votes, earlier_timeline_ids);
 
     let mut described_answers: Vec<(Option<Answer>, String)> = Vec::new();
     for &(name, response) in answers {
@@ -237,7 +270,11 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
             _ => {}
         }
     }
-    for &key in &description.participants {
+    let contexts = votes.iter().flat_map(|vote| &vote.in_doubt).map(|vote| &vote.coordinator_context);
+    let sibling_stores = contexts
+        .filter(|_| !is_coordinator_format(xid.format_id))
+        .flat_map(|context| list_sibling_stores(context));
+    for key in BTreeSet::from_iter(sibling_stores.chain(description.participants.iter().copied())) {
         if !list_responses().any(|response| get_store_key(response) == Some(key)) {
             described_answers.push((None, format!("participant {key} has not answered")));
         }
@@ -247,10 +284,11 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         if description.voters.is_empty() { CommitRule::UnreadLog } else { CommitRule::AllVotes };
     let mut verdict =
         weigh_evidence(commit_rule, &Vec::from_iter(described_answers.iter().map(|(answer, _)| *answer)));
-    // Without a list of participants, a store that shows one branch may have had another.
+    // Without a list of participants, a store that shows one branch may have had another. With one, the branch may
+    // be a late duplicate.
     let may_hide_commit = |response: &GetTransactionResponse| {
-        description.participants.is_empty()
-            && (response.is_released || description.may_have_expired(response))
+        (description.participants.is_empty() && (response.is_released || response.is_expired))
+            || (description.may_use_store(response) && description.may_exceed_retention(response))
     };
     if matches!(verdict, Verdict::PresumedAbort | Verdict::Heuristic(Decision::Rollback))
         && description.is_in_doubt
@@ -400,6 +438,19 @@ mod tests {
                 format!("{decision}{}{}", if is_proven { "" } else { "?" }, if is_split { "!" } else { "" })
             });
             assert_eq!(results, [foreign, unmarked, marked, marked], "{stores:?}");
+        }
+    }
+
+    #[test]
+    fn store_that_a_java_vote_names_must_answer() {
+        for (sibling, expected) in [("01", Some(Decision::Rollback)), ("02", None)] {
+            for suffix in ["/04:0a", ":0a ..."] {
+                let context = format!("{} {}{suffix}", "f".repeat(32), sibling.repeat(16));
+                let responses = [(0, "prepared"), (1, "")]
+                    .map(|(index, words)| build_response(index, words, context.as_bytes()).unwrap());
+                let answers = responses.each_ref().map(|response| ("node", Some(response)));
+                assert_eq!(assess_transaction(&Xid::default(), &answers).decision, expected, "{context}");
+            }
         }
     }
 

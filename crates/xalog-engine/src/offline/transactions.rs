@@ -4,7 +4,10 @@ use xalog_proto::{GetTransactionResponse, Xid};
 
 use super::OfflineStore;
 use crate::{
-    error::StoreError, format::branch_id::BranchId, state::State, xa::transaction_lookup::find_transaction,
+    error::StoreError,
+    format::branch_id::BranchId,
+    state::{State, retention::read_lookup_horizon},
+    xa::transaction_lookup::find_transaction,
 };
 
 impl OfflineStore {
@@ -29,6 +32,8 @@ impl OfflineStore {
     pub fn get_transaction(&self, xid: &Xid) -> Result<GetTransactionResponse, StoreError> {
         let (state, last_sequence) = self.require_state()?;
         let first_id = BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]);
-        find_transaction(state, &self.directory.get_manifest(), last_sequence, &first_id)
+        let manifest = self.directory.get_manifest();
+        // The files lack the retention period, but no expired outcome has reached the horizon.
+        find_transaction(state, &manifest, last_sequence, &first_id, read_lookup_horizon(&manifest), None)
     }
 }

@@ -12,7 +12,11 @@
 //! [`crate::xa::commit_hold`] explains why the cuts are consistent. Like any reply, that of step 3 is sent only once
 //! the cut is durable, and the node has confirmed that it still led when the request arrived.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -25,7 +29,7 @@ use xalog_proto::{
 };
 
 use crate::{
-    format::keys::KeyRange,
+    format::{branch_id::BranchId, keys::KeyRange},
     node::Node,
     reads::ReadPriority,
     reply::Reply,
@@ -70,7 +74,7 @@ impl Step {
             (Self::Created, Content::Created)
             | (Self::Holding(_), Content::Holding)
             | (Self::Cut(_), Content::Questions(_)) => true,
-            (Self::Answered { cut, first_question_index }, Content::Evidence(evidence)) => {
+            (Self::Answered { cut, first_question_index, .. }, Content::Evidence(evidence)) => {
                 evidence.len() >= first_question_index + cut.branches.len()
             }
             _ => false,
@@ -256,13 +260,19 @@ impl Node {
                 Step::Holding(hold) => {
                     parameters.inline_sync_suspension = None;
                     let cut = self.take_cut(hold).await?;
-                    let questions = cut.branches.iter().map(Question::from_branch).collect();
+                    let unix_time_ms = self.environment.scheduler.get_unix_time_ms();
+                    let questions = cut
+                        .branches
+                        .iter()
+                        .map(|branch| Question::from_branch(branch, unix_time_ms))
+                        .collect();
                     (Step::Cut(cut), Content::Questions(questions))
                 }
                 Step::Cut(cut) => self.answer_questions(cut, contents).await?,
-                Step::Answered { cut, first_question_index } => {
-                    let build =
-                        move |_: &Self| build_snapshot(cut, parameters, first_question_index, &contents);
+                Step::Answered { cut, first_question_index, reused_ids } => {
+                    let build = move |_: &Self| {
+                        build_snapshot(cut, parameters, first_question_index, &reused_ids, &contents)
+                    };
                     return Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None));
                 }
             };
@@ -307,8 +317,8 @@ impl Node {
             _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions)
                 .map_err(ReadFailure::Store),
         };
-        let evidence = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
-        Ok((Step::Answered { cut, first_question_index }, Content::Evidence(evidence)))
+        let (evidence, reused_ids) = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
+        Ok((Step::Answered { cut, first_question_index, reused_ids }, Content::Evidence(evidence)))
     }
 }
 
@@ -316,6 +326,7 @@ fn build_snapshot(
     cut: Arc<Cut>,
     parameters: Parameters,
     first_question_index: usize,
+    reused_ids: &BTreeSet<BranchId>,
     contents: &Contents,
 ) -> Result<Snapshot, RequestError> {
     let visibilities = cut.branches.iter().zip(first_question_index..).map(|(branch, question_index)| {
@@ -324,7 +335,8 @@ fn build_snapshot(
             _ => None,
         });
         let evidence = reports.fold(Evidence::Inconclusive, Evidence::max);
-        choose_visibility(branch, evidence, cut.segments.get_manifest(), parameters.start_sequence)
+        let is_reused = reused_ids.contains(&branch.vote.id);
+        choose_visibility(branch, is_reused, evidence, cut.segments.get_manifest(), parameters.start_sequence)
     });
     let visibilities = visibilities.collect_vec();
     let snapshot = Snapshot::new(cut, visibilities);

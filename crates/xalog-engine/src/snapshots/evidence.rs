@@ -3,7 +3,7 @@
 //! Every store of a snapshot reports what its cut shows of each transaction that is in doubt in any cut. Each then
 //! applies [`choose_visibility`] to the same reports, so all show a transaction or none does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xalog_log::Manifest;
@@ -16,9 +16,10 @@ use crate::{
     state::{
         accepted_loss::{list_intact_history, precedes_accepted_loss},
         released::Coverage,
+        retention::measure_vote_age_ms,
     },
     store_view::StoreView,
-    xa::transaction_lookup::collect_outcomes,
+    xa::transaction_lookup::find_decided_branches,
 };
 
 /// A branch in doubt, about whose transaction every store is asked.
@@ -27,7 +28,7 @@ pub struct Question {
     pub id: BranchId,
     /// Empty unless the transaction is marked.
     voters: Vec<Voter>,
-    /// On the monotonic clock. Unknown after a restart of the branch's store.
+    /// An upper bound. Unknown after a restart of the branch's store.
     age_ms: Option<u64>,
 }
 
@@ -36,8 +37,8 @@ fn list_voters(vote: &PrepareRecord) -> Vec<Voter> {
 }
 
 impl Question {
-    pub fn from_branch(branch: &InDoubtBranch) -> Self {
-        let age_ms = branch.start_time.map(|time| time.elapsed().as_millis() as u64);
+    pub fn from_branch(branch: &InDoubtBranch, unix_time_ms: i64) -> Self {
+        let age_ms = measure_vote_age_ms(branch.start_time, &branch.vote, unix_time_ms);
         Self { id: branch.vote.id.clone(), voters: list_voters(&branch.vote), age_ms }
     }
 }
@@ -65,15 +66,19 @@ pub enum Visibility {
     Hidden,
 }
 
-/// `start_sequence` was the end of the log when the store received `CreateSnapshot`.
+/// `start_sequence` was the end of the log when the store received `CreateSnapshot`. `is_reused` says that the
+/// branch's XID had an outcome before it started.
 pub fn choose_visibility(
     branch: &InDoubtBranch,
+    is_reused: bool,
     evidence: Evidence,
     manifest: &Manifest,
     start_sequence: u64,
 ) -> Visibility {
     let is_marked = !list_voters(&branch.vote).is_empty();
     match evidence {
+        // The commit may be that of the earlier transaction.
+        Evidence::Committed if is_reused => Visibility::Refused,
         Evidence::Committed => Visibility::Shown,
         Evidence::MayBeLost => Visibility::Refused,
         // The store may have acknowledged a commit, after which the others' outcomes were released.
@@ -85,15 +90,15 @@ pub fn choose_visibility(
     }
 }
 
-/// Returns one element for each of `questions`. Blocks.
+/// Returns one element for each of `questions`, and the cut's own branches whose XIDs are reused. Blocks.
 pub(super) fn collect_evidence(
     store: StoreView,
     cut: &Cut,
     questions: &[Question],
-) -> Result<Vec<Evidence>, StoreError> {
-    let mut prepared_ids = BTreeMap::<&[u8], Vec<&BranchId>>::new();
+) -> Result<(Vec<Evidence>, BTreeSet<BranchId>), StoreError> {
+    let mut votes = BTreeMap::<&[u8], Vec<&InDoubtBranch>>::new();
     for branch in &cut.branches {
-        prepared_ids.entry(branch.vote.id.get_transaction_key()).or_default().push(&branch.vote.id);
+        votes.entry(branch.vote.id.get_transaction_key()).or_default().push(branch);
     }
     let manifest = store.log.get_manifest();
     let own_key = StoreKey::from_store_id(&manifest.store_id.0);
@@ -105,45 +110,59 @@ pub(super) fn collect_evidence(
         })
     };
     let retained_age_ms = store.retention_clock.get_monotonic_retained_age_ms(&manifest);
+    let expiry_unix_s = store.retention_clock.get_expiry_timestamp();
+    let may_have_expired = |question: &Question| {
+        OutcomeExpiry::from_format_id(question.id.get_format_id()) == OutcomeExpiry::AfterRetention
+            && retained_age_ms
+                .is_some_and(|retained_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_ms))
+    };
     let may_have_discarded_commit = |question: &Question| {
         let coverage = cut.released.find_coverage(question.id.get_transaction_key());
-        let may_be_older = |retained_age_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
         // xalog's own managers release a commit only after every acknowledgement.
         match OutcomeExpiry::from_format_id(question.id.get_format_id()) {
             OutcomeExpiry::Never => false,
             OutcomeExpiry::BelowWatermark => matches!(coverage, Some(Coverage::Expired { .. })),
-            OutcomeExpiry::AfterRetention => coverage.is_some() || retained_age_ms.is_some_and(may_be_older),
+            OutcomeExpiry::AfterRetention => coverage.is_some(),
         }
     };
 
+    let mut reused_ids = BTreeSet::new();
     let find_evidence = |question: &Question| {
         let own_voters = Vec::from_iter(question.voters.iter().filter(|voter| voter.store == own_key));
         if own_voters.is_empty() && !question.voters.is_empty() {
             return Ok(Evidence::Inconclusive);
         }
-        let (transaction_key, mut outcomes) = (question.id.get_transaction_key(), BTreeMap::new());
-        let is_complete = collect_outcomes(store.state, Some(&cut.view), transaction_key, &mut outcomes)?;
-        let prepared_ids = prepared_ids.get(transaction_key).map_or(&[][..], Vec::as_slice);
-        // The rollback of an unknown XID proves no more than no record. The outcome of a prepared XID is that
-        // of an earlier use, which has expired.
-        outcomes.retain(|id, outcome| !outcome.was_unknown && !prepared_ids.contains(&id));
+        let transaction_key = question.id.get_transaction_key();
+        let mut decided =
+            find_decided_branches(store.state, Some(&cut.view), transaction_key, expiry_unix_s)?;
+        let votes = votes.get(transaction_key).map_or(&[][..], Vec::as_slice);
+        let reused_votes =
+            votes.iter().filter(|branch| decided.remove_earlier_use(&branch.vote.id, branch.sequence));
+        reused_ids.extend(reused_votes.map(|branch| branch.vote.id.clone()));
+        // The rollback of an unknown XID proves no more than no record.
+        let outcomes = Vec::from_iter(decided.branches.values().filter(|outcome| !outcome.was_unknown));
         // An operator's decision counts only as a vote.
         let has_decision =
-            |state| outcomes.values().any(|outcome| outcome.state() == state && !outcome.is_heuristic);
-        let vote_count = outcomes.len() + prepared_ids.len();
-        let has_no_record = vote_count < own_voters.len().max(1);
+            |state| outcomes.iter().any(|outcome| outcome.state() == state && !outcome.is_heuristic);
+        let lacks_vote = outcomes.len() + votes.len() < own_voters.len();
+        // Without a list of participants, a store that shows one branch may have had another.
+        let may_lack_commit =
+            lacks_vote || (question.voters.is_empty() && !has_decision(BranchState::RolledBack));
         Ok(if has_decision(BranchState::Committed) {
             Evidence::Committed
-        } else if !is_complete
+        } else if !decided.is_complete
             || !own_voters.iter().all(is_intact)
-            || (has_no_record && may_have_discarded_commit(question))
+            // After an expiry, even a rollback may be that of a late duplicate.
+            || may_have_expired(question)
+            || (may_lack_commit && may_have_discarded_commit(question))
         {
             Evidence::MayBeLost
-        } else if has_decision(BranchState::RolledBack) || (has_no_record && !own_voters.is_empty()) {
+        } else if has_decision(BranchState::RolledBack) || lacks_vote {
             Evidence::NotCommitted
         } else {
             Evidence::Inconclusive
         })
     };
-    questions.iter().map(find_evidence).collect()
+    let evidence = questions.iter().map(find_evidence).collect::<Result<_, StoreError>>()?;
+    Ok((evidence, reused_ids))
 }

@@ -1,9 +1,9 @@
 //! How far the creation of a snapshot has come. [`super::creation`] has the steps.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
-    format::keys::KeyRange,
+    format::{branch_id::BranchId, keys::KeyRange},
     snapshots::{cut::Cut, hold_budget::BudgetedHold, rows::Snapshot},
 };
 
@@ -25,6 +25,7 @@ pub enum Step {
     Answered {
         cut: Arc<Cut>,
         first_question_index: usize,
+        reused_ids: BTreeSet<BranchId>,
     },
 }
 

@@ -18,7 +18,10 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
-    state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
+    state::{
+        branches::{ActiveBranch, AllShards, BranchLookup, BranchShard, Heuristic, PreparedBranch},
+        released::Coverage,
+    },
     tuning::MAX_REASON_LENGTH,
     xa::{
         authorization::CallerPermissions,
@@ -34,12 +37,43 @@ fn check_reason(reason: Option<&String>) -> Result<(), RequestError> {
     RequestError::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
 }
 
+fn to_heuristic_outcome(outcome: Outcome) -> Outcome {
+    if outcome.is_committed() { Outcome::HeuristicCommit } else { Outcome::HeuristicRollback }
+}
+
 /// `branches` is in order, and starts at the lowest XID in `range`.
 fn take_in_range<'a, T: 'a>(
     branches: impl Iterator<Item = (&'a BranchId, &'a T)>,
     range: &KeyRange,
 ) -> impl Iterator<Item = (&'a BranchId, &'a T)> {
     branches.take_while(|(id, _)| range.contains(id.get_transaction_key()))
+}
+
+/// Fails if `range`, whose lowest XID is `first`, has a branch that its manager has not finished.
+fn check_range_decided(
+    shards: &AllShards<'_>,
+    first: &BranchId,
+    range: &KeyRange,
+) -> Result<(), RequestError> {
+    let bounds = (Bound::Included(first), Bound::Unbounded);
+    for shard in shards {
+        let prepared = take_in_range(shard.prepared.range(bounds), range).map(|(id, _)| (id, "is prepared"));
+        let heuristic = take_in_range(shard.heuristics.range(bounds), range)
+            .map(|(id, _)| (id, "has a heuristic decision that is not forgotten"));
+        if let Some((id, reason)) = prepared.chain(heuristic).next() {
+            let mut refusal = RequestError::new(
+                ErrorCode::InvalidState,
+                format!("cannot release the range: branch {id} in it {reason}"),
+            );
+            refusal.error.blocking_xid = Some(id.to_xid());
+            return Err(refusal);
+        }
+    }
+    Ok(())
+}
+
+fn list_active_branches(shard: &BranchShard, first: &BranchId, range: &KeyRange) -> Vec<Arc<ActiveBranch>> {
+    take_in_range(shard.active.range(first..), range).map(|(_, branch)| branch.clone()).collect()
 }
 
 impl Node {
@@ -62,11 +96,7 @@ impl Node {
         sync_mode: SyncMode,
     ) -> (u64, bool) {
         if heuristic_reason.is_some() {
-            decision.outcome = if decision.outcome.is_committed() {
-                Outcome::HeuristicCommit
-            } else {
-                Outcome::HeuristicRollback
-            };
+            decision.outcome = to_heuristic_outcome(decision.outcome);
         }
         let mut writes = Vec::from_iter(take_fence(shard, &decision.id));
         let (id, outcome) = (decision.id.clone(), decision.outcome);
@@ -196,8 +226,11 @@ impl Node {
                     key: Heuristic::to_row_key(&id, outcome),
                     access: Access::Delete { replaced: None },
                 };
-                let sequence =
-                    self.get_writer().log_update(shard, Update { writes: vec![write], ..Update::default() });
+                // Release 0.1.0 logged it as the manager's outcome, which only the deleted row has contradicted.
+                let decision = (!outcome.is_heuristic())
+                    .then(|| self.create_decision(&id, to_heuristic_outcome(outcome), None));
+                let update = Update { decision, writes: vec![write], ..Update::default() };
+                let sequence = self.get_writer().log_update(shard, update);
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);
             }
@@ -211,18 +244,34 @@ impl Node {
         let ReleaseOutcomesRequest { format_id, start_id, end_id, defers_sync, .. } = request;
         let sync_mode = SyncMode::from_flag(defers_sync);
         let (first, range) = parse_release_bounds(format_id, &start_id, &end_id)?;
-        if !self.state.read_released().covers(&range) {
-            self.release_range(
-                &first,
-                range,
-                get_range_count_limit(self.get_store_view(), parse_start_time_ms(&first)?),
-                sync_mode,
-            )?;
+        let coverage = {
+            let released = self.state.read_released();
+            released.find_coverage(&range.start).filter(|_| released.covers(&range))
+        };
+        match coverage {
+            Some(Coverage::Released) => {}
+            Some(Coverage::Expired { .. }) => self.finish_expired_range(&first, &range)?,
+            None => {
+                let limit = get_range_count_limit(self.get_store_view(), parse_start_time_ms(&first)?);
+                self.release_range(&first, range, limit, sync_mode)?;
+            }
         }
         Ok(Reply {
             sync_mode,
             ..self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {}))
         })
+    }
+
+    /// Below the watermark no branch starts, so `range` needs no record. Unlike a release, it may have open branches.
+    fn finish_expired_range(&self, first: &BranchId, range: &KeyRange) -> Result<(), RequestError> {
+        let mut shards = self.state.branches.lock_all_shards();
+        check_range_decided(&shards, first, range)?;
+        for shard in &mut shards {
+            for branch in list_active_branches(shard, first, range) {
+                self.finish_active(shard, &branch, Outcome::RolledBack);
+            }
+        }
+        Ok(())
     }
 
     fn release_range(
@@ -235,21 +284,7 @@ impl Node {
         self.space.check_last_segment(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
-        let bounds = (Bound::Included(first), Bound::Unbounded);
-        for shard in &shards {
-            let prepared =
-                take_in_range(shard.prepared.range(bounds), &range).map(|(id, _)| (id, "is prepared"));
-            let heuristic = take_in_range(shard.heuristics.range(bounds), &range)
-                .map(|(id, _)| (id, "has a heuristic decision that is not forgotten"));
-            if let Some((id, reason)) = prepared.chain(heuristic).next() {
-                let mut refusal = RequestError::new(
-                    ErrorCode::InvalidState,
-                    format!("cannot release the range: branch {id} in it {reason}"),
-                );
-                refusal.error.blocking_xid = Some(id.to_xid());
-                return Err(refusal);
-            }
-        }
+        check_range_decided(&shards, first, &range)?;
         let (range_count, is_merged) = {
             let released = self.state.read_released();
             (released.get_range_count() + 1, released.touches(&range))
@@ -261,9 +296,7 @@ impl Node {
         }
         append_with_mode(&self.log, &mut shards[0], &record, None, sync_mode);
         for shard in &mut shards {
-            let branches: Vec<_> =
-                take_in_range(shard.active.range(bounds), &range).map(|(_, branch)| branch.clone()).collect();
-            for branch in branches {
+            for branch in list_active_branches(shard, first, &range) {
                 shard.active.remove(&branch.id);
                 branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
             }

@@ -14,7 +14,7 @@ use crate::{
     format::{branch_id::BranchId, keys::KeyRange},
     state::State,
     store_view::StoreView,
-    xa::release_bounds::parse_release_bounds,
+    xa::{release_bounds::parse_release_bounds, transaction_lookup::find_decided_branches},
 };
 
 /// Gaps stay until the node has this fraction of `max_released_range_count`. A run with a slow clock can use one.
@@ -69,5 +69,12 @@ pub(super) fn is_unused_range(state: &State, first_id: BranchId, range: KeyRange
         active_id.into_iter().chain(prepared_id).any(|id| range.contains(id.get_transaction_key()))
     });
     let scan_outcomes = || state.index.scan(&range.start, &range.end, 1, ReadMode::Blocking);
-    !has_open_branch && scan_outcomes().is_ok_and(|page| page.entries.is_empty())
+    // An outcome's key continues with the qualifier, so that of a prefix of `range.end` may sort after the range.
+    let mut prefixes =
+        (0..range.end.len()).map(|length| &range.end[..length]).filter(|key| range.contains(key));
+    let is_unused = |transaction_key| {
+        find_decided_branches(state, None, transaction_key, 0)
+            .is_ok_and(|decided| decided.is_complete && decided.branches.is_empty())
+    };
+    !has_open_branch && scan_outcomes().is_ok_and(|page| page.entries.is_empty()) && prefixes.all(is_unused)
 }

@@ -30,6 +30,8 @@ impl Node {
                 &node.log.get_manifest(),
                 node.log.get_committed_sequence(),
                 &first_id,
+                node.retention_clock.get_expiry_timestamp(),
+                Some(node.environment.scheduler.get_unix_time_ms()),
             )
         };
         let result =
@@ -40,13 +42,6 @@ impl Node {
         response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
         response.retained_age_ms =
             self.retention_clock.get_monotonic_retained_age_ms(&self.log.get_manifest());
-        let time_unix_ms = *response.time_unix_ms.insert(self.environment.scheduler.get_unix_time_ms());
-        // The monotonic clock may stop while the machine is suspended. A greater age only adds doubt.
-        for branch in &mut response.branches {
-            if let Some((age_ms, vote)) = branch.age_ms.as_mut().zip(branch.in_doubt.as_ref()) {
-                *age_ms = (*age_ms).max(time_unix_ms.saturating_sub(vote.prepare_time_unix_ms).max(0) as u64);
-            }
-        }
         Ok(response)
     }
 }

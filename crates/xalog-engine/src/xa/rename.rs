@@ -1,7 +1,8 @@
 //! A vote under a new XID. `crates/xalog-coordinator/model/rename.pml` checks these rules.
 //!
-//! The vote's record precedes the old XID's outcome, and only an unknown XID can be taken. So if the old XID is
-//! renamed, the new one has that branch's vote and no other's.
+//! The old XID's outcome precedes the vote's record, so no vote survives a crash without it. Only an unknown XID can
+//! be taken, so the new XID has that branch's vote if the same incarnation has logged both. In a later one, a crash
+//! has lost the vote, and another branch has taken the XID.
 
 use std::sync::Arc;
 
@@ -88,14 +89,32 @@ impl Node {
             }
         }
         let check_renamed = |_: &mut BranchShard, lookup| match lookup {
-            BranchLookup::Decided { outcome: Outcome::Renamed, .. } => Ok(()),
+            BranchLookup::Decided { outcome: Outcome::Renamed, sequence, .. } => Ok(sequence),
             lookup => Err(self.create_state_error("rename", id, &lookup)),
         };
-        self.with_branch(id, permissions, ReadPriority::Admitted, check_renamed).await?;
-        self.with_branch(new_id, permissions, ReadPriority::Admitted, |_, lookup| {
-            self.repeat_vote(new_id, lookup)
-        })
-        .await
+        let rename_sequence =
+            self.with_branch(id, permissions, ReadPriority::Admitted, check_renamed).await?;
+        let manifest = self.log.get_manifest();
+        let get_incarnation = |sequence| manifest.get_history_position(sequence).incarnation;
+        let follows_restart = |sequence| get_incarnation(sequence) > get_incarnation(rename_sequence);
+        let repeat_own_vote = |_: &mut BranchShard, lookup| match lookup {
+            BranchLookup::Prepared { sequence }
+            | BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. }
+                if follows_restart(sequence) =>
+            {
+                Err(RequestError::from_state("rename", id, &BranchLookup::Unknown))
+            }
+            // The commit may be that of either branch.
+            BranchLookup::Decided { outcome, sequence, .. }
+                if outcome.is_committed() && follows_restart(sequence) =>
+            {
+                let renamed =
+                    BranchLookup::Decided { outcome: Outcome::Renamed, sequence, is_heuristic: false };
+                Err(RequestError::from_state("rename", id, &renamed))
+            }
+            lookup => self.repeat_vote(new_id, lookup),
+        };
+        self.with_branch(new_id, permissions, ReadPriority::Admitted, repeat_own_vote).await
     }
 
     /// Moves the locks and writes of `branch` to `target`, and calls `log_vote`, which rolls back the branch that it
@@ -124,9 +143,12 @@ impl Node {
             workspace: Mutex::new(workspace),
             ..*branch
         };
+        self.finish_active(shard, branch, Outcome::Renamed);
         let vote = log_vote(target.shard.as_deref_mut().unwrap_or(shard), &renamed_branch);
-        let outcome = if vote.is_ok() { Outcome::Renamed } else { Outcome::RolledBack };
-        let sequence = self.finish_active(shard, branch, outcome);
-        vote.map(|(state, _)| (state, sequence))
+        if vote.is_err() {
+            self.get_writer()
+                .log_decision(shard, self.create_decision(&branch.id, Outcome::RolledBack, None));
+        }
+        vote
     }
 }

@@ -18,8 +18,8 @@ use crate::{
         State,
         accepted_loss::{list_intact_history, precedes_accepted_loss},
         branches::Heuristic,
-        released::Coverage,
-        retention::read_lookup_horizon,
+        released::{Coverage, is_expired},
+        retention::{measure_vote_age_ms, read_lookup_horizon},
     },
     xa::known_timelines::TimelineRows,
 };
@@ -33,66 +33,117 @@ fn to_range_end(prefix: &[u8]) -> Vec<u8> {
     [prefix, &[u8::MAX; MAX_XID_PART_LENGTH + 1]].concat()
 }
 
-/// Adds the outcomes of `transaction_key`, expired ones too. Returns `false` if the scan reached its limit.
-pub(crate) fn collect_outcomes(
+/// What the index has of one transaction.
+#[derive(Default)]
+pub(crate) struct DecidedBranches {
+    /// The outcomes that have not expired, and the heuristic decisions that are not forgotten. An expired outcome may
+    /// be that of an earlier transaction with the same ID, so it counts no more than one that is discarded.
+    pub branches: BTreeMap<BranchId, TransactionBranch>,
+    /// The sequence number of each outcome, expired ones included.
+    outcome_sequences: BTreeMap<BranchId, u64>,
+    /// False if the scan has reached its limit.
+    pub is_complete: bool,
+}
+
+impl DecidedBranches {
+    /// Removes the outcome of `id` and returns `true`, if it precedes the vote at `vote_sequence`.
+    pub fn remove_earlier_use(&mut self, id: &BranchId, vote_sequence: u64) -> bool {
+        let is_reused = self.outcome_sequences.get(id).is_some_and(|sequence| *sequence < vote_sequence);
+        if is_reused {
+            self.branches.remove(id);
+        }
+        is_reused
+    }
+
+    fn collect_outcomes(
+        &mut self,
+        state: &State,
+        view: Option<&IndexView>,
+        transaction_key: &[u8],
+        expiry_unix_s: u32,
+    ) -> Result<(), StoreError> {
+        let end = to_range_end(transaction_key);
+        let mut start = Key::from(transaction_key);
+        for _ in 0..MAX_SCAN_PAGE_COUNT {
+            let entries = state
+                .index
+                .scan_in_view(view, &start, &end, Direction::Ascending, SCAN_PAGE_SIZE, ReadMode::Blocking)?
+                .entries;
+            for (key, entry) in &entries {
+                if let Some(id) =
+                    BranchId::from_key(key).filter(|id| id.get_transaction_key() == transaction_key)
+                    && let Value::Outcome { kind, time } = entry.value
+                    && let Some(outcome) = Outcome::from_kind(kind)
+                {
+                    self.outcome_sequences.insert(id.clone(), entry.version);
+                    if !is_expired(key, time, expiry_unix_s) {
+                        let branch = TransactionBranch { xid: Some(id.to_xid()), ..outcome.to_branch() };
+                        self.branches.insert(id, branch);
+                    }
+                }
+            }
+            match entries.get(SCAN_PAGE_SIZE - 1) {
+                Some((last_key, _)) => start = to_successor(last_key),
+                None => {
+                    self.is_complete = true;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// They outlive their outcomes, which release 0.1.0 did not mark as heuristic. An offline store has them only in
+    /// its index.
+    fn collect_heuristic_decisions(
+        &mut self,
+        state: &State,
+        view: Option<&IndexView>,
+        transaction_key: &[u8],
+    ) -> Result<(), StoreError> {
+        for outcome in Outcome::ALL {
+            let start = [&[HEURISTIC_SPACE, outcome as u8], transaction_key].concat();
+            let end = to_range_end(&start);
+            let page = state.index.scan_in_view(
+                view,
+                &start,
+                &end,
+                Direction::Ascending,
+                usize::MAX,
+                ReadMode::Blocking,
+            )?;
+            for (key, _) in page.entries {
+                if let Some((id, _)) = Heuristic::parse_row_key(&key)
+                    .filter(|(id, _)| id.get_transaction_key() == transaction_key)
+                {
+                    let branch =
+                        TransactionBranch { is_heuristic: true, ..create_branch(&id, outcome.to_state()) };
+                    self.branches.insert(id, branch);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Outcomes from before `expiry_unix_s` may have expired. Blocks.
+pub(crate) fn find_decided_branches(
     state: &State,
     view: Option<&IndexView>,
     transaction_key: &[u8],
-    branches: &mut BTreeMap<BranchId, TransactionBranch>,
-) -> Result<bool, StoreError> {
-    let end = to_range_end(transaction_key);
-    let mut start = Key::from(transaction_key);
-    for _ in 0..MAX_SCAN_PAGE_COUNT {
-        let entries = state
-            .index
-            .scan_in_view(view, &start, &end, Direction::Ascending, SCAN_PAGE_SIZE, ReadMode::Blocking)?
-            .entries;
-        for (key, entry) in &entries {
-            if let Some(id) = BranchId::from_key(key).filter(|id| id.get_transaction_key() == transaction_key)
-                && let Value::Outcome { kind, .. } = entry.value
-                && let Some(outcome) = Outcome::from_kind(kind)
-            {
-                let branch = TransactionBranch { xid: Some(id.to_xid()), ..outcome.to_branch() };
-                branches.insert(id, branch);
-            }
-        }
-        match entries.get(SCAN_PAGE_SIZE - 1) {
-            Some((last_key, _)) => start = to_successor(last_key),
-            None => return Ok(true),
-        }
-    }
-    Ok(false)
-}
-
-/// Adds the decisions that are not forgotten. They outlive their outcomes, which release 0.1.0 did not mark as
-/// heuristic. An offline store has them only in its index.
-fn collect_heuristic_decisions(
-    state: &State,
-    transaction_key: &[u8],
-    branches: &mut BTreeMap<BranchId, TransactionBranch>,
-) -> Result<(), StoreError> {
-    for outcome in Outcome::ALL {
-        let start = [&[HEURISTIC_SPACE, outcome as u8], transaction_key].concat();
-        for (key, _) in
-            state.index.scan(&start, &to_range_end(&start), usize::MAX, ReadMode::Blocking)?.entries
-        {
-            if let Some((id, _)) =
-                Heuristic::parse_row_key(&key).filter(|(id, _)| id.get_transaction_key() == transaction_key)
-            {
-                let branch =
-                    TransactionBranch { is_heuristic: true, ..create_branch(&id, outcome.to_state()) };
-                branches.insert(id, branch);
-            }
-        }
-    }
-    Ok(())
+    expiry_unix_s: u32,
+) -> Result<DecidedBranches, StoreError> {
+    let mut decided = DecidedBranches::default();
+    decided.collect_outcomes(state, view, transaction_key, expiry_unix_s)?;
+    decided.collect_heuristic_decisions(state, view, transaction_key)?;
+    Ok(decided)
 }
 
 fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
     TransactionBranch { xid: Some(id.to_xid()), state: state.into(), ..Default::default() }
 }
 
-/// `first_id` has an empty qualifier. Blocks.
+/// `first_id` has an empty qualifier. An offline store has no `time_unix_ms`. Blocks.
 ///
 /// A branch moves from the branch table to the index, and from there into a released range. They are read
 /// in that order, so a branch that moves meanwhile is not missed.
@@ -101,11 +152,13 @@ pub(crate) fn find_transaction(
     manifest: &Manifest,
     last_sequence: u64,
     first_id: &BranchId,
+    expiry_unix_s: u32,
+    time_unix_ms: Option<i64>,
 ) -> Result<GetTransactionResponse, StoreError> {
     let transaction_key = first_id.get_transaction_key();
     let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
     let bounds = (Bound::Included(first_id), Bound::Unbounded);
-    let mut branches = BTreeMap::new();
+    let (mut branches, mut votes) = (BTreeMap::new(), Vec::new());
     let timeline_rows = TimelineRows::read_from_index(state, manifest)?;
     for shard in state.branches.lock_each_shard() {
         for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
@@ -114,16 +167,22 @@ pub(crate) fn find_transaction(
         for (id, prepared) in shard.prepared.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             let branch = TransactionBranch {
                 in_doubt: Some(prepared.vote.to_message()),
-                age_ms: prepared.start_time.map(|time| time.elapsed().as_millis() as u64),
+                age_ms: time_unix_ms
+                    .and_then(|time| measure_vote_age_ms(prepared.start_time, &prepared.vote, time)),
                 precedes_accepted_loss: precedes_accepted_loss(manifest, prepared.sequence),
                 earlier_timeline_ids: timeline_rows.list_earlier_ids(prepared.sequence),
                 ..create_branch(id, BranchState::Prepared)
             };
-            branches.insert(id.clone(), branch);
+            votes.push((id.clone(), prepared.sequence, branch));
         }
     }
-    let is_complete = collect_outcomes(state, None, transaction_key, &mut branches)?;
-    collect_heuristic_decisions(state, transaction_key, &mut branches)?;
+    let mut decided = find_decided_branches(state, None, transaction_key, expiry_unix_s)?;
+    for (id, sequence, branch) in votes {
+        let is_reused = decided.remove_earlier_use(&id, sequence);
+        branches.insert(id, TransactionBranch { is_reused, ..branch });
+    }
+    let is_complete = decided.is_complete;
+    branches.extend(decided.branches);
     let coverage = state.read_released().find_coverage(transaction_key);
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),
@@ -134,6 +193,6 @@ pub(crate) fn find_transaction(
         outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
         timeline_id: manifest.timelines.get_current_id(),
         intact_history: list_intact_history(manifest, last_sequence),
-        time_unix_ms: None,
+        time_unix_ms,
     })
 }

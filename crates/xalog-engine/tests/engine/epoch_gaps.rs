@@ -83,3 +83,24 @@ async fn gap_that_starts_before_an_accepted_loss_is_not_released() {
     }
     assert!(!is_released(&node, 1, 21).await && is_released(&node, 1, 23).await);
 }
+
+/// The key of an outcome continues with the branch qualifier, so it may sort after the gap that has its ID.
+#[tokio::test(start_paused = true)]
+async fn gap_with_an_id_that_is_a_prefix_of_its_end_is_not_released() {
+    let node = create_node();
+    for coordinator in 2..5 {
+        release_epoch(&node, coordinator, 0).await;
+    }
+    let xid = to_xid("booking-1").map(|xid| Xid { branch_qualifier: "inventory".into(), ..xid });
+    node.write_own_key(xid.clone(), Completion::Commit).await.unwrap();
+    for (name, is_used) in [("booking", true), ("invoice", false)] {
+        let [gap_start_id, start_id, end_id] =
+            ["0", "10", "11"].map(|number| format!("{name}-{number}").into());
+        let request =
+            ReleaseOutcomesRequest { format_id: 1, start_id, end_id, gap_start_id, ..Default::default() };
+        node.engine.handle_durably(Request::ReleaseOutcomes(request), &"test".into()).await.unwrap();
+        let response = node.engine.get_transaction(to_xid(&format!("{name}-1"))).await.unwrap();
+        assert_eq!(response.is_released, !is_used, "{name}");
+    }
+    assert_eq!(node.get_state(xid).await, Ok(BranchState::Committed));
+}

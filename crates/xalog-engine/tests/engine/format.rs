@@ -400,6 +400,14 @@ async fn a_restart_soon_after_an_upgrade_still_proves_the_rollback_of_a_later_br
     assert!(response.proves_rollback(branch_age), "the restart has moved the horizon: {response:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_heuristic_decision_of_version_1_stays_heuristic_after_forget() {
+    let node = open_fixture(1);
+    node.forget("old/heuristic").await.unwrap();
+    let response = node.rebuild().await.engine.get_transaction(to_xid("old/heuristic")).await.unwrap();
+    assert!(response.branches[0].is_heuristic, "{response:?}");
+}
+
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
 #[tokio::test(start_paused = true)]
 async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {

@@ -40,6 +40,7 @@ mod stress;
 #[path = "../support/mod.rs"]
 mod support;
 mod throttle;
+mod two_phase_cases;
 mod vote_fences;
 mod watermark;
 mod xid_claims;

@@ -1,6 +1,7 @@
 //! Votes under a new XID.
 
 use xalog_engine::EngineOptions;
+use xalog_platform::simulated_disk::Fault;
 use xalog_proto::{BranchState::*, ErrorCode::*, *};
 
 use crate::support::*;
@@ -125,4 +126,37 @@ async fn invalid_new_xid_is_refused_without_effect() {
         ExecuteRequest { xid: to_xid("other"), new_xid: request.new_xid.clone(), ..Default::default() };
     assert_eq!(get_code(node.execute(execute).await), InvalidArgument);
     assert_eq!(node.send_prepare(request).await, Ok(Prepared));
+}
+
+/// A large vote has a batch of its own, so a crash can keep one of the rename's two records.
+#[tokio::test(start_paused = true)]
+async fn repeated_prepare_reports_exactly_the_vote_that_has_survived_a_crash() {
+    let mut vote_counts = [0; 2];
+    for skip_count in 0..60 {
+        let node = TestNode::create(get_small_options());
+        let request = start_branch(&node, "old", vec![put("key", vec![1; 100_000])]).await;
+        node.disk.schedule_fault(Fault::crash_after(skip_count));
+        let _ = node.engine.handle_durably(Request::Prepare(request.clone()), &"test".into()).await;
+        node.disk.cancel_faults();
+        let node = node.lose_power().await;
+        let has_vote = node.get_state(to_xid("new")).await == Ok(Prepared);
+        vote_counts[usize::from(has_vote)] += 1;
+        let repeat_prepare = async || node.send_prepare(request.clone()).await.map_err(|error| error.code());
+        assert_eq!(
+            repeat_prepare().await,
+            if has_vote { Ok(Prepared) } else { Err(UnknownXid) },
+            "{skip_count}"
+        );
+        if !has_vote {
+            node.start("new", vec![put("other", "value")], Completion::Prepare).await.unwrap();
+            assert_eq!(repeat_prepare().await, Err(UnknownXid), "{skip_count}");
+            node.commit("new").await.unwrap();
+            assert_ne!(
+                node.send_prepare(request.clone()).await.unwrap_err().state(),
+                Committed,
+                "{skip_count}"
+            );
+        }
+    }
+    assert!(vote_counts.iter().all(|count| *count > 0), "{vote_counts:?}");
 }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xalog_engine::EngineOptions;
+use xalog_engine::{
+    EngineOptions,
+    records::{Decision, LogRecord, Outcome},
+};
+use xalog_log::RecordBuffer;
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode::*,
@@ -14,7 +18,7 @@ use xalog_proto::{
 
 use crate::support::*;
 
-async fn call_node(node: &TestNode, request: Request) -> Result<Response, Error> {
+pub async fn call_node(node: &TestNode, request: Request) -> Result<Response, Error> {
     match node.engine.handle_durably(request, &"test".into()).await.unwrap() {
         Response::Error(error) => Err(error),
         response => Ok(response),
@@ -57,7 +61,7 @@ async fn start_fleet_snapshot(nodes: &[TestNode]) -> Result<(Vec<u64>, Vec<Vec<u
         .collect()
 }
 
-async fn create_fleet_snapshot(nodes: &[TestNode]) -> Vec<u64> {
+pub async fn create_fleet_snapshot(nodes: &[TestNode]) -> Vec<u64> {
     let (snapshot_ids, mut messages) = start_fleet_snapshot(nodes).await.unwrap();
     while !messages[0].is_empty() {
         messages = advance_all(nodes, &messages).await.unwrap();
@@ -70,7 +74,7 @@ fn get_in_snapshot(snapshot_id: u64, key: &str) -> Operation {
 }
 
 /// How the snapshot treats the write of a branch that has created `key`.
-async fn get_visibility(node: &TestNode, snapshot_id: u64, key: &str) -> &'static str {
+pub async fn get_visibility(node: &TestNode, snapshot_id: u64, key: &str) -> &'static str {
     match node.read(get_in_snapshot(snapshot_id, key)).await {
         Ok(OperationResult { value: Some(_), has_undecided_write: false, .. }) => "shown",
         Ok(OperationResult { value: None, has_undecided_write: false, .. }) => "hidden",
@@ -82,7 +86,7 @@ async fn get_visibility(node: &TestNode, snapshot_id: u64, key: &str) -> &'stati
     }
 }
 
-fn create_fleet(options: EngineOptions) -> [TestNode; 2] {
+pub fn create_fleet(options: EngineOptions) -> [TestNode; 2] {
     [1, 2].map(|seed| TestNode::create_with_seed(options.clone(), seed))
 }
 
@@ -188,7 +192,7 @@ async fn a_branch_is_refused_if_a_sibling_may_have_released_or_expired_its_commi
     nodes[0].start("old", vec![put("old", "")], Prepare).await.unwrap();
     sleep(2 * retention).await;
     assert_eq!(get_visibility(&nodes[0], create_fleet_snapshot(&nodes).await[0], "old").await, "refused");
-    assert_eq!(get_visibility(&nodes[0], create_snapshot(&nodes[0]).await, "old").await, "flagged");
+    assert_eq!(get_visibility(&nodes[0], create_snapshot(&nodes[0]).await, "old").await, "refused");
 }
 
 #[tokio::test(start_paused = true)]
@@ -312,4 +316,50 @@ async fn an_expired_commit_does_not_show_a_later_branch_with_its_xid() {
     sleep(2 * retention).await;
     node.start("reused", vec![put("second", "")], Prepare).await.unwrap();
     assert_eq!(get_visibility(&node, create_snapshot(&node).await, "second").await, "flagged");
+}
+
+/// Repeats the last decision as release 0.1.0 logged an operator's commit: as the manager's.
+async fn remove_heuristic_mark(node: TestNode) -> TestNode {
+    let log = node.engine.get_log();
+    let (mut reader, mut last_decision) =
+        (log.open_reader(log.get_end_position().batch.segment).unwrap(), None);
+    while let Ok(Some(batch)) = reader.read_next_batch() {
+        for record in batch.parse_records() {
+            if let Ok(LogRecord::Update { decision, .. }) = record.unwrap().decode() {
+                last_decision = decision.or(last_decision);
+            }
+        }
+    }
+    let decision = Decision { outcome: Outcome::Committed, prepare_sequence: None, ..last_decision.unwrap() };
+    let record = RecordBuffer::encode(&LogRecord::Update { decision: Some(decision), writes: Vec::new() }, 0);
+    log.wait_until_durable(log.append(&record).sequence).await.unwrap();
+    node.rebuild().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_commit_of_version_1_shows_no_sibling() {
+    let [first, second] = create_fleet(get_small_options());
+    for node in [&first, &second] {
+        node.start("booking", vec![put("booking", "")], Prepare).await.unwrap();
+    }
+    let commit =
+        CommitRequest { xid: to_xid("booking"), heuristic_reason: Some("test".into()), ..Default::default() };
+    call_node(&second, Request::Commit(commit)).await.unwrap();
+    let nodes = [first, remove_heuristic_mark(second).await];
+    let snapshot_id = create_fleet_snapshot(&nodes).await[0];
+    assert_eq!(get_visibility(&nodes[0], snapshot_id, "booking").await, "flagged");
+}
+
+/// A suspension of the machine stops only the monotonic clock.
+#[tokio::test(start_paused = true)]
+async fn a_vote_is_old_if_only_the_wall_clock_has_advanced() {
+    let retention = Duration::from_secs(60);
+    let nodes = create_fleet(EngineOptions { outcome_retention: Some(retention), ..get_small_options() });
+    sleep(retention).await;
+    nodes[0].start("booking", vec![put("booking", "")], Prepare).await.unwrap();
+    for expected in ["flagged", "refused"] {
+        let snapshot_id = create_fleet_snapshot(&nodes).await[0];
+        assert_eq!(get_visibility(&nodes[0], snapshot_id, "booking").await, expected);
+        nodes[0].scheduler.adjust_unix_time(retention.as_millis() as i64);
+    }
 }

@@ -182,3 +182,24 @@ async fn full_scale_three_hundred_thousand_owners_use_bounded_space() {
     run_short_lived_owners(EngineOptions { segment_size: 1 << 20, ..EngineOptions::default() }, 300_000)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn release_below_the_watermark_refuses_a_vote_and_rolls_back_an_active_branch() {
+    let retention = Duration::from_secs(10);
+    let node = TestNode::create(EngineOptions { ordered_id_retention: retention, ..get_small_options() });
+    let owner = node.create_owner(0);
+    node.write_own_key(owner.create_xid(0), Completion::Prepare).await.unwrap();
+    let (xid, operations) = (owner.create_xid(1), vec![put("key", "value")]);
+    let request = ExecuteRequest { xid, operations, branch_timeout_ms: Some(60_000), ..Default::default() };
+    let branch_token = node.execute(request.clone()).await.unwrap().branch_token;
+    sleep(3 * retention).await;
+    assert_eq!(node.get_state(owner.create_xid(2)).await, Err(OutcomeExpired));
+    assert_eq!(node.get_state(owner.create_xid(1)).await, Ok(Active));
+
+    let error = node.release_xids(owner.create_xid(0), owner.create_xid(2)).await.unwrap_err();
+    assert_eq!((error.code(), error.blocking_xid), (InvalidState, owner.create_xid(0)));
+    node.release_xids(owner.create_xid(1), owner.create_xid(2)).await.unwrap();
+    let commit = ExecuteRequest { branch_token, completion: Completion::Commit.into(), ..request };
+    assert_eq!(node.execute(commit).await.unwrap_err().state(), RolledBack);
+    assert_eq!(node.read_value("key").await, None);
+}

@@ -417,7 +417,7 @@ impl Node {
         branch: &ActiveBranch,
         large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
-        self.known_timelines.check_restore_confirmed(&self.log)?;
+        self.known_timelines.admit_vote(self.get_writer(), shard)?;
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(
             &self.log,

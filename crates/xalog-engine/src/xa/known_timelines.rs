@@ -208,7 +208,8 @@ impl KnownTimelines {
         Err(RequestError::new(ErrorCode::InvalidState, message))
     }
 
-    /// Must precede each prepare record. After the first, no other store of the cut may be restored alone.
+    /// Must precede each prepare record, and each one-phase commit, which may be a transaction's last resource. After the
+    /// first, no other store of the cut may be restored alone.
     pub(super) fn admit_vote(
         &self,
         writer: RecordWriter,

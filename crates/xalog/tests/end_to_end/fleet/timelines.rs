@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use xalog_client::AdminClient;
-use xalog_proto::{ErrorCode, GetStoreInfoRequest, RestorePhase, TimelineStatus};
+use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RestorePhase, TimelineStatus};
 
 use super::*;
 use crate::support::group::TestGroup;
@@ -85,7 +85,6 @@ async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store
 async fn one_store_may_be_restored_again_only_until_another_has_voted() {
     let mut fleet = start_restored_fleet(2).await;
     fleet.run_command(&["status"]).assert_success();
-    try_put(&fleet.create_client(1), "local", "value").await.unwrap();
     fleet.serve_restored_store(0, "second-0").await;
     fleet.run_command(&["status"]).assert_success();
     fleet.commit_everywhere("booking").await;
@@ -100,6 +99,18 @@ async fn one_store_may_be_restored_again_only_until_another_has_voted() {
     fleet.run_command(&["status"]).assert_failure(8, "is not the restore with which");
     fleet.serve_restored_store(1, "second-1").await;
     fleet.run_command(&["status"]).assert_success();
+}
+
+#[tokio::test]
+async fn a_one_phase_commit_of_a_last_resource_counts_as_a_vote() {
+    let mut fleet = start_restored_fleet(2).await;
+    fleet.run_command(&["status"]).assert_success();
+    let branch = fleet.prepare_branch("booking", 0).await;
+    let request = create_execute("booking", vec![operation::put("booking", "value")], Completion::Commit);
+    fleet.create_client(1).execute(request).await.unwrap();
+    branch.commit().await.unwrap();
+    fleet.serve_restored_store(0, "second-0").await;
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
 }
 
 #[tokio::test]

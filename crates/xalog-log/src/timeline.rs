@@ -97,6 +97,17 @@ impl Manifest {
         }
     }
 
+    /// Whether `timeline_ids` are those of another restore, which may have served while this running one was stopped.
+    ///
+    /// Nothing in two such timelines orders them. A timeline's first start accepts the loss of every other history,
+    /// but a later start may be that of an abandoned directory.
+    pub fn may_be_replaced_by_sibling(&self, timeline_ids: &[u64]) -> bool {
+        let own_ids = self.timelines.list_point_ids();
+        let starts =
+            self.incarnations.iter().filter(|incarnation| incarnation.id >= self.get_accepted_loss_bound());
+        own_ids.iter().zip(timeline_ids).any(|(own_id, id)| own_id != id) && starts.count() > 1
+    }
+
     /// Returns `None` if the file needs no [`TIMELINES_PROPERTY`].
     pub(crate) fn copy_with_timelines_property(&self) -> Option<Self> {
         (self.timelines != Timelines::default()).then(|| {

@@ -24,6 +24,9 @@ fn predict_answer(copy: &History, client: &History) -> Answer {
         Answer::Served
     } else if client.losses.starts_with(&copy.losses) {
         Answer::MarkedStale
+    } else if !copy.losses.starts_with(&client.losses) && copy.commits.last() > copy.losses.last() {
+        // The copy has served and stopped, so the client's restore may have replaced it.
+        Answer::MarkedStale
     } else {
         Answer::LossAccepted
     }

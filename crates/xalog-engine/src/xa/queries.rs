@@ -155,6 +155,17 @@ impl Node {
                 point.synced_position, point.incarnation
             );
             let origin = self.log.get_manifest().find_point_origin(&point.timeline_ids, point.incarnation);
+            let has_members = self.log.get_replicator().is_some_and(|replicator| replicator.has_members());
+            if origin == PointOrigin::OtherTimeline
+                && !(has_members || request.skip_stale_mark)
+                && self.log.get_manifest().may_be_replaced_by_sibling(&point.timeline_ids)
+            {
+                let reason = format!(
+                    "{reason}, on another restore of this store; start that restore, or run `xalog accept-data-loss` \
+                     if this one is current"
+                );
+                return Err(self.stale_mark.mark_stale(self.get_writer(), reason));
+            }
             if origin == PointOrigin::OtherTimeline {
                 let message = format!(
                     "store {store_id} serves after an accepted loss of data, and this client saw lost data \
@@ -168,9 +179,7 @@ impl Node {
             }
             // Another copy has just confirmed this history. A single node has no such evidence: it may be
             // the disk that the restored copy has replaced.
-            if self.log.get_replicator().is_some_and(|replicator| replicator.has_members())
-                && origin == PointOrigin::Descendant
-            {
+            if has_members && origin == PointOrigin::Descendant {
                 let message = format!(
                     "store {store_id}: {reason}; that client has used a copy of the store that was restored \
                      with an accepted loss of data"

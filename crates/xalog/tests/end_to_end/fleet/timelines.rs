@@ -113,6 +113,50 @@ async fn a_one_phase_commit_of_a_last_resource_counts_as_a_vote() {
     fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
 }
 
+/// Returns the request of a client of the restore that the only store serves.
+async fn commit_on_restore(fleet: &Fleet, key: &str) -> GetStoreInfoRequest {
+    let client = fleet.create_client(0);
+    try_put(&client, key, "value").await.unwrap();
+    GetStoreInfoRequest {
+        known_point: client.get_store_info(Default::default()).await.unwrap().point,
+        ..Default::default()
+    }
+}
+
+#[tokio::test]
+async fn an_abandoned_restore_stops_serving_once_it_has_seen_the_current_one() {
+    let mut fleet = start_restored_fleet(1).await;
+    let abandoned_request = commit_on_restore(&fleet, "abandoned").await;
+    fleet.serve_restored_store(0, "current").await;
+    let result = fleet.create_client(0).get_store_info(abandoned_request).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
+    let current_request = commit_on_restore(&fleet, "current").await;
+
+    fleet.serve_directory(0, "first-0").await;
+    let result = fleet.create_client(0).get_store_info(current_request.clone()).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).message.contains("another restore"));
+    assert_refused(try_get(&fleet.create_client(0), "current").await, ErrorCode::StaleStore);
+    assert_refused(try_put(&fleet.create_client(0), "later", "value").await, ErrorCode::StaleStore);
+
+    // The operator keeps this one after all.
+    fleet.accept_loss(0).await;
+    let result = fleet.create_client(0).get_store_info(current_request).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
+    assert_eq!(fleet.find_key("abandoned").await, [0]);
+}
+
+/// `journal/bugs/running-abandoned-restore-serves.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the abandoned restore serves")]
+async fn an_abandoned_restore_that_has_never_stopped_stops_serving_once_it_has_seen_the_current_one() {
+    let (fleet, mut current) = (start_restored_fleet(1).await, Fleet::start(1, &[]).await);
+    fleet.restore_backup("current", &["--store-id", &fleet.get_store_id(0)]).assert_success();
+    current.serve_directory(0, fleet.get_path("current").to_str().unwrap()).await;
+    let request = commit_on_restore(&current, "current").await;
+    assert_refused(fleet.create_client(0).get_store_info(request).await, ErrorCode::StaleStore);
+    assert!(try_get(&fleet.create_client(0), "current").await.is_err(), "the abandoned restore serves");
+}
+
 #[tokio::test]
 async fn a_store_that_is_not_restored_needs_a_waiver_whenever_it_has_accepted_a_loss() {
     let mut fleet = Fleet::start(2, &[]).await;

@@ -221,13 +221,17 @@ impl Engine {
         list_branches(&node.state.branches, &node.locks, &*node.environment.scheduler, limit, lock_limit)
     }
 
-    /// Every prepare record with a lower sequence number has an appended decision.
+    /// Every prepare record with a lower sequence number has an appended decision, and every operator's commit with
+    /// one has been forgotten.
     pub fn find_oldest_vote_sequence(&self) -> u64 {
         let node = self.get_node();
         let next_sequence = node.log.get_end_position().sequence + 1;
         let shards = node.state.branches.lock_each_shard();
-        let sequences =
-            shards.filter_map(|shard| shard.prepared.values().map(|branch| branch.sequence).min());
+        let sequences = shards.filter_map(|shard| {
+            let commits = shard.heuristics.values().filter(|heuristic| heuristic.outcome.is_committed());
+            let vote_sequences = shard.prepared.values().map(|branch| branch.sequence);
+            vote_sequences.chain(commits.map(|heuristic| heuristic.sequence)).min()
+        });
         sequences.fold(next_sequence, u64::min)
     }
 

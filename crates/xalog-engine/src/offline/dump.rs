@@ -9,13 +9,19 @@ use crate::{
     format::{
         keys::{ROW_SPACE, to_user_key},
         records::{
-            Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
-            get_payload_location, get_stored_value, is_value_intact, list_row_entries, list_writes,
-            unpack_decisions,
+            Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, Reservation,
+            VALUE_CHECKSUM_SIZE, get_payload_location, get_stored_value, is_value_intact, list_row_entries,
+            list_writes, unpack_decisions,
         },
     },
     state::branches::Heuristic,
 };
+
+/// Returns the operator's decision that an update with `writes` forgets.
+pub fn find_forgotten_decision(writes: &[LockedKey]) -> Option<(Xid, Outcome)> {
+    let [LockedKey { key, access: Access::Delete { .. } }] = writes else { return None };
+    Heuristic::parse_row_key(key).map(|(id, outcome)| (id.to_xid(), outcome))
+}
 
 #[derive(Default)]
 pub struct DumpedKey<'a> {

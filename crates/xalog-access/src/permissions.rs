@@ -89,6 +89,10 @@ impl Permissions {
     pub fn create_denial(&self, action: fmt::Arguments<'_>) -> Denial {
         Denial(match self.get_application_name() {
             Some(name) => format!("application {name:?} may not {action}"),
+            None if *self.subject == Subject::default() => format!(
+                "the certificate's subject is empty, is too long or has an undecodable attribute, so it has no \
+                 application in the access rules, and may not {action}"
+            ),
             None => format!(
                 "the subject {} has no application in the access rules, so it may not {action}",
                 self.subject

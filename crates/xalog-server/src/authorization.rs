@@ -55,8 +55,7 @@ pub(crate) struct Authorizer {
 impl Authorizer {
     pub fn new(node: &ServerState, caller: Arc<Caller>) -> Self {
         let permission_cache = node.access_rules.as_ref().filter(|_| !caller.has_role()).map(|file| {
-            let attributes = caller.subject_attributes.iter().map(|(name, value)| (&name[..], &value[..]));
-            PermissionCache::new(file.clone(), Subject::from_attributes(attributes))
+            PermissionCache::new(file.clone(), Subject::from_certificate(&caller.subject_attributes))
         });
         Self { caller, permission_cache }
     }

@@ -3,14 +3,32 @@
 use std::net::SocketAddr;
 
 use x509_parser::{
+    asn1_rs::{BmpString, Tag, TeletexString, TestValidCharset, UniversalString, VisibleString},
     certificate::X509Certificate,
     error::X509Error,
     nom,
     objects::{oid_registry, oid2abbrev},
     parse_x509_certificate,
+    x509::AttributeTypeAndValue,
 };
 
 use crate::warnings::is_warning_due;
+
+/// Returns `None` unless `attribute` is valid text. Beyond ASCII, issuers disagree on the character set of a
+/// TeletexString, so such a value is undecodable too.
+fn decode_attribute(attribute: &AttributeTypeAndValue) -> Option<String> {
+    let value = attribute.attr_value();
+    match value.tag() {
+        Tag::TeletexString => Some(TeletexString::try_from(value).ok()?.string()),
+        Tag::VisibleString => Some(VisibleString::try_from(value).ok()?.string()),
+        Tag::UniversalString => Some(UniversalString::try_from(value).ok()?.string()),
+        Tag::BmpString => {
+            BmpString::test_valid_charset(value.data).ok()?;
+            Some(BmpString::try_from(value).ok()?.string())
+        }
+        _ => attribute.as_str().ok().map(str::to_owned),
+    }
+}
 
 /// What a certificate may do beyond an application's calls, which need no role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +52,7 @@ impl Role {
 
     pub(crate) fn is_granted_by(self, certificate: &X509Certificate) -> bool {
         let mut units = certificate.subject().iter_organizational_unit();
-        units.any(|unit| unit.as_str() == Ok(self.get_organizational_unit()))
+        units.any(|unit| decode_attribute(unit).as_deref() == Some(self.get_organizational_unit()))
     }
 }
 
@@ -47,8 +65,8 @@ pub struct Caller {
     pub address: SocketAddr,
     /// `None` without TLS.
     subject: Option<String>,
-    /// The abbreviated name and the value of each attribute of the subject that is text.
-    pub subject_attributes: Vec<(String, String)>,
+    /// The abbreviated name and the value of each attribute of the subject. An undecodable value is `None`.
+    pub subject_attributes: Vec<(String, Option<String>)>,
     roles: Vec<Role>,
 }
 
@@ -68,7 +86,7 @@ impl Caller {
         let subject_attributes = certificate.subject().iter_attributes().filter_map(|attribute| {
             Some((
                 oid2abbrev(attribute.attr_type(), oid_registry()).ok()?.to_owned(),
-                attribute.as_str().ok()?.to_owned(),
+                decode_attribute(attribute),
             ))
         });
         let subject = Some(certificate.subject().to_string());
@@ -122,5 +140,31 @@ impl Caller {
     /// Logs `call` before it runs, so that a call that crashes the process is attributed too.
     pub fn log_operator_call(&self, call: &str) {
         tracing::info!(call, subject = self.subject, client = %self.address, "operator call");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use x509_parser::prelude::FromDer;
+
+    use super::*;
+
+    #[test]
+    fn ambiguous_or_malformed_values_are_undecodable() {
+        for (tag, bytes, expected) in [
+            (Tag::TeletexString, &b"a_b"[..], Some("a_b")),
+            (Tag::TeletexString, b"Z\xfcrich", None),
+            (Tag::TeletexString, "Z\u{fc}rich".as_bytes(), None),
+            (Tag::BmpString, b"\0Z\0\xfc", Some("Z\u{fc}")),
+            (Tag::BmpString, b"\0Za", None),
+            (Tag::Utf8String, b"\xff", None),
+            (Tag::OctetString, b"a", None),
+        ] {
+            // A sequence of the OID of CN and the value.
+            let length = bytes.len() as u8;
+            let der = [&[0x30, length + 7, 6, 3, 0x55, 4, 3, tag.0 as u8, length], bytes].concat();
+            let (_, attribute) = AttributeTypeAndValue::from_der(&der).unwrap();
+            assert_eq!(decode_attribute(&attribute).as_deref(), expected, "{tag:?} {bytes:?}");
+        }
     }
 }

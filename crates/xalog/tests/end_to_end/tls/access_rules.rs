@@ -138,6 +138,28 @@ async fn each_operation_needs_its_keys_and_a_refusal_rolls_the_branch_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn subject_matches_its_own_rule_in_every_string_type() {
+    let deployment = Deployment::new();
+    let node = deployment.start_node();
+    let wide_rule = "[[application]]\nname = 'staff'\nsubjects = [{ OU = 'staff' }]\nwrite = ['']\n";
+    deployment.replace_rules(&[&node.process], &format!("{RULES}{wide_rule}")).await;
+    for name in [
+        rcgen::DnValue::TeletexString("billing".try_into().unwrap()),
+        rcgen::DnValue::BmpString("billing".try_into().unwrap()),
+        rcgen::DnValue::UniversalString("billing".try_into().unwrap()),
+    ] {
+        let tls = deployment.authority.issue_customized("billing", |parameters| {
+            parameters.distinguished_name.push(DnType::CommonName, name);
+            parameters.distinguished_name.push(DnType::OrganizationalUnitName, "staff");
+        });
+        let options = ClientOptions { tls: Some(tls), ..build_client_options() };
+        let client = Client::new(&node.process.get_endpoint(), options).unwrap();
+        try_put(&client, "billing/1", "").await.unwrap();
+        assert_denied(try_put(&client, "inventory/1", "").await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refusals_are_logged_at_a_limited_rate() {
     let deployment = Deployment::new();
     let node = deployment.start_node();

@@ -19,6 +19,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         // Every request and response is moved several times, and most have none of these.
         .boxed(".xalog.v1.ExecuteRequest.new_xid")
         .boxed(".xalog.v1.PrepareRequest.new_xid")
+        .boxed(".xalog.v1.CommitRequest.expected_vote")
+        .boxed(".xalog.v1.RollbackRequest.expected_vote")
         .boxed(".xalog.v1.Error.holder")
         .boxed(".xalog.v1.Scan.log_order")
         .boxed(".xalog.v1.OperationResult.log_order")

@@ -108,7 +108,7 @@ impl MarkedTransaction {
                 synced_position: voter.synced_position,
                 ..Default::default()
             }),
-            is_verified: false,
+            ..Default::default()
         };
         call_store(transport, voter.store, Request::Rollback(request))
     }

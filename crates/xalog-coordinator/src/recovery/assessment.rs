@@ -364,12 +364,15 @@ mod tests {
                 was_unknown: has_word("was_unknown"),
                 age_ms: has_word("prepared").then_some(2000),
                 is_reused: false,
+                owner_subject: String::new(),
+                application_name: String::new(),
                 precedes_accepted_loss: has_word("restored") && has_word("prepared"),
                 earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),
                 in_doubt: has_word("prepared").then(|| InDoubtBranch {
                     xid: None,
                     prepare_time_unix_ms: PREPARE_TIME_UNIX_S * 1000,
                     coordinator_context: context.into(),
+                    owner: Vec::new(),
                 }),
             });
         let synced_position = if has_word("restored") { 4 } else { 5 };

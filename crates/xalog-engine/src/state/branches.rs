@@ -124,6 +124,9 @@ impl PrepareRecord {
             xid: Some(self.id.to_xid()),
             prepare_time_unix_ms: self.time_unix_ms,
             coordinator_context: self.coordinator_context.clone(),
+            owner: self.owner.as_ref().map_or_else(Vec::new, |owner| {
+                postcard::to_allocvec(owner).expect("encoding into memory cannot fail")
+            }),
         }
     }
 }

@@ -302,17 +302,29 @@ class PrepareResponse(_message.Message):
     state: BranchState
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ...) -> None: ...
 
+class ExpectedVote(_message.Message):
+    __slots__ = ("owner", "coordinator_context", "is_own")
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    IS_OWN_FIELD_NUMBER: _ClassVar[int]
+    owner: bytes
+    coordinator_context: bytes
+    is_own: bool
+    def __init__(self, owner: _Optional[bytes] = ..., coordinator_context: _Optional[bytes] = ..., is_own: _Optional[bool] = ...) -> None: ...
+
 class CommitRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync")
+    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync", "expected_vote")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     UNLESS_FENCED_FIELD_NUMBER: _ClassVar[int]
     DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VOTE_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     unless_fenced: bool
     defers_sync: bool
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ...) -> None: ...
+    expected_vote: ExpectedVote
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ..., expected_vote: _Optional[_Union[ExpectedVote, _Mapping]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("state", "heuristic")
@@ -323,18 +335,20 @@ class CommitResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., heuristic: _Optional[bool] = ...) -> None: ...
 
 class RollbackRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "condition", "known_point", "is_verified")
+    __slots__ = ("xid", "heuristic_reason", "condition", "known_point", "is_verified", "expected_vote")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
     IS_VERIFIED_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VOTE_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     condition: RollbackCondition
     known_point: HistoryPoint
     is_verified: bool
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., is_verified: _Optional[bool] = ...) -> None: ...
+    expected_vote: ExpectedVote
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., is_verified: _Optional[bool] = ..., expected_vote: _Optional[_Union[ExpectedVote, _Mapping]] = ...) -> None: ...
 
 class RollbackResponse(_message.Message):
     __slots__ = ("state", "was_unknown", "heuristic", "retained_age_ms")
@@ -371,14 +385,16 @@ class BranchFilter(_message.Message):
     def __init__(self, format_id: _Optional[int] = ..., coordinator_context_prefix: _Optional[bytes] = ..., min_age_ms: _Optional[int] = ..., resolver_group: _Optional[int] = ...) -> None: ...
 
 class InDoubtBranch(_message.Message):
-    __slots__ = ("xid", "prepare_time_unix_ms", "coordinator_context")
+    __slots__ = ("xid", "prepare_time_unix_ms", "coordinator_context", "owner")
     XID_FIELD_NUMBER: _ClassVar[int]
     PREPARE_TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     prepare_time_unix_ms: int
     coordinator_context: bytes
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., prepare_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+    owner: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., prepare_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., owner: _Optional[bytes] = ...) -> None: ...
 
 class HeuristicBranch(_message.Message):
     __slots__ = ("xid", "state", "reason", "decision_time_unix_ms", "coordinator_context")

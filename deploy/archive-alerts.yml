@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The archive's latest restorable time is over two minutes from the present
-          description: No archiver runs, a store is silent or has no base, the bucket fails, or a clock is wrong. See the archiver's log.
+          description: No archiver runs, a store is silent, old or without a base, a restore awaits its check, the bucket fails, or a clock is wrong. See the archiver's log.
       - alert: XalogArchiveGap
         expr: sum(increase(xalog_archive_gaps_total[1h])) > 0
         labels: {severity: warning}

@@ -58,4 +58,4 @@ Two seeded models run real engines with clocks that are up to a day apart, in ab
 
 ## What remains
 
-Siblings are not ordered. If the directory of an abandoned restore is started again, it refuses the newer clients as if it had accepted their loss, and serves fresh ones; the clock used to mark it stale. After a fleet restore, the next check reports it if a partner has voted. No rule without a clock or a third party can do better, since both disks and the request are the same in either order.
+Siblings are not ordered. I argued that no rule without a clock or a third party could stop an abandoned restore, which was wrong: [one that has restarted](bugs/abandoned-restore-serves.md) can stop itself. [One that has kept running](bugs/running-abandoned-restore-serves.md) still serves fresh clients.

@@ -12,15 +12,19 @@ use std::{
 use futures::{StreamExt, future::join_all, stream};
 use tokio::{
     runtime::Handle,
+    sync::watch,
     task::{JoinHandle, spawn_blocking},
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
+use xalog_backup::CheckedStore;
 use xalog_client::ClientOptions;
 use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
     Archive, ArchiveError, ArchiveMetrics, Base, CutStart, Result, Round, StoreEntry,
+    admission::{Admission, AdmissionRules, check_same_fleet, is_any_store_proven, is_whole_fleet_proven},
     base_job::{JobDirectory, take_base},
+    cut_check::check_live_stores,
     store_source::StoreSource,
 };
 
@@ -39,6 +43,8 @@ pub struct ArchiverOptions {
     pub endpoints: Vec<String>,
     /// Enrolled stores for which rounds stop waiting.
     pub retired_store_ids: Vec<StoreId>,
+    /// While this is the last complete round, a store may have any history.
+    pub accepted_change_round_number: Option<u64>,
     pub client_options: ClientOptions,
     pub staging_directory: PathBuf,
     pub retention: Duration,
@@ -64,6 +70,7 @@ struct Archiver<'a> {
     has_checked_conditional_put: bool,
     warning_times: BTreeMap<String, Instant>,
     round_start_time: Instant,
+    may_prune: watch::Sender<bool>,
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -76,25 +83,54 @@ async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
     Ok((*numbers.end(), archive.find_last_intact_round(numbers).await?.unwrap_or_default()))
 }
 
+fn report_gap(metrics: &ArchiveMetrics, store_id: StoreId, reason: &str) {
+    metrics.gaps.inc();
+    tracing::error!(%store_id, reason, "the archive has a gap; later times are restorable after a new base");
+}
+
+/// `checked_stores` have passed the fleet check in `round`.
+fn record_left_timelines(round: &mut Round, previous: &Round, checked_stores: &[CheckedStore]) {
+    let mut left_timelines = previous.checks.left_timelines.clone();
+    left_timelines.extend(previous.stores.iter().map(|store| (store.store_id, store.position.timeline_id)));
+    for StoreEntry { store_id, position, .. } in &round.stores {
+        let statuses =
+            checked_stores.iter().filter(|store| store.store_id == store_id.0).map(|store| &store.status);
+        let ancestry = statuses
+            .filter(|status| status.get_current_id() == position.timeline_id)
+            .flat_map(|status| &status.ancestry);
+        left_timelines.extend(ancestry.map(|timeline| (*store_id, timeline.parent_id)));
+        left_timelines.remove(&(*store_id, position.timeline_id));
+    }
+    left_timelines.retain(|(store_id, _)| round.find_store(*store_id).is_some());
+    round.checks.left_timelines = left_timelines;
+}
+
 /// Returns the store's entry, and whether that has `target`.
 async fn advance_store(
     (archive, metrics): (&Archive, &ArchiveMetrics),
     round: &Round,
     source: &mut StoreSource,
     (store_id, target): (StoreId, HistoryPosition),
+    admission: Admission,
 ) -> (Option<StoreEntry>, Result<bool>) {
     let mut entry = round.find_store(store_id).cloned();
-    if let Some(store) = &mut entry {
-        let count_bytes = |byte_count| _ = metrics.chunk_bytes.inc_by(byte_count);
-        match source.copy_batches(archive, round, store, target, count_bytes).await {
-            Err(ArchiveError::Gap(reason)) => {
-                metrics.gaps.inc();
-                tracing::error!(%store_id, reason, "the archive has a gap; later times are restorable after a new base");
+    match (&mut entry, admission) {
+        (_, Admission::Deferred(error)) => return (entry, Err(error)),
+        (Some(store), Admission::ContinuesChain) => {
+            let count_bytes = |byte_count| _ = metrics.chunk_bytes.inc_by(byte_count);
+            match source.copy_batches(archive, round, store, target, count_bytes).await {
+                Err(ArchiveError::Gap(reason)) => report_gap(metrics, store_id, &reason),
+                result => return (entry, result.map(|()| true)),
             }
-            result => return (entry, result.map(|()| true)),
         }
+        (Some(store), _) => {
+            let reason =
+                format!("the store is at {target}, and lacks the archived position {}", store.position);
+            report_gap(metrics, store_id, &reason)
+        }
+        (None, _) => {}
     }
-    match source.start_chain(round.number).await {
+    match source.start_chain(round.number, target.timeline_id).await {
         Ok(store) => {
             tracing::info!(%store_id, endpoint = source.endpoint, position = %store.position, "archiving a store");
             (Some(store), Ok(false))
@@ -135,17 +171,69 @@ impl Archiver<'_> {
         Ok(positions)
     }
 
-    /// Reads the positions, and writes the chunks up to them.
-    async fn build_round(&mut self, number: u64, previous: &Round) -> Result<Round> {
+    /// Returns `None` unless every store has answered, and they belong together.
+    async fn check_fleet(&mut self, positions: &[Option<(StoreId, CutStart)>]) -> Option<Vec<CheckedStore>> {
+        let positions = positions.iter().copied().collect::<Option<Vec<_>>>()?;
+        let result = check_live_stores(&mut self.sources, &positions).await;
+        let subject = "no time is restorable until the fleet passes its check";
+        result.inspect_err(|error| self.report_error(subject.into(), error)).ok()
+    }
+
+    /// Returns the admission of each store that has answered, or `None` if this process must not write a round.
+    async fn admit_stores(
+        &mut self,
+        rules: &AdmissionRules<'_>,
+        positions: &[Option<(StoreId, CutStart)>],
+    ) -> Result<Option<Vec<Admission>>> {
+        check_same_fleet(rules.options, rules.previous, &self.sources)?;
+        let queries = self.sources.iter_mut().zip(positions).filter_map(|(source, position)| {
+            position.map(|(store_id, start)| rules.admit_store(source, (store_id, start.position)))
+        });
+        let admissions = join_all(queries).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let is_owner = rules.is_fleet_proven
+            || is_any_store_proven(rules.previous, &self.sources)
+            || admissions.iter().any(|admission| matches!(admission, Admission::StartsChain));
+        if is_owner && !admissions.iter().any(|admission| matches!(admission, Admission::AwaitsTakeover)) {
+            return Ok(Some(admissions));
+        }
+        self.metrics.lagging_stores.set(positions.len() as i64);
+        for ((store_id, _), admission) in positions.iter().flatten().zip(admissions) {
+            let error = match admission {
+                Admission::Deferred(error) => error,
+                Admission::AwaitsTakeover => ArchiveError::Store(
+                    "it has a new timeline; waiting for any archiver that still reaches the archived one"
+                        .into(),
+                ),
+                _ => continue,
+            };
+            self.report_error(format!("the archive lags behind store {store_id}"), &error);
+        }
+        Ok(None)
+    }
+
+    /// Reads the positions, and writes the chunks up to them. Returns `None` if this process must not write a round.
+    async fn build_round(&mut self, number: u64, previous: &Round) -> Result<Option<Round>> {
         let previous_start_time = std::mem::replace(&mut self.round_start_time, Instant::now());
         let (starts, clock_time_ms) = (self.read_positions().await?, get_unix_time_ms());
         let positions = if starts.contains(&None) { starts.clone() } else { self.read_positions().await? };
         let has_horizons = !starts.contains(&None) && self.round_start_time.elapsed() <= MAX_READ_DURATION;
+        let (checked_stores, options) = (self.check_fleet(&positions).await, self.options.clone());
+        let rules = AdmissionRules {
+            options: &options,
+            previous,
+            is_fleet_checked: checked_stores.is_some(),
+            is_fleet_proven: is_whole_fleet_proven(&options, previous, &self.sources),
+        };
+        if rules.is_fleet_proven && is_any_store_proven(previous, &self.sources) {
+            self.may_prune.send_replace(true);
+        }
+        let Some(admissions) = self.admit_stores(&rules, &positions).await? else { return Ok(None) };
         let mut stores = previous.stores.clone();
         stores.retain(|store| !self.options.retired_store_ids.contains(&store.store_id));
         for store in &mut stores {
             (store.chunk_count, store.start) = (0, None);
             if number != previous.number + 1 {
+                report_gap(self.metrics, store.store_id, &format!("round {} is damaged", number - 1));
                 (store.chain_round_number, store.base) = (number, None);
             }
         }
@@ -156,10 +244,13 @@ impl Archiver<'_> {
             (self.round_start_time - previous_start_time).as_millis() as u64,
         );
         let (context, shared_round) = ((self.archive, self.metrics), &round);
-        let copies = self.sources.iter_mut().zip(&positions).filter_map(|(source, position)| {
-            position.map(|(store_id, CutStart { position, .. })| async move {
-                (store_id, advance_store(context, shared_round, source, (store_id, position)).await)
-            })
+        let answers =
+            self.sources.iter_mut().zip(&positions).filter_map(|(source, answer)| Some((source, (*answer)?)));
+        let copies = answers.zip(admissions).map(|((source, (store_id, start)), admission)| async move {
+            (
+                store_id,
+                advance_store(context, shared_round, source, (store_id, start.position), admission).await,
+            )
         });
         let results: Vec<_> = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect().await;
 
@@ -176,7 +267,13 @@ impl Archiver<'_> {
             stores.extend(entry.map(|entry| (store_id, entry)));
             match result {
                 Ok(is_current) => current_store_count += usize::from(is_current),
-                Err(error) => self.report_error(format!("the archive lags behind store {store_id}"), &error),
+                Err(error) => {
+                    let error = match error {
+                        ArchiveError::Diverged(reason) => rules.describe_lost_records(&reason),
+                        error => error,
+                    };
+                    self.report_error(format!("the archive lags behind store {store_id}"), &error)
+                }
             }
         }
         let lagging_store_count = stores.len().max(positions.len()) - current_store_count;
@@ -191,14 +288,18 @@ impl Archiver<'_> {
                 .entry(store_id)
                 .and_modify(|store| store.start = is_before(store.position).then_some(start));
         }
-        round.is_complete =
-            has_horizons && lagging_store_count == 0 && stores.values().all(|store| store.start.is_some());
+        round.checks.has_passed_fleet_check = rules.is_fleet_checked;
+        round.is_complete = has_horizons
+            && rules.is_fleet_checked
+            && lagging_store_count == 0
+            && stores.values().all(|store| store.start.is_some());
         round.stores = stores.into_values().collect();
+        record_left_timelines(&mut round, previous, &checked_stores.unwrap_or_default());
         round.link_to_previous(previous);
-        Ok(round)
+        Ok(Some(round))
     }
 
-    /// Returns the new last round, unless another archiver has written it.
+    /// Returns the new last round, unless another archiver has written it, or this one must write none.
     async fn write_round(&mut self, last_round: Option<Round>) -> Result<Option<Round>> {
         let (last_number, previous) = match last_round {
             Some(round) => (round.number, round),
@@ -207,7 +308,7 @@ impl Archiver<'_> {
         self.metrics.record_round(&previous);
         // Before the positions are read, because a restore needs a base that precedes its round on every store.
         self.finish_base_job().await;
-        let round = self.build_round(last_number + 1, &previous).await?;
+        let Some(round) = self.build_round(last_number + 1, &previous).await? else { return Ok(None) };
         // During a long pause, another archiver may have pruned both rounds. A volume may also have been unmounted.
         if last_number > 0
             && previous.number == last_number
@@ -289,7 +390,9 @@ async fn prune_periodically(
     archive: &Archive,
     retention: Duration,
     metrics: &ArchiveMetrics,
+    mut may_prune: watch::Receiver<bool>,
 ) -> Result<Infallible> {
+    may_prune.wait_for(|may_prune| *may_prune).await.expect("the archiver outlives this future");
     loop {
         let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
         if let Err(error) = archive.prune_objects(retention_ms).await {
@@ -300,7 +403,7 @@ async fn prune_periodically(
     }
 }
 
-/// Fails only for invalid options or an archive of a later release. Every other error is logged and retried.
+/// Fails only for invalid options, or an archive of another fleet or a later release. Every other error is logged and retried.
 pub async fn run_archiver(
     archive: &Archive,
     options: ArchiverOptions,
@@ -310,6 +413,7 @@ pub async fn run_archiver(
         options.endpoints.iter().map(|endpoint| StoreSource::new(endpoint, &options.client_options));
     let (sources, retention) = (sources.collect::<Result<Vec<_>>>()?, options.retention);
     JobDirectory::create(&options.staging_directory)?;
+    let (may_prune, pruning_permission) = watch::channel(false);
     let mut archiver = Archiver {
         archive,
         options: options.into(),
@@ -323,9 +427,10 @@ pub async fn run_archiver(
         has_checked_conditional_put: false,
         warning_times: BTreeMap::new(),
         round_start_time: Instant::now(),
+        may_prune,
     };
     tokio::select! {
         result = archiver.write_rounds() => result,
-        result = prune_periodically(archive, retention, metrics) => result,
+        result = prune_periodically(archive, retention, metrics, pruning_permission) => result,
     }
 }

@@ -46,6 +46,12 @@ fn list_parts(files: &[FileEntry]) -> Vec<(usize, u64)> {
     part_counts.flat_map(|(file_index, count)| (0..count).map(move |index| (file_index, index))).collect()
 }
 
+/// Whether the log of `file_set` has every record up to `position`, on its timeline.
+pub(crate) fn has_position(file_set: &FileSet, position: HistoryPosition) -> bool {
+    position.sequence <= file_set.tip.sequence
+        && file_set.manifest.get_history_position(position.sequence) == position
+}
+
 /// Writes the files of `file_set` that are neither segments nor tables.
 fn write_metadata_files(files: &StoreFiles, file_set: &FileSet, checkpoint: &[u8]) -> Result<(), LogError> {
     let (file_system, mut manifest) = (&*files.environment.file_system, file_set.manifest.clone());

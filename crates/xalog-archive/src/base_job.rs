@@ -12,7 +12,7 @@ use xalog_log::StoreId;
 use xalog_platform::Environment;
 use xalog_replication::{TransferProgress, grpc::GrpcTransport};
 
-use crate::{Archive, ArchiveError, ArchiverOptions, Base, Result, Round};
+use crate::{Archive, ArchiveError, ArchiverOptions, Base, Result, Round, base::has_position};
 
 const DIRECTORY_PREFIX: &str = "xalog-staged-base-";
 
@@ -77,6 +77,11 @@ pub(crate) async fn take_base(
         let summary = open_indexed_file_set(&mut backup, address, &transport.0).await?;
         if summary.store_id != store_id {
             return Err(ArchiveError::Store(format!("{address} serves store {} now", summary.store_id)));
+        }
+        // Otherwise the chunks of later rounds would not continue the base.
+        let position = round.find_store(store_id).expect("the round has the store").position;
+        if !has_position(backup.get_file_set().expect("the file set is open"), position) {
+            return Err(ArchiveError::Store(format!("{address} lacks the archived position {position}")));
         }
         // A plan may need its outcomes.
         if !backup.copy_file_set(&TransferProgress::default()).await?.summary.has_checkpoint {

@@ -1,7 +1,7 @@
 //! A chunk is consecutive batches of one store, markers included: the first one's location, then the batches without
 //! their padding.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, pin::pin};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -64,6 +64,21 @@ impl Chunk {
         *tip = self.batches.last().map_or(*tip, |(_, end)| *end);
         Ok(())
     }
+
+    /// With their padding.
+    pub(crate) fn get_length(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// Fails if a base that ends at `tip` is of another history. A base ends with the markers that follow its last
+    /// record, and a store can lose those without losing a position. The chunk must not start after the next record.
+    pub(crate) fn check_base_tip(&mut self, tip: LogTip) -> Result<()> {
+        if self.batches.iter().any(|(_, end)| end.last_batch == tip.last_batch && *end != tip) {
+            let reason = format!("has other markers than its base after record {}", tip.sequence);
+            return Err(ArchiveError::from_damage(&self.path, reason));
+        }
+        self.continue_from(&mut { tip })
+    }
 }
 
 async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
@@ -74,18 +89,33 @@ async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
 
 impl Archive {
     /// Writes the chunk that follows `store.chunk_count` others in `round`, and starts at `store.next_batch`.
-    /// Returns its length with the padding.
     pub async fn write_chunk(
         &self,
         round: &Round,
         store: &StoreEntry,
         unpadded_batches: &[u8],
-    ) -> Result<u64> {
+    ) -> Result<Chunk> {
         let path = get_chunk_path(round, store, store.chunk_count);
         let body = Bytes::from([&encode_value(&store.next_batch), unpadded_batches].concat());
         // Otherwise damage in transit would get a valid checksum, and be found only once the history has expired.
-        let length = decode_chunk(path.clone(), store.salt, body.clone()).await?.bytes.len();
-        self.write_object(&path, body).await.map(|()| length as u64)
+        let chunk = decode_chunk(path.clone(), store.salt, body.clone()).await?;
+        self.write_object(&path, body).await.map(|()| chunk)
+    }
+
+    /// Applies [`Chunk::check_base_tip`] to the archived chunks, up to the first record after `base`.
+    pub(crate) async fn check_base_continuation(&self, base: Base, last_round_number: u64) -> Result<()> {
+        let first_number = self.find_round_of_record(base, last_round_number, base.tip.sequence + 1).await?;
+        let numbers = first_number.unwrap_or(base.round_number + 1)..=last_round_number;
+        let mut chunks = pin!(self.map_chunks(base, numbers, |round, store, index| {
+            self.read_chunk(get_chunk_path(round, store, index), store.salt)
+        }));
+        while let Some(mut chunk) = chunks.try_next().await? {
+            chunk.check_base_tip(base.tip)?;
+            if chunk.batches.last().is_some_and(|(_, end)| end.sequence > base.tip.sequence) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_chunk(&self, path: Path, salt: u64) -> Result<Chunk> {

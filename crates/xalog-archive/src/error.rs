@@ -28,6 +28,9 @@ pub enum ArchiveError {
     /// A store cannot continue its chain.
     #[error("{0}")]
     Gap(String),
+    /// A store lacks an archived position.
+    #[error("{0}")]
+    Diverged(String),
 }
 
 /// `object_store`'s own text omits why a connection failed, such as an untrusted certificate.

@@ -10,6 +10,8 @@ mod events;
 mod evidence;
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod two_phase_cases;
 
 use std::{collections::HashMap, path::Path, pin::pin};
 
@@ -20,6 +22,7 @@ use xalog_log::{HistoryPosition, StoreId};
 use xalog_proto::{TransactionBranch, Xid};
 
 use self::events::{Action, ArchiveEvents, Event, EventSource};
+pub use self::evidence::is_vote_missing;
 use crate::{Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, layout::get_round_path};
 
 /// Each holds a few chunks in memory.
@@ -52,6 +55,10 @@ struct StoreState<'a> {
     cut: HistoryPosition,
     /// The branches in doubt.
     votes: HashMap<Xid, Vote>,
+    /// Operators' commits. They may long precede a sibling's vote.
+    heuristic_commits: Vec<Event>,
+    /// The base may have further ones.
+    has_records_before_base: bool,
     /// After the cut, up to the horizon.
     later_events: Vec<Event>,
 }
@@ -65,7 +72,10 @@ impl StoreState<'_> {
                     Vote { branch: event.to_branch(), evidence_round_number: event.previous_complete_number };
                 self.votes.insert(event.xid, vote);
             }
-            Action::Finish(_) => _ = self.votes.remove(&event.xid),
+            Action::Finish(outcome) => {
+                self.votes.remove(&event.xid);
+                self.heuristic_commits.extend((outcome == Outcome::HeuristicCommit).then_some(event));
+            }
         }
     }
 }
@@ -74,6 +84,8 @@ struct Planner<'a, S> {
     archive: &'a Archive,
     source: &'a S,
     round: &'a Round,
+    /// Their evidence is read back to the bases.
+    examined_xids: &'a [Xid],
 }
 
 impl<'a, S: EventSource> Planner<'a, S> {
@@ -101,10 +113,17 @@ impl<'a, S: EventSource> Planner<'a, S> {
                 "is not a restore point",
             ));
         };
-        let mut store =
-            StoreState { entry, base, cut: position, votes: HashMap::new(), later_events: Vec::new() };
         let first_number =
             self.archive.find_round_of_record(base, self.round.number, oldest_vote_sequence).await?;
+        let mut store = StoreState {
+            entry,
+            base,
+            cut: position,
+            votes: HashMap::new(),
+            heuristic_commits: Vec::new(),
+            has_records_before_base: first_number.is_none(),
+            later_events: Vec::new(),
+        };
         if first_number.is_none() {
             let branches =
                 self.source.query_base(base, None).await?.into_iter().flat_map(|response| response.branches);
@@ -178,9 +197,13 @@ impl<'a, S: EventSource> Planner<'a, S> {
 impl Archive {
     /// `round` is that of a restore point. For a branch in doubt since before a base, `staging_directory` holds the index
     /// of one base at a time. Calls `report_progress` with the bytes of each chunk that it has read.
+    ///
+    /// A participant's read-only vote may precede the other votes by any time. For `examined_xids` only, the plan reads
+    /// the whole log since the bases to find it.
     pub async fn plan_restore(
         &self,
         round: &Round,
+        examined_xids: &[Xid],
         staging_directory: &Path,
         report_progress: &dyn Fn(u64),
     ) -> Result<RestorePlan> {
@@ -190,6 +213,6 @@ impl Archive {
             report_progress,
             base_lock: Default::default(),
         };
-        Planner { archive: self, source: &source, round }.build_plan().await
+        Planner { archive: self, source: &source, round, examined_xids }.build_plan().await
     }
 }

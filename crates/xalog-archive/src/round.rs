@@ -3,7 +3,7 @@
 //! A round reads every store's position twice, linearizably: all *starts*, and then all *horizons*. Its chunks end at
 //! the horizons. Whatever happened before a record within one start is therefore within the horizons.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::{
     Archive, Base, Result,
     error::catch_damage,
     layout::{FIRST_ROUND_PREFIX, ROUNDS_PREFIX, get_round_path},
-    storage::encode_value,
+    storage::{decode_value, encode_value},
 };
 
 const CONCURRENT_ROUND_READ_COUNT: usize = 32;
@@ -25,7 +25,8 @@ pub const MAX_POINT_DISTANCE_MS: u64 = 15_000;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CutStart {
     pub position: HistoryPosition,
-    /// No branch that is in doubt at `position` has an earlier prepare record.
+    /// No branch that is in doubt at `position` has an earlier prepare record. No operator's commit that is not
+    /// forgotten is earlier either, unless the node is of release 0.3.0.
     pub oldest_vote_sequence: u64,
 }
 
@@ -67,6 +68,15 @@ pub struct RestorePoint {
     pub base_round_number: u64,
 }
 
+/// Follows the round in its object. Release 0.3.0 ignores it, and writes none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundChecks {
+    /// Set in every complete round that has this value.
+    pub has_passed_fleet_check: bool,
+    /// The timelines that a store's current one has replaced.
+    pub left_timelines: BTreeSet<(StoreId, u64)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Round {
     /// Counts from 1, without gaps.
@@ -78,8 +88,8 @@ pub struct Round {
     pub clock_round_number: u64,
     /// The time for which archivers have written rounds. No step of a clock overstates it, so it governs pruning.
     pub uptime_ms: u64,
-    /// Every store's start was read after the previous round was written, and its chunks reach its horizon. Otherwise
-    /// the round only lists chunks.
+    /// Every store's start was read after the previous round was written, its chunks reach its horizon, and the
+    /// stores belong together. Otherwise the round only lists chunks.
     pub is_complete: bool,
     /// The last complete round before this one, or 0.
     pub previous_complete_number: u64,
@@ -87,6 +97,8 @@ pub struct Round {
     pub stores: Vec<StoreEntry>,
     /// The newest point, which may be this round.
     pub restore_point: Option<RestorePoint>,
+    #[serde(skip)]
+    pub checks: RoundChecks,
 }
 
 impl Round {
@@ -110,10 +122,14 @@ impl Round {
             previous.uptime_ms + self.unix_time_ms.saturating_sub(previous.unix_time_ms).min(elapsed_ms);
     }
 
+    /// 0 if there is none.
+    pub(crate) fn get_last_complete_number(&self) -> u64 {
+        if self.is_complete { self.number } else { self.previous_complete_number }
+    }
+
     /// Sets `previous_complete_number` and `restore_point` from the other fields.
     pub fn link_to_previous(&mut self, previous: &Self) {
-        self.previous_complete_number =
-            if previous.is_complete { previous.number } else { previous.previous_complete_number };
+        self.previous_complete_number = previous.get_last_complete_number();
         // `None`, for a store without a base, is the minimum.
         let base_round_number =
             self.stores.iter().map(|store| Some(store.base?.round_number)).min().flatten();
@@ -137,7 +153,12 @@ impl Archive {
     }
 
     pub async fn read_round(&self, number: u64) -> Result<Round> {
-        self.read_value(&get_round_path(number)).await
+        let path = get_round_path(number);
+        let bytes = self.read_object(&path).await?;
+        Ok(match decode_value(&path, &bytes)? {
+            (round, []) => round,
+            (round, remaining_bytes) => Round { checks: decode_value(&path, remaining_bytes)?.0, ..round },
+        })
     }
 
     pub(crate) async fn has_round(&self, number: u64, id: u64) -> Result<bool> {
@@ -146,7 +167,7 @@ impl Archive {
 
     /// Returns `false` if a round has that number already.
     pub async fn create_round(&self, round: &Round) -> Result<bool> {
-        self.create_object(&get_round_path(round.number), encode_value(round)).await
+        self.create_object(&get_round_path(round.number), encode_value(&(round, &round.checks))).await
     }
 
     /// Continues after an error.

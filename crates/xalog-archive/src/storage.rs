@@ -39,6 +39,12 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("every collection has a known length").into()
 }
 
+/// Also returns the bytes that follow the value.
+pub(crate) fn decode_value<'a, T: DeserializeOwned>(path: &Path, bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|error| ArchiveError::from_damage(path, format!("cannot be decoded: {error}")))
+}
+
 impl Archive {
     /// `url` is an existing directory, `file://DIRECTORY` or `s3://BUCKET[/PREFIX]`. S3 is configured by the
     /// `AWS_*` environment variables.
@@ -106,14 +112,15 @@ impl Archive {
     }
 
     pub(crate) async fn read_value<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
-        postcard::from_bytes(&self.read_object(path).await?)
-            .map_err(|error| ArchiveError::from_damage(path, format!("cannot be decoded: {error}")))
+        Ok(decode_value(path, &self.read_object(path).await?)?.0)
     }
 
     /// Returns the objects and prefixes directly under `prefix` that start with a round number, in its order.
     pub(crate) async fn list_numbered_children(&self, prefix: &Path) -> Result<Vec<(u64, Path)>> {
         let listing = self.objects.list_with_delimiter(Some(prefix)).await?;
-        let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
+        // A bucket may have an empty object for a directory. Its path is `prefix` itself, and has no extension.
+        let paths = listing.objects.into_iter().map(|object| object.location);
+        let paths = paths.filter(|path| path.extension().is_some()).chain(listing.common_prefixes);
         let mut children = Vec::from_iter(paths.filter_map(|path| Some((parse_round_number(&path)?, path))));
         children.sort();
         Ok(children)

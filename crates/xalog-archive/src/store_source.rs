@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use xalog_client::{ArchiveSource, ClientError, ClientOptions};
+use xalog_client::{AdminClient, ArchiveSource, ClientError, ClientOptions};
 use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
-use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse};
+use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse, TimelineStatus};
 
-use crate::{Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, error::catch_damage};
+use crate::{
+    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, admission::Takeover,
+    error::catch_damage,
+};
 
 /// How long a round waits for a store's position. It covers a failover.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,6 +25,12 @@ pub(crate) struct StoreSource {
     pub store_id: Option<StoreId>,
     /// Uploaded, but perhaps not named by a round yet.
     pub new_base: Option<Base>,
+    /// The last timeline on which this process has seen the store with its archived position.
+    pub proven_timeline_id: Option<u64>,
+    pub takeover: Option<Takeover>,
+    options: ClientOptions,
+    /// With the address of the leader that it calls.
+    admin_client: Option<(String, AdminClient)>,
 }
 
 fn parse_position(text: &str) -> Result<HistoryPosition> {
@@ -40,9 +49,8 @@ fn parse_store_id(log_end: &LogEnd) -> Result<StoreId> {
 
 fn convert_read_error(error: ClientError) -> ArchiveError {
     match error.get_code() {
-        Some(ErrorCode::HistoryExpired | ErrorCode::HistoryDiverged | ErrorCode::DataCorrupted) => {
-            ArchiveError::Gap(error.to_string())
-        }
+        Some(ErrorCode::HistoryExpired | ErrorCode::DataCorrupted) => ArchiveError::Gap(error.to_string()),
+        Some(ErrorCode::HistoryDiverged) => ArchiveError::Diverged(error.to_string()),
         _ => error.into(),
     }
 }
@@ -51,7 +59,16 @@ impl StoreSource {
     pub fn new(endpoint: &str, options: &ClientOptions) -> Result<Self> {
         let client = ArchiveSource::new(endpoint, options.clone());
         let client = client.map_err(|error| ArchiveError::InvalidArgument(error.to_string()))?;
-        Ok(Self { endpoint: endpoint.into(), client, store_id: None, new_base: None })
+        Ok(Self {
+            endpoint: endpoint.into(),
+            client,
+            store_id: None,
+            new_base: None,
+            proven_timeline_id: None,
+            takeover: None,
+            options: options.clone(),
+            admin_client: None,
+        })
     }
 
     async fn get_log_end(&mut self, includes_cursor: bool) -> Result<LogEnd> {
@@ -76,11 +93,42 @@ impl StoreSource {
         Ok((*self.store_id.insert(parse_store_id(&log_end)?), CutStart { position, oldest_vote_sequence }))
     }
 
+    /// Fails unless the store is still on `timeline_id`. Timeline 0 has no cut, so it needs no call.
+    pub async fn read_timeline_status(&mut self, timeline_id: u64) -> Result<TimelineStatus> {
+        if timeline_id == 0 {
+            return Ok(TimelineStatus::default());
+        }
+        let create_error =
+            || ArchiveError::Store(format!("{} has no leader of timeline {timeline_id:x}", self.endpoint));
+        let address = self.client.get_leader_address().ok_or_else(create_error)?;
+        let client = match self.admin_client.take().filter(|(own_address, _)| own_address == address) {
+            Some((_, client)) => client,
+            None => {
+                let expected_store_id = self.store_id.map(|store_id| store_id.0.into());
+                AdminClient::new(address, ClientOptions { expected_store_id, ..self.options.clone() })?
+            }
+        };
+        let status = timeout(POSITION_TIMEOUT, client.get_status()).await.map_err(|_| create_error())??;
+        let status = status.timeline.filter(|status| status.get_current_id() == timeline_id);
+        self.admin_client = Some((address.into(), client));
+        status.ok_or_else(create_error)
+    }
+
+    /// Fails with [`ArchiveError::Diverged`] if the store lacks the position of `store`, however old that is.
+    pub async fn confirm_position(&mut self, store: &StoreEntry) -> Result<()> {
+        self.read_batches((store.position, store.next_batch), 0).await?;
+        self.proven_timeline_id = Some(store.position.timeline_id);
+        Ok(())
+    }
+
     /// A chain starts at the present, before its first base, because the history may expire while that is copied.
-    pub async fn start_chain(&mut self, chain_round_number: u64) -> Result<StoreEntry> {
+    pub async fn start_chain(&mut self, chain_round_number: u64, timeline_id: u64) -> Result<StoreEntry> {
         let log_end = self.get_log_end(true).await?;
         let (store_id, salt) = (parse_store_id(&log_end)?, log_end.salt);
         let (position, next_batch) = parse_cursor(log_end.cursor)?;
+        if position.timeline_id != timeline_id {
+            return Err(ArchiveError::Store(format!("the store has just left timeline {timeline_id:x}")));
+        }
         Ok(StoreEntry {
             store_id,
             endpoint: self.endpoint.clone(),
@@ -117,6 +165,7 @@ impl StoreSource {
         count_bytes: impl Fn(u64),
     ) -> Result<()> {
         store.endpoint.clone_from(&self.endpoint);
+        self.drop_unusable_base(archive, round, store).await?;
         let deadline = Instant::now() + COPY_TIMEOUT;
         while store.position.sequence < target.sequence {
             if Instant::now() >= deadline {
@@ -129,25 +178,47 @@ impl StoreSource {
                 continue;
             }
             let cursor = parse_cursor(response.cursor)?;
-            store.log_bytes += archive.write_chunk(round, store, &response.batches).await?;
+            let mut chunk = archive.write_chunk(round, store, &response.batches).await?;
+            let mut is_discontinued = |base: &Base| {
+                store.position.sequence <= base.tip.sequence && chunk.check_base_tip(base.tip).is_err()
+            };
+            if store.base.as_ref().is_some_and(&mut is_discontinued) {
+                return Err(ArchiveError::Gap(
+                    "the store has lost the markers with which its base ends".into(),
+                ));
+            }
+            self.new_base.take_if(|base| is_discontinued(base));
+            store.log_bytes += chunk.get_length();
             count_bytes(response.batches.len() as u64);
             ((store.position, store.next_batch), store.chunk_count) = (cursor, store.chunk_count + 1);
         }
         if store.position != target {
             let position = store.position;
-            return Err(ArchiveError::Gap(format!(
-                "the store is at {target}, and lacks the archived position {position}"
-            )));
+            return Err(ArchiveError::Diverged(format!("it is at {target}, and the archive at {position}")));
         }
         self.adopt_base(archive, store).await
     }
 
+    /// Drops `new_base` if it is named or superseded already, or the chunks of earlier rounds do not continue it.
+    async fn drop_unusable_base(
+        &mut self,
+        archive: &Archive,
+        round: &Round,
+        store: &StoreEntry,
+    ) -> Result<()> {
+        let lowest_round_number = store.base.map_or(store.chain_round_number, |base| base.round_number + 1);
+        self.new_base.take_if(|base| base.round_number < lowest_round_number);
+        if let Some(base) = self.new_base.filter(|base| base.tip.sequence < store.position.sequence)
+            && catch_damage(archive.check_base_continuation(base, round.number - 1).await)?.is_err()
+        {
+            self.new_base = None;
+        }
+        Ok(())
+    }
+
     /// The store has just confirmed `store.position`. If it has the base's position too, both are of one history.
     async fn adopt_base(&mut self, archive: &Archive, store: &mut StoreEntry) -> Result<()> {
-        let lowest_round_number = store.base.map_or(store.chain_round_number, |base| base.round_number + 1);
-        self.new_base.take_if(|base| {
-            base.round_number < lowest_round_number || base.position.sequence > store.position.sequence
-        });
+        self.new_base.take_if(|base| base.position.sequence > store.position.sequence);
         let Some(base) = self.new_base else { return Ok(()) };
         if !archive.has_round(base.round_number, base.id).await?
             || catch_damage(archive.read_file_set(base).await)?.is_err()
@@ -156,7 +227,7 @@ impl StoreSource {
             return Ok(());
         }
         match self.read_batches((base.position, base.tip.next_batch), 0).await {
-            Err(ArchiveError::Gap(_)) => self.new_base = None,
+            Err(ArchiveError::Gap(_) | ArchiveError::Diverged(_)) => self.new_base = None,
             result => store.base = result.map(|_| Some(base))?,
         }
         Ok(())

@@ -214,6 +214,31 @@ async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap()
     }
 }
 
+/// `object_store` lists the marker `rounds/GROUP/` in that group, and without its last slash.
+#[tokio::test]
+async fn a_directory_marker_is_no_round() {
+    let archive = create_archive();
+    write_rounds(&archive, ".b").await;
+    archive.objects.put(&"rounds/000000001000/000000001000".into(), Default::default()).await.unwrap();
+    assert_eq!(archive.find_round_numbers().await.unwrap(), 1..=2);
+}
+
+#[tokio::test]
+async fn a_round_has_its_checks_after_the_fields_that_release_0_3_0_reads() {
+    let (archive, left_timelines) = (create_archive(), [(StoreId([1; 16]), 7)].into());
+    let old_round = Round { number: 1, ..Round::default() };
+    let round =
+        Round { checks: RoundChecks { has_passed_fleet_check: true, left_timelines }, ..old_round.clone() };
+    archive.create_round(&round).await.unwrap();
+    assert_eq!(archive.read_round(1).await.unwrap(), round);
+    assert_eq!(
+        postcard::from_bytes(&archive.read_object(&get_round_path(1)).await.unwrap()),
+        Ok(old_round.clone())
+    );
+    archive.write_object(&get_round_path(1), storage::encode_value(&old_round)).await.unwrap();
+    assert_eq!(archive.read_round(1).await.unwrap(), old_round);
+}
+
 #[tokio::test]
 async fn an_invalid_batch_is_not_uploaded() {
     let archive = create_archive();

@@ -59,6 +59,8 @@ struct Verifier {
     damaged_chunk_round_numbers: BTreeMap<StoreId, u64>,
     checked_base_ids: BTreeSet<u64>,
     intact_base_ids: BTreeSet<u64>,
+    /// Those whose end has been compared with the chunk of the next record.
+    continued_base_ids: BTreeSet<u64>,
     previous_round: Round,
     /// No gap or unrestorable point has followed the last restorable one.
     is_range_open: bool,
@@ -100,15 +102,15 @@ impl Verifier {
         Ok(catch_damage(result)?.map_err(|error| self.report.damage.push((round_number, error))).is_ok())
     }
 
+    fn is_base_usable(&self, base: Base) -> bool {
+        let chunk_round_number = self.damaged_chunk_round_numbers.get(&base.store_id).copied().unwrap_or(0);
+        self.intact_base_ids.contains(&base.id)
+            && base.round_number >= self.last_damaged_round_number.max(chunk_round_number)
+    }
+
     fn add_point(&mut self, Round { unix_time_ms, stores, .. }: &Round) {
-        let is_usable = |base: Base| {
-            let chunk_round_number =
-                self.damaged_chunk_round_numbers.get(&base.store_id).copied().unwrap_or(0);
-            self.intact_base_ids.contains(&base.id)
-                && base.round_number >= self.last_damaged_round_number.max(chunk_round_number)
-        };
         let was_range_open = std::mem::take(&mut self.is_range_open);
-        if !stores.iter().all(|store| store.base.is_some_and(is_usable)) {
+        if !stores.iter().all(|store| store.base.is_some_and(|base| self.is_base_usable(base))) {
             return;
         }
         let adjacent_times = self.report.restorable_times.pop_if(|times| {
@@ -134,6 +136,16 @@ impl Verifier {
                 && self.record_result(base.round_number, check_base(archive, base).await)?
             {
                 self.intact_base_ids.insert(base.id);
+            }
+            if let Some(base) = store.base.filter(|base| self.is_base_usable(*base))
+                && store.position.sequence > base.tip.sequence
+                && self.continued_base_ids.insert(base.id)
+                && !self.record_result(
+                    base.round_number,
+                    archive.check_base_continuation(base, round.number).await,
+                )?
+            {
+                self.intact_base_ids.remove(&base.id);
             }
         }
         for gap in Gap::list_between(&self.previous_round, &round) {

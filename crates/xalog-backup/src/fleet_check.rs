@@ -11,6 +11,8 @@ pub struct CheckedStore {
     pub endpoint: String,
     pub store_id: Vec<u8>,
     pub status: TimelineStatus,
+    /// It has never logged a record.
+    pub is_empty: bool,
 }
 
 pub struct FleetCheckPlan {
@@ -72,6 +74,18 @@ impl CheckedStore {
             }
     }
 
+    /// An unconfirmed store has shared no transaction since its restore, so any in `other` is one that it has discarded.
+    fn check_unrelated_store(&self, other: &Self) -> Result<(), String> {
+        if !self.is_unconfirmed() || other.is_empty {
+            return Ok(());
+        }
+        let (endpoint, cut_id, other_id) = (&self.endpoint, self.get_cut_id(), hex::encode(&other.store_id));
+        Err(format!(
+            "{endpoint} was restored from cut {cut_id}, but {} has records, and its store {other_id} is not in that cut",
+            other.endpoint
+        ))
+    }
+
     fn check_partner(&self, partner: &Self) -> Result<(), String> {
         let difference = match partner.get_cut_id() {
             "" => "was not".into(),
@@ -104,13 +118,18 @@ fn list_known_timelines(
     let mut known_timelines = Vec::new();
     for other in stores.iter().filter(|other| other.store_id != store.store_id) {
         let is_partner = store.list_partner_ids().any(|store_id| *store_id == other.store_id);
-        let is_waived = is_partner && (has_waiver(&other.store_id) || store.is_left_by(other));
+        let is_waived = match is_partner {
+            true => has_waiver(&other.store_id) || store.is_left_by(other),
+            false => !store.get_cut_id().is_empty() && has_waiver(&other.store_id),
+        };
         if is_partner && !is_waived {
             store.check_partner(other)?;
+        } else if !is_waived {
+            store.check_unrelated_store(other)?;
         }
         // Outside a cut, the entry only proves that the other store's loss precedes this one's later votes.
         let timeline_id = other.status.get_current_id();
-        if is_partner || timeline_id != 0 {
+        if is_partner || is_waived || timeline_id != 0 {
             known_timelines.push(KnownTimeline { store_id: other.store_id.clone(), timeline_id, is_waived });
         }
     }

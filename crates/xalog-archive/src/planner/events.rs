@@ -5,7 +5,7 @@ use std::path::Path;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use xalog_engine::{
     StoreError,
-    offline::OfflineStore,
+    offline::{OfflineStore, find_forgotten_decision},
     records::{LogRecord, Outcome, decode_record},
 };
 use xalog_log::{HistoryPosition, LogError};
@@ -24,14 +24,18 @@ pub enum Action {
     Finish(Outcome),
 }
 
-/// A record that changes a branch's state. Releases are none, because they only discard evidence.
+/// A record that changes a branch's state. Releases are none, because they only discard evidence. A `Forget` repeats
+/// the operator's decision.
 #[derive(Clone)]
 pub struct Event {
     pub xid: Xid,
     pub action: Action,
     /// A cut has whole batches.
     pub batch_end: HistoryPosition,
+    /// Of the prepare record that an outcome decides.
+    pub vote_sequence: Option<u64>,
     /// Of the round whose chunk has the record.
+    pub round_number: u64,
     pub previous_complete_number: u64,
 }
 
@@ -75,23 +79,34 @@ pub struct ArchiveEvents<'a> {
 fn decode_events(
     chunk: &Chunk,
     timeline_id: u64,
-    previous_complete_number: u64,
+    (round_number, previous_complete_number): (u64, u64),
 ) -> Result<Vec<Event>, LogError> {
     let mut events = Vec::new();
     for batch in chunk.list_batches() {
         let tip = batch.compute_tip();
         let batch_end = HistoryPosition { timeline_id, incarnation: tip.incarnation, sequence: tip.sequence };
         for record in batch.parse_records() {
-            let (xid, action) = match decode_record(&record?)? {
+            let (xid, action, vote_sequence) = match decode_record(&record?)? {
                 LogRecord::Prepare(vote) => {
-                    (vote.id.to_xid(), Action::Prepare(vote.coordinator_context.clone()))
+                    (vote.id.to_xid(), Action::Prepare(vote.coordinator_context.clone()), None)
                 }
                 LogRecord::Update { decision: Some(decision), .. } => {
-                    (decision.id.to_xid(), Action::Finish(decision.outcome))
+                    (decision.id.to_xid(), Action::Finish(decision.outcome), decision.prepare_sequence)
+                }
+                LogRecord::Update { decision: None, writes } => {
+                    let Some((xid, outcome)) = find_forgotten_decision(&writes) else { continue };
+                    (xid, Action::Finish(outcome), None)
                 }
                 _ => continue,
             };
-            events.push(Event { xid, action, batch_end, previous_complete_number });
+            events.push(Event {
+                xid,
+                action,
+                batch_end,
+                vote_sequence,
+                round_number,
+                previous_complete_number,
+            });
         }
     }
     Ok(events)
@@ -116,13 +131,13 @@ impl<'b> EventSource for ArchiveEvents<'b> {
         chunk_index: u32,
     ) -> impl Future<Output = Result<Vec<Event>>> + use<'a, 'b> {
         let (path, salt) = (get_chunk_path(round, store, chunk_index), store.salt);
-        let (timeline_id, previous_complete_number) =
-            (store.position.timeline_id, round.previous_complete_number);
+        let (timeline_id, round_numbers) =
+            (store.position.timeline_id, (round.number, round.previous_complete_number));
         async move {
             let chunk = self.archive.read_chunk(path, salt).await?;
             (self.report_progress)(chunk.list_batches().map(|batch| batch.bytes.len() as u64).sum());
             let decode_chunk = move || {
-                decode_events(&chunk, timeline_id, previous_complete_number).map_err(|error| {
+                decode_events(&chunk, timeline_id, round_numbers).map_err(|error| {
                     ArchiveError::from_damage(&chunk.path, format!("has an invalid record: {error}"))
                 })
             };

@@ -3,15 +3,22 @@
 //! The restored stores cannot be asked: they are not simultaneous, so one may have released an outcome that another has
 //! not received. The evidence is the archived decisions, and where those do not reach back far enough, the outcomes of
 //! a base. Every base precedes every start, so its releases are sound.
+//!
+//! Once its outcome has expired, an XID can start again, as a late duplicate or as another transaction. The records do
+//! not say which, so a commit beside such a branch decides nothing, and nothing replaces it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_coordinator::{Decision, MARKED_FORMAT_IDS, assessment::assess_transaction};
+use xalog_coordinator::{
+    Decision, MARKED_FORMAT_IDS,
+    assessment::{Assessment, assess_transaction},
+};
 use xalog_engine::records::Outcome;
 use xalog_log::StoreId;
 use xalog_proto::{
-    GetTransactionResponse, HistoryPoint, StoreKey, TransactionBranch, Voter, Xid, decode_marked_context,
+    BranchState, GetTransactionResponse, HistoryPoint, StoreKey, TransactionBranch, Voter, Xid,
+    decode_marked_context,
 };
 
 use super::{
@@ -25,7 +32,7 @@ struct Transaction {
     xid: Xid,
     /// Those in doubt.
     branches: Vec<(StoreId, Xid)>,
-    /// A commit follows every vote, so this is the highest of theirs.
+    /// The lowest of its votes', because a later one may be a duplicate that follows the commit.
     evidence_round_number: u64,
     /// Empty unless it is marked.
     voters: Vec<Voter>,
@@ -42,12 +49,25 @@ impl Transaction {
     }
 }
 
+/// What one store's chunks show of one transaction.
+#[derive(Default)]
+struct BranchRecords {
+    /// They replace the base's states of the same branches.
+    branches: HashMap<Xid, TransactionBranch>,
+    voted_xids: HashSet<Xid>,
+    /// Also one that a later use of its XID has replaced.
+    has_commit: bool,
+    /// A branch has started after its own outcome, or a commit precedes every vote in doubt.
+    is_reused: bool,
+    /// The vote of a committed branch, if it precedes the chunks that were read.
+    unread_vote_sequence: Option<u64>,
+}
+
 /// What one store shows of the transactions, by their index. It has no branch of most.
 #[derive(Default)]
 struct StoreEvidence {
     base_responses: HashMap<usize, GetTransactionResponse>,
-    /// They replace the base's states of the same branches.
-    branches: HashMap<usize, HashMap<Xid, TransactionBranch>>,
+    records: HashMap<usize, BranchRecords>,
     /// Of the batches after the base.
     incarnations: BTreeSet<u64>,
 }
@@ -56,11 +76,14 @@ fn list_transactions(stores: &[StoreState<'_>]) -> Vec<Transaction> {
     let mut transactions = HashMap::<Xid, Transaction>::new();
     for store in stores {
         for (xid, vote) in &store.votes {
-            let transaction = transactions.entry(xid.to_transaction_xid()).or_default();
-            transaction.xid = xid.to_transaction_xid();
+            let transaction = transactions.entry(xid.to_transaction_xid()).or_insert_with(|| Transaction {
+                xid: xid.to_transaction_xid(),
+                evidence_round_number: u64::MAX,
+                ..Transaction::default()
+            });
             transaction.branches.push((store.base.store_id, xid.clone()));
             transaction.evidence_round_number =
-                transaction.evidence_round_number.max(vote.evidence_round_number);
+                transaction.evidence_round_number.min(vote.evidence_round_number);
             let own_vote =
                 vote.branch.in_doubt.as_ref().filter(|_| MARKED_FORMAT_IDS.contains(&xid.format_id));
             if let Some(voters) = own_vote.and_then(|vote| decode_marked_context(&vote.coordinator_context)) {
@@ -73,7 +96,52 @@ fn list_transactions(stores: &[StoreState<'_>]) -> Vec<Transaction> {
     transactions
 }
 
+fn is_manager_outcome(branch: &TransactionBranch, state: BranchState) -> bool {
+    branch.state() == state && !branch.is_heuristic && !branch.was_unknown
+}
+
+impl BranchRecords {
+    /// `event` is within the cut. `base_branches` are those of a base that precedes it.
+    fn add_event(&mut self, event: &Event, transaction: &Transaction, base_branches: &[TransactionBranch]) {
+        match event.action {
+            // A start barrier is no use of its XID, and may follow an expired commit.
+            Action::Finish(Outcome::RolledBackUnknown) => return,
+            Action::Finish(Outcome::HeuristicCommit | Outcome::HeuristicRollback) => {
+                self.branches.insert(event.xid.clone(), event.to_branch());
+                return;
+            }
+            Action::Finish(Outcome::Committed) if event.round_number < transaction.evidence_round_number => {
+                self.is_reused = true;
+                return;
+            }
+            _ => {}
+        }
+        let is_earlier_outcome = |branch: &TransactionBranch| {
+            branch.xid.as_ref() == Some(&event.xid) && branch.in_doubt.is_none() && !branch.was_unknown
+        };
+        self.is_reused |=
+            self.branches.remove(&event.xid).is_some() || base_branches.iter().any(is_earlier_outcome);
+        let Action::Finish(outcome) = event.action else {
+            self.voted_xids.insert(event.xid.clone());
+            return;
+        };
+        if outcome == Outcome::Committed {
+            self.has_commit = true;
+            let unread_sequence = event.vote_sequence.filter(|_| !self.voted_xids.contains(&event.xid));
+            self.unread_vote_sequence = self.unread_vote_sequence.or(unread_sequence);
+        }
+        self.branches.insert(event.xid.clone(), event.to_branch());
+    }
+}
+
 impl StoreEvidence {
+    fn has_commit(&self, index: usize) -> bool {
+        let mut base_branches =
+            self.base_responses.get(&index).into_iter().flat_map(|response| &response.branches);
+        self.records.get(&index).is_some_and(|records| records.has_commit)
+            || base_branches.any(|branch| is_manager_outcome(branch, BranchState::Committed))
+    }
+
     /// What `GetTransaction` would answer at the cut, had the store discarded no outcome since its base.
     fn build_response(
         &self,
@@ -100,7 +168,7 @@ impl StoreEvidence {
                 ..Default::default()
             },
         };
-        if let Some(branches) = self.branches.get(&index) {
+        if let Some(BranchRecords { branches, .. }) = self.records.get(&index) {
             response
                 .branches
                 .retain(|branch| branch.xid.as_ref().is_none_or(|xid| !branches.contains_key(xid)));
@@ -108,6 +176,51 @@ impl StoreEvidence {
         }
         response
     }
+}
+
+fn weigh_store_evidence(
+    stores: &[StoreState<'_>],
+    evidence: &[StoreEvidence],
+    index: usize,
+    transaction: &Transaction,
+) -> Assessment {
+    let pairs = stores.iter().zip(evidence);
+    let mut responses =
+        Vec::from_iter(pairs.map(|(store, evidence)| evidence.build_response(store, index, transaction)));
+    let mut records = evidence.iter().filter_map(|evidence| evidence.records.get(&index));
+    // A store never starts a marked transaction's XID again.
+    let is_reused = transaction.voters.is_empty() && records.any(|records| records.is_reused);
+    let is_outcome = |branch: &TransactionBranch| {
+        is_manager_outcome(branch, BranchState::Committed)
+            || is_manager_outcome(branch, BranchState::RolledBack)
+    };
+    if is_reused {
+        responses.iter_mut().for_each(|response| response.branches.retain(|branch| !is_outcome(branch)));
+    }
+    let names = stores.iter().map(|store| &store.entry.endpoint[..]);
+    let mut assessment =
+        assess_transaction(&transaction.xid, &Vec::from_iter(names.zip(responses.iter().map(Some))));
+    if is_reused && let Some(store_index) = evidence.iter().position(|evidence| evidence.has_commit(index)) {
+        let endpoint = &stores[store_index].entry.endpoint;
+        assessment.reason =
+            format!("{endpoint} has committed, but the XID has started again after an expiry");
+        (assessment.decision, assessment.is_presumed_abort) = (None, false);
+    }
+    // Only the manager's commit proves that every vote is within the cut.
+    if assessment.is_heuristic && assessment.decision == Some(Decision::Commit) {
+        assessment.decision = None;
+    }
+    if transaction.voters.is_empty() && transaction.evidence_round_number > 0 && is_vote_missing(&assessment)
+    {
+        assessment.reason += " in the rounds that the plan has read";
+    }
+    assessment
+}
+
+/// Whether the transaction is rolled back only because a participant shows no vote.
+pub fn is_vote_missing(assessment: &Assessment) -> bool {
+    assessment.decision == Some(Decision::Rollback)
+        && !(assessment.is_proven || assessment.is_presumed_abort || assessment.is_heuristic)
 }
 
 impl<S: EventSource> Planner<'_, S> {
@@ -150,55 +263,120 @@ impl<S: EventSource> Planner<'_, S> {
             }
         }
         let mut evidence = StoreEvidence::default();
-        if !base_indexes.is_empty() {
-            let xids = base_indexes.iter().map(|index| transactions[*index].xid.clone()).collect();
+        let mut heuristic_branches = Vec::from_iter(store.heuristic_commits.iter().map(Event::to_branch));
+        let queried_indexes = if store.has_records_before_base {
+            (0..transactions.len()).collect()
+        } else {
+            base_indexes.clone()
+        };
+        if !queried_indexes.is_empty() {
+            let xids = queried_indexes.iter().map(|index| transactions[*index].xid.clone()).collect();
             let responses = self.source.query_base(store.base, Some(xids)).await?;
-            evidence.base_responses = base_indexes.into_iter().zip(responses).collect();
+            for (index, response) in queried_indexes.into_iter().zip(responses) {
+                match base_indexes.binary_search(&index) {
+                    Ok(_) => _ = evidence.base_responses.insert(index, response),
+                    // What the base has discarded casts no doubt on a later transaction.
+                    Err(_) => heuristic_branches
+                        .extend(response.branches.into_iter().filter(|branch| branch.is_heuristic)),
+                }
+            }
         }
-        let mut add_branch = |xid: &Xid, build_branch: &dyn Fn() -> TransactionBranch| {
-            if let Some(index) = indexes.get(&xid.to_transaction_xid()) {
-                evidence.branches.entry(*index).or_default().insert(xid.clone(), build_branch());
-            }
-        };
-        let add_outcome = |event: Event| {
+        let add_event = |event: Event| {
             evidence.incarnations.insert(event.batch_end.incarnation);
-            if matches!(event.action, Action::Finish(_)) && event.batch_end.sequence <= store.cut.sequence {
-                add_branch(&event.xid, &|| event.to_branch());
+            if let Some(&index) = indexes.get(&event.xid.to_transaction_xid())
+                && event.batch_end.sequence <= store.cut.sequence
+            {
+                let is_after_base = event.batch_end.sequence > store.base.tip.sequence;
+                let base_response = evidence.base_responses.get(&index).filter(|_| is_after_base);
+                let base_branches = base_response.map_or(&[][..], |response| &response.branches);
+                evidence.records.entry(index).or_default().add_event(
+                    &event,
+                    &transactions[index],
+                    base_branches,
+                );
             }
         };
-        self.scan_events(store.base, first_number, add_outcome).await?;
-        store.votes.iter().for_each(|(xid, vote)| add_branch(xid, &|| vote.branch.clone()));
+        self.scan_events(store.base, first_number, add_event).await?;
+        // Only a vote replaces a commit within the cut.
+        let mut add_branch = |branch: TransactionBranch| {
+            let xid = branch.xid.clone().unwrap_or_default();
+            if let Some(index) = indexes.get(&xid.to_transaction_xid()) {
+                let branches = &mut evidence.records.entry(*index).or_default().branches;
+                let base_branches =
+                    evidence.base_responses.get(index).into_iter().flat_map(|response| &response.branches);
+                let mut earlier_branches = branches.get(&xid).into_iter().chain(base_branches);
+                let is_commit = |other: &TransactionBranch| {
+                    other.xid == branch.xid && other.state() == BranchState::Committed
+                };
+                if branch.in_doubt.is_some() || !earlier_branches.any(is_commit) {
+                    branches.insert(xid, branch);
+                }
+            }
+        };
+        heuristic_branches.into_iter().for_each(&mut add_branch);
+        store.votes.values().for_each(|vote| add_branch(vote.branch.clone()));
         // The owner of a marked transaction may have withdrawn a vote, and reported the rollback, by the round's time.
         for event in store
             .later_events
             .iter()
             .filter(|event| matches!(event.action, Action::Finish(Outcome::RolledBack)))
         {
-            add_branch(&event.xid, &|| event.to_branch());
+            add_branch(event.to_branch());
         }
         Ok(evidence)
+    }
+
+    async fn collect_fleet_evidence(
+        &self,
+        stores: &[StoreState<'_>],
+        transactions: &[Transaction],
+    ) -> Result<Vec<StoreEvidence>> {
+        let indexes = transactions.iter().map(|transaction| &transaction.xid).zip(0..).collect();
+        let scans = stream::iter(stores).map(|store| self.collect_evidence(store, transactions, &indexes));
+        scans.buffered(CONCURRENT_STORE_COUNT).try_collect().await
+    }
+
+    /// A commit of a much older vote may be of an earlier use of the XID, which only the rounds since that vote show.
+    /// Returns whether any transaction needs earlier rounds.
+    async fn include_earlier_votes(
+        &self,
+        stores: &[StoreState<'_>],
+        evidence: &[StoreEvidence],
+        transactions: &mut [Transaction],
+    ) -> Result<bool> {
+        let mut has_changed = false;
+        for (store, evidence) in stores.iter().zip(evidence) {
+            for (index, records) in &evidence.records {
+                let transaction = &mut transactions[*index];
+                if let Some(sequence) = records.unread_vote_sequence.filter(|_| transaction.voters.is_empty())
+                {
+                    let number =
+                        self.archive.find_round_of_record(store.base, self.round.number, sequence).await?;
+                    has_changed |= number.unwrap_or(0) < transaction.evidence_round_number;
+                    transaction.evidence_round_number =
+                        transaction.evidence_round_number.min(number.unwrap_or(0));
+                }
+            }
+        }
+        Ok(has_changed)
     }
 
     pub(super) async fn assess_transactions(
         &self,
         stores: &[StoreState<'_>],
     ) -> Result<Vec<PlannedTransaction>> {
-        let transactions = list_transactions(stores);
-        let indexes = transactions.iter().map(|transaction| &transaction.xid).zip(0..).collect();
-        let scans = stream::iter(stores).map(|store| self.collect_evidence(store, &transactions, &indexes));
-        let evidence: Vec<_> = scans.buffered(CONCURRENT_STORE_COUNT).try_collect().await?;
+        let mut transactions = list_transactions(stores);
+        for transaction in
+            transactions.iter_mut().filter(|transaction| self.examined_xids.contains(&transaction.xid))
+        {
+            transaction.evidence_round_number = 0;
+        }
+        let mut evidence = self.collect_fleet_evidence(stores, &transactions).await?;
+        if self.include_earlier_votes(stores, &evidence, &mut transactions).await? {
+            evidence = self.collect_fleet_evidence(stores, &transactions).await?;
+        }
         let assess = |(index, transaction): (usize, Transaction)| {
-            let pairs = stores.iter().zip(&evidence);
-            let responses = Vec::from_iter(
-                pairs.map(|(store, evidence)| evidence.build_response(store, index, &transaction)),
-            );
-            let names = stores.iter().map(|store| &store.entry.endpoint[..]);
-            let mut assessment =
-                assess_transaction(&transaction.xid, &Vec::from_iter(names.zip(responses.iter().map(Some))));
-            // Only the manager's commit proves that every vote is within the cut.
-            if assessment.is_heuristic && assessment.decision == Some(Decision::Commit) {
-                assessment.decision = None;
-            }
+            let assessment = weigh_store_evidence(stores, &evidence, index, &transaction);
             PlannedTransaction { xid: transaction.xid, assessment, branches: transaction.branches }
         };
         Ok(transactions.into_iter().enumerate().map(assess).collect())

@@ -1,7 +1,7 @@
 //! Runs the planner on seeded histories of a fleet, and checks each plan against what the transactions' clients saw.
 //!
 //! A history has batches, failovers that drop them, stalled managers, lost replies, renames, heuristic decisions,
-//! releases, expiry, incomplete rounds and bases. `scripts/planted-bugs/restore-*.patch` each remove one rule.
+//! releases, expiry, late duplicates, incomplete rounds and bases. `scripts/planted-bugs/restore-*.patch` each remove one rule.
 
 use std::{collections::HashSet, future::ready, sync::Arc};
 
@@ -25,6 +25,9 @@ struct Record {
     time: u64,
     /// The sequence number of its batch's last record.
     batch_end: u64,
+    vote_sequence: Option<u64>,
+    /// It follows its branch's outcome: a `Forget`, a start barrier, or the timeout of a duplicate.
+    is_repetition: bool,
 }
 
 #[derive(Default)]
@@ -34,6 +37,9 @@ struct Store {
     tail: Vec<Record>,
     /// After `log`.
     states: HashMap<Xid, Action>,
+    vote_sequences: HashMap<Xid, u64>,
+    /// Of the operators' commits that are not forgotten.
+    heuristic_sequences: HashMap<Xid, u64>,
     /// Outcomes of foreign transactions expire after this many steps.
     outcome_retention: Option<u64>,
     new_base: Option<Base>,
@@ -77,8 +83,12 @@ fn get_store_index(store_id: StoreId) -> usize {
 }
 
 /// Returns each branch's last vote or outcome.
-fn replay_records(records: &[Record]) -> HashMap<&Xid, &Record> {
-    records.iter().filter(|record| record.action.is_some()).map(|record| (&record.xid, record)).collect()
+fn replay_records<'a>(records: impl Iterator<Item = &'a Record>) -> HashMap<&'a Xid, &'a Record> {
+    records.filter(|record| record.action.is_some()).map(|record| (&record.xid, record)).collect()
+}
+
+fn has_action(record: &Record, outcome: Outcome) -> bool {
+    matches!(record.action, Some(Action::Finish(own_outcome)) if own_outcome == outcome)
 }
 
 fn is_prepare(record: &Record) -> bool {
@@ -89,9 +99,24 @@ impl Store {
     fn confirm_tail(&mut self) {
         let batch_end = (self.log.len() + self.tail.len()) as u64;
         for record in self.tail.drain(..) {
-            self.states.extend(record.action.clone().map(|action| (record.xid.clone(), action)));
-            self.log.push(Record { batch_end, ..record });
+            if record.is_repetition {
+                self.heuristic_sequences.remove(&record.xid);
+            } else if has_action(&record, Outcome::HeuristicCommit) {
+                self.heuristic_sequences.insert(record.xid.clone(), self.log.len() as u64 + 1);
+            }
+            let action = record.action.clone().filter(|_| !record.is_repetition);
+            self.states.extend(action.map(|action| (record.xid.clone(), action)));
+            let vote_sequence = match is_prepare(&record) {
+                true => self.vote_sequences.insert(record.xid.clone(), self.log.len() as u64 + 1).and(None),
+                false => self.vote_sequences.remove(&record.xid),
+            };
+            self.log.push(Record { batch_end, vote_sequence, ..record });
         }
+    }
+
+    fn append_repetition(&mut self, xid: &Xid, outcome: Outcome, time: u64) {
+        let (xid, action) = (xid.clone(), Some(Action::Finish(outcome)));
+        self.tail.push(Record { xid, action, time, batch_end: 0, vote_sequence: None, is_repetition: true });
     }
 
     /// What `GetLogEnd` answers.
@@ -102,7 +127,11 @@ impl Store {
         let oldest_index = self.log.iter().position(is_in_doubt).unwrap_or(self.log.len());
         CutStart {
             position: to_position(self.log.len() as u64),
-            oldest_vote_sequence: oldest_index as u64 + 1,
+            oldest_vote_sequence: self
+                .heuristic_sequences
+                .values()
+                .copied()
+                .fold(oldest_index as u64 + 1, u64::min),
         }
     }
 }
@@ -165,7 +194,14 @@ impl Fleet {
         let mut append_record = |branch: &Branch, xid: Xid, action| {
             let tail = &mut self.stores[branch.store_index].tail;
             if tail.iter().all(|record| record.xid != xid) {
-                tail.push(Record { xid, action, time, batch_end: 0 });
+                tail.push(Record {
+                    xid,
+                    action,
+                    time,
+                    batch_end: 0,
+                    vote_sequence: None,
+                    is_repetition: false,
+                });
             }
         };
         let branch_index = random.random_range(0..states.len());
@@ -208,6 +244,39 @@ impl Fleet {
         false
     }
 
+    /// Sends a late request for one branch of a running transaction, if the store would log it.
+    fn repeat_request(&mut self) {
+        let Some(transaction) =
+            self.running_indexes.choose(&mut self.random).map(|index| &self.transactions[*index])
+        else {
+            return;
+        };
+        let Branch { store_index, xid, .. } = transaction.branches.choose(&mut self.random).unwrap();
+        let store = &mut self.stores[*store_index];
+        let Some(last_record) = store.log.iter().chain(&store.tail).rfind(|record| record.xid == *xid) else {
+            return;
+        };
+        let has_expired = xid.format_id == FOREIGN_FORMAT_ID
+            && store.outcome_retention.is_some_and(|retention| last_record.time + retention < self.time);
+        if has_expired && has_action(last_record, Outcome::Committed) && last_record.batch_end > 0 {
+            let outcome =
+                *[Outcome::RolledBack, Outcome::RolledBackUnknown].choose(&mut self.random).unwrap();
+            store.append_repetition(xid, outcome, self.time);
+        }
+    }
+
+    /// The manager has seen every vote by now.
+    fn forget_heuristic_commits(&mut self, index: usize) {
+        for Branch { store_index, xid, .. } in &self.transactions[index].branches {
+            let store = &mut self.stores[*store_index];
+            if store.heuristic_sequences.contains_key(xid)
+                && store.tail.iter().all(|record| record.xid != *xid)
+            {
+                store.append_repetition(xid, Outcome::HeuristicCommit, self.time);
+            }
+        }
+    }
+
     fn run_steps(&mut self, max_count: u64) {
         for _ in 0..self.random.random_range(0..=max_count) {
             self.time += 1;
@@ -216,12 +285,14 @@ impl Fleet {
                 0 => self.stores[store_index].tail.clear(),
                 1..=8 => self.start_transaction(),
                 9..=60 => self.stores[store_index].confirm_tail(),
+                61..=80 => self.repeat_request(),
                 _ => {}
             }
             for _ in 0..4.min(self.running_indexes.len()) {
                 let index = self.random.random_range(0..self.running_indexes.len());
                 if self.advance_transaction(self.running_indexes[index]) {
-                    self.running_indexes.swap_remove(index);
+                    let transaction_index = self.running_indexes.swap_remove(index);
+                    self.forget_heuristic_commits(transaction_index);
                 }
             }
         }
@@ -317,7 +388,9 @@ impl Fleet {
             );
             *counts.entry("advanced cut").or_default() += usize::from(entry.start.unwrap().position != *cut);
         }
-        let states = Vec::from_iter(logs.iter().map(|log| replay_records(log)));
+        let states = Vec::from_iter(
+            logs.iter().map(|log| replay_records(log.iter().filter(|record| !record.is_repetition))),
+        );
         let planned = HashMap::<_, _>::from_iter(
             plan.transactions.iter().map(|planned| (planned.xid.clone(), planned)),
         );
@@ -334,6 +407,25 @@ impl Fleet {
                 "the branches in doubt differ"
             );
             let assessment = planned.get(&xid).map(|planned| &planned.assessment);
+            let has_heuristic_commit =
+                branches.iter().any(|branch| has_outcome(branch, &[Outcome::HeuristicCommit]));
+            if let Some(assessment) = assessment.filter(|_| has_heuristic_commit) {
+                assert!(
+                    assessment.heuristic_decisions.contains(&Decision::Commit),
+                    "{xid} lacks an operator's commit"
+                );
+            }
+            let has_late_record = |outcome| {
+                branches.iter().any(|branch| {
+                    let mut records = logs[branch.store_index].iter().filter(|record| record.is_repetition);
+                    assessment.is_some()
+                        && records.any(|record| record.xid == branch.xid && has_action(record, outcome))
+                })
+            };
+            let has_duplicate = has_late_record(Outcome::RolledBack);
+            *counts.entry("late duplicate").or_default() += usize::from(has_duplicate);
+            *counts.entry("start barrier").or_default() +=
+                usize::from(has_late_record(Outcome::RolledBackUnknown));
             if let Some(assessment) = assessment.filter(|assessment| assessment.decision.is_none()) {
                 // Only a base may have lost evidence, and only of a transaction that had begun before it.
                 let precedes_base = |branch: &Branch| {
@@ -347,10 +439,12 @@ impl Fleet {
                     round.stores.iter().any(has_begun)
                 };
                 let may_be_lost =
-                    transaction.context.is_empty() && branches.iter().filter(is_in_doubt).all(precedes_base);
-                let has_heuristic_commit =
-                    branches.iter().any(|branch| has_outcome(branch, &[Outcome::HeuristicCommit]));
-                assert!(may_be_lost || has_heuristic_commit, "{xid} is undecided: {}", assessment.reason);
+                    transaction.context.is_empty() && branches.iter().filter(is_in_doubt).any(precedes_base);
+                assert!(
+                    may_be_lost || has_heuristic_commit || has_duplicate,
+                    "{xid} is undecided: {}",
+                    assessment.reason
+                );
                 *counts
                     .entry(if has_heuristic_commit { "heuristic" } else { "lost evidence" })
                     .or_default() += 1;
@@ -410,16 +504,13 @@ impl EventSource for Fleet {
         let index = get_store_index(store.store_id);
         let start = self.rounds[round.number as usize - 2].0.stores[index].position;
         let records = &self.stores[index].log[start.sequence as usize..store.position.sequence as usize];
-        ready(Ok(records
-            .iter()
-            .filter_map(|record| record.to_event(round.previous_complete_number))
-            .collect()))
+        ready(Ok(records.iter().filter_map(|record| record.to_event(round)).collect()))
     }
 
     async fn query_base(&self, base: Base, xids: Option<Vec<Xid>>) -> Result<Vec<GetTransactionResponse>> {
         let store = &self.stores[get_store_index(base.store_id)];
         let log = &store.log[..base.tip.sequence as usize];
-        let states = replay_records(log);
+        let states = replay_records(log.iter());
         let list_in_doubt = || {
             states.values().filter(|record| is_prepare(record)).map(|record| record.xid.to_transaction_xid())
         };
@@ -429,16 +520,17 @@ impl EventSource for Fleet {
             let is_kept = |record: &&&Record| {
                 let has_expired =
                     retention.is_some_and(|retention| record.time + retention < base.unix_time_ms);
+                let is_unforgotten = has_action(record, Outcome::HeuristicCommit) && !record.is_repetition;
                 record.xid.global_transaction_id == xid.global_transaction_id
                     && record.xid.format_id == xid.format_id
-                    && (is_prepare(record) || !(is_released || has_expired))
+                    && (is_prepare(record) || is_unforgotten || !(is_released || has_expired))
             };
             GetTransactionResponse {
                 store_id: base.store_id.0.into(),
                 branches: states
                     .values()
                     .filter(is_kept)
-                    .map(|record| record.to_event(0).unwrap().to_branch())
+                    .map(|record| record.to_event(&Round::default()).unwrap().to_branch())
                     .collect(),
                 is_released,
                 retained_age_ms: store.outcome_retention.map(|_| 0),
@@ -455,9 +547,15 @@ impl EventSource for Fleet {
 }
 
 impl Record {
-    fn to_event(&self, previous_complete_number: u64) -> Option<Event> {
-        let (xid, batch_end) = (self.xid.clone(), to_position(self.batch_end));
-        Some(Event { xid, action: self.action.clone()?, batch_end, previous_complete_number })
+    fn to_event(&self, round: &Round) -> Option<Event> {
+        Some(Event {
+            xid: self.xid.clone(),
+            action: self.action.clone()?,
+            batch_end: to_position(self.batch_end),
+            vote_sequence: self.vote_sequence,
+            round_number: round.number,
+            previous_complete_number: round.previous_complete_number,
+        })
     }
 }
 
@@ -471,12 +569,15 @@ async fn every_plan_is_atomic_and_has_exactly_what_its_time_had_acknowledged() {
         for entry @ (round, _) in &fleet.rounds {
             assert!(archive.create_round(round).await.unwrap());
             if round.restore_point.is_some_and(|point| point.round.number == round.number) {
-                let plan = Planner { archive: &archive, source: &fleet, round }.build_plan().await.unwrap();
+                let plan = Planner { archive: &archive, source: &fleet, round, examined_xids: &[] }
+                    .build_plan()
+                    .await
+                    .unwrap();
                 fleet.check_plan(entry, &plan, &mut counts);
                 *counts.entry("plan").or_default() += 1;
             }
         }
     }
     println!("{counts:?}");
-    assert!(counts.len() == 8 && counts.values().all(|count| *count > 0), "{counts:?}");
+    assert!(counts.len() == 10 && counts.values().all(|count| *count > 0), "{counts:?}");
 }

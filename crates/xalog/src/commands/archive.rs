@@ -63,6 +63,9 @@ pub struct Arguments {
     /// Stop waiting for this archived store, which is gone for good
     #[arg(long, env = "XALOG_RETIRE_STORE", value_name = "HEX,...", value_delimiter = ',', value_parser = parse_store_id)]
     retire_store: Vec<[u8; 16]>,
+    /// Continue the archive with stores that have replaced the archived ones. The archiver's error names the round
+    #[arg(long, env = "XALOG_ACCEPT_HISTORY_CHANGE", value_name = "ROUND")]
+    accept_history_change: Option<u64>,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
@@ -86,6 +89,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         round_interval,
         staging_directory,
         retire_store,
+        accept_history_change,
         daemon,
     } = arguments;
     let endpoints = split_endpoint_list::<String>(&endpoints);
@@ -96,6 +100,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let options = ArchiverOptions {
             endpoints,
             retired_store_ids: retire_store.into_iter().map(StoreId).collect(),
+            accepted_change_round_number: accept_history_change,
             client_options: ClientOptions {
                 request_timeout: REQUEST_TIMEOUT,
                 ..daemon.tls.build_client_options()?

@@ -3,6 +3,7 @@
 mod fixture;
 mod fleet;
 mod load;
+mod ownership;
 mod restore;
 mod runbook;
 mod s3;
@@ -159,31 +160,6 @@ async fn a_store_that_is_idle_for_longer_than_its_history_gets_no_gap() {
 }
 
 #[tokio::test]
-async fn a_store_with_an_old_disk_starts_a_new_chain() {
-    let (mut node, archive, old_disk) = (TestNode::start(), TestArchive::create(), create_directory());
-    write_rows(&node.create_client(), 0..2).await;
-    let (endpoints, store_id) = ([node.process.get_endpoint()], node.process.read_store_id().unwrap());
-    node.process.kill().unwrap();
-    replace_directory(&node.process.data_directory, old_disk.path());
-    node.process.start().unwrap();
-    let archiver = archive.start_archiver(&endpoints, &[]);
-    write_rows(&node.create_client(), 2..4).await;
-    archive.wait_for_restore_point().await;
-    drop(archiver);
-    node.process.kill().unwrap();
-    replace_directory(old_disk.path(), &node.process.data_directory);
-    node.process.start().unwrap();
-    write_rows(&node.create_client(), 4..10).await;
-    let _archiver = archive.start_archiver(&endpoints, &[]);
-    let point = archive.wait_for_restore_point().await;
-    archive.run_verify().assert_failure(10, "has a gap");
-    assert!(
-        archive.replay_store(point.round.unix_time_ms, store_id).await
-            == read_rows(&node.create_client()).await
-    );
-}
-
-#[tokio::test]
 async fn a_silent_or_omitted_store_stops_the_restore_point_until_it_is_retired() {
     let (mut nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
     let (endpoints, reader) =
@@ -266,6 +242,19 @@ async fn verify_names_a_damaged_object_until_it_is_pruned() {
     }
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "1s", "--base-interval", "1s"]);
     wait_until("the damaged objects are pruned", async || archive.run_verify().exit_code == Some(0)).await;
+}
+
+#[test]
+fn a_time_in_an_unknown_zone_is_refused() {
+    let mut archive = TestArchive::create();
+    archive.variables.push(("TZ", "CET-1CEST".into()));
+    for (time, expected_message) in
+        [("2027-01-09 18:00", "add the offset"), ("2027-01-09T18:00[Nowhere]", "known zone")]
+    {
+        let mut command = archive.build_command("plan-restore");
+        command.args(["--until", time]).arg(archive.get_plan_path());
+        CommandResult::from(command.output().unwrap()).assert_failure(2, expected_message);
+    }
 }
 
 #[tokio::test]

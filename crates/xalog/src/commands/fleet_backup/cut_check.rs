@@ -49,15 +49,20 @@ pub async fn check_restored_cuts<'a>(
     options: &ClientOptions,
 ) -> Result<()> {
     let create_store = |(endpoint, status): (&str, &NodeStatus)| {
-        let store_id = status.point.as_ref()?.store_id.clone();
-        Some(CheckedStore { endpoint: endpoint.into(), store_id, status: status.timeline.clone()? })
+        let point = status.point.as_ref()?;
+        let (store_id, is_empty) = (point.store_id.clone(), point.synced_position == 0);
+        Some(CheckedStore { endpoint: endpoint.into(), store_id, status: status.timeline.clone()?, is_empty })
     };
     let stores: Vec<_> = nodes.filter_map(create_store).collect();
     let waived_ids: Vec<Vec<u8>> = waived_ids.iter().map(Vec::from).collect();
     let timelines = stores.iter().flat_map(|store| &store.status.ancestry);
-    if let Some(store_id) =
-        waived_ids.iter().find(|id| timelines.clone().all(|own| !own.cut_store_ids.contains(id)))
-    {
+    let is_listed = |id: &Vec<u8>| stores.iter().any(|store| store.store_id == *id);
+    let may_be_waived = |id: &Vec<u8>| {
+        timelines
+            .clone()
+            .any(|own| own.cut_store_ids.contains(id) || (!own.cut_id.is_empty() && is_listed(id)))
+    };
+    if let Some(store_id) = waived_ids.iter().find(|id| !may_be_waived(id)) {
         let message = format!(
             "--waive-store {}: no serving store was restored from a cut with it",
             hex::encode(store_id)
@@ -66,8 +71,8 @@ pub async fn check_restored_cuts<'a>(
     }
     let plan = plan_fleet_check(&stores, &waived_ids).map_err(|difference| {
         let message = format!(
-            "{difference}, so their transactions may be split; restore both from one backup with the same flags, or \
-             accept that with `xalog status --waive-store`, as docs/backup.md describes"
+            "{difference}, so their transactions may be split; restore both from one backup with the same flags, \
+             remove a store that the backup lacks, or accept that with `xalog status --waive-store`, as docs/backup.md describes"
         );
         ExitStatus::DamagedStore.with_message(escape_bytes(message.as_bytes()))
     })?;

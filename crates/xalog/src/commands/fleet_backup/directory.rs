@@ -39,11 +39,14 @@ pub struct FleetManifest {
     pub archive: Option<ArchiveEntry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ArchiveEntry {
     pub url: String,
     /// In hexadecimal.
     pub round_id: String,
+    /// Stores that joined the archive after the round. They may have branches of the discarded transactions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_store_ids: Vec<String>,
 }
 
 /// Independent of the order of fields and of white space.

@@ -12,16 +12,19 @@ use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use xalog_archive::{
-    Archive, ArchiveError, ArchivedStore, PointSearchMiss, RestorePlan, RestorePoint, Round,
+    Archive, ArchiveError, ArchivedStore, CutFindings, PointSearchMiss, RestorePlan, RestorePoint, Round,
+    is_vote_missing,
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
-use xalog_engine::Environment;
+use xalog_engine::{Environment, StoreId};
+use xalog_proto::Xid;
 
 use super::{
     directory::{ArchiveEntry, BranchEntry, FleetManifest, InDoubtTransaction, StoreEntry},
     restore::{RestoreOptions, describe_decisions, restore_stores},
 };
 use crate::{
+    arguments::parse_store_id,
     commands::{
         archive::{describe_gap, format_unix_time, verify_objects},
         daemon::raise_open_file_limit,
@@ -30,6 +33,9 @@ use crate::{
     output::{escape_bytes, print_line, print_table},
     restore_time::{RestoreTime, parse_restore_time},
 };
+
+const STAGING_VARIABLE_NAME: &str = "XALOG_STAGING_DIRECTORY";
+const DEFAULT_STAGING_DIRECTORY: &str = "/var/tmp";
 
 /// Choose a consistent cut of a fleet at one time in its archive
 ///
@@ -44,8 +50,11 @@ pub struct PlanArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_restore_time, allow_hyphen_values = true)]
     until: RestoreTime,
     /// Holds one store's index, if a branch has been in doubt since before a base
-    #[arg(long, env = "XALOG_STAGING_DIRECTORY", value_name = "DIRECTORY", default_value = "/var/tmp")]
+    #[arg(long, env = STAGING_VARIABLE_NAME, value_name = "DIRECTORY", default_value = DEFAULT_STAGING_DIRECTORY)]
     staging_directory: PathBuf,
+    /// For a time that release 0.3.0 has archived: accept that this store is not from the others' fleet restore
+    #[arg(long, value_name = "HEX", value_delimiter = ',', value_parser = parse_store_id)]
+    waive_store: Vec<[u8; 16]>,
     /// The plan to write. It must not exist, or be an earlier plan
     #[arg(value_name = "FILE")]
     plan: PathBuf,
@@ -136,6 +145,7 @@ fn build_manifest(
     url: String,
     round: &Round,
     RestorePlan { cuts, transactions }: RestorePlan,
+    findings: &CutFindings,
 ) -> FleetManifest {
     let stores = round.stores.iter().zip(cuts).map(|(store, cut)| StoreEntry {
         endpoint: store.endpoint.clone(),
@@ -158,14 +168,18 @@ fn build_manifest(
         cut_time: format_unix_time(round.unix_time_ms),
         stores: stores.collect(),
         in_doubt_transactions: transactions.collect(),
-        archive: Some(ArchiveEntry { url, round_id: format!("{:016x}", round.id) }),
+        archive: Some(ArchiveEntry {
+            url,
+            round_id: format!("{:016x}", round.id),
+            later_store_ids: findings.later_stores.iter().map(|store| store.store_id.to_string()).collect(),
+        }),
     }
 }
 
 fn read_plan(path: &Path) -> Result<(ArchiveEntry, FleetManifest)> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     let plan = FleetManifest::decode(&bytes)
-        .and_then(|mut manifest| Ok((manifest.archive.take().context("it names no archive")?, manifest)));
+        .and_then(|manifest| Ok((manifest.archive.clone().context("it names no archive")?, manifest)));
     plan.map_err(|error| {
         ExitStatus::InvalidArgument
             .with_message(format!("{path:?} is not an intact result of `xalog plan-restore`: {error}"))
@@ -209,8 +223,36 @@ fn print_plan(manifest: &FleetManifest, sources: &BTreeMap<String, ArchivedStore
     Ok(())
 }
 
+/// Fails if the stores of `round` do not belong together.
+async fn check_round(archive: &Archive, round: &Round, waived_ids: &[[u8; 16]]) -> Result<CutFindings> {
+    let findings = archive.check_cut(round, &Vec::from_iter(waived_ids.iter().copied().map(StoreId))).await?;
+    if let Some(difference) = &findings.difference {
+        let message = format!(
+            "at {}, {difference}, so their transactions may be split; choose a time before that restore, or pass \
+             --waive-store if you had accepted that store's loss",
+            format_unix_time(round.unix_time_ms)
+        );
+        return Err(ExitStatus::DamagedStore.with_message(escape_bytes(message.as_bytes())));
+    }
+    for (store_id, position) in &findings.lost_positions {
+        eprintln!(
+            "warning: by that time, store {store_id} had lost its archived position {position}, so its transactions may \
+             be split; a time before that gap has the lost records"
+        );
+    }
+    for store in &findings.later_stores {
+        let (store_id, endpoint) = (store.store_id, escape_bytes(store.endpoint.as_bytes()));
+        eprintln!(
+            "warning: store {store_id} at {endpoint} joined the archive after that time, and keeps its branches of the \
+             discarded transactions; to replace the fleet, remove that store, and pass --waive-store {store_id} to \
+             `xalog status`"
+        );
+    }
+    Ok(findings)
+}
+
 pub async fn run_plan(
-    PlanArguments { archive: url, until, staging_directory, plan }: PlanArguments,
+    PlanArguments { archive: url, until, staging_directory, waive_store, plan }: PlanArguments,
 ) -> Result<()> {
     if plan.try_exists()? {
         read_plan(&plan).context("refusing to overwrite a file")?;
@@ -223,26 +265,55 @@ pub async fn run_plan(
     let planning = async {
         let round = archive.read_round(point.round.number).await?;
         anyhow::Ok((
-            archive.plan_restore(&round, &staging_directory, &|byte_count| bar.inc(byte_count)).await?,
+            check_round(&archive, &round, &waive_store).await?,
+            archive.plan_restore(&round, &[], &staging_directory, &|byte_count| bar.inc(byte_count)).await?,
             round,
         ))
     };
     let result = planning.await;
     bar.finish_and_clear();
-    let (restore_plan, round) = match result {
+    let (findings, restore_plan, round) = match result {
         Ok(result) => result,
         Err(error) => return Err(add_restorable_times(&archive, point.round.number, error).await),
     };
     // `restore` may run in another directory.
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
-    let manifest = build_manifest(url, &round, restore_plan);
+    let manifest = build_manifest(url, &round, restore_plan, &findings);
     fs::write(&plan, manifest.encode()?).with_context(|| format!("cannot write {plan:?}"))?;
     print_plan(&manifest, &list_sources(&archive, &round))
 }
 
+/// Before a missing vote refuses one of `committed_xids`, searches the whole log since the bases for it.
+async fn search_missing_votes(
+    archive: &Archive,
+    round: &Round,
+    committed_xids: &[Xid],
+    transactions: &mut [InDoubtTransaction],
+) -> Result<()> {
+    let lacks_vote = |xid: &&Xid| {
+        transactions
+            .iter()
+            .any(|planned| planned.xid == xid.to_string() && is_vote_missing(&planned.assessment))
+    };
+    let xids = Vec::from_iter(committed_xids.iter().filter(lacks_vote).cloned());
+    if xids.is_empty() {
+        return Ok(());
+    }
+    let staging_directory =
+        std::env::var_os(STAGING_VARIABLE_NAME).unwrap_or(DEFAULT_STAGING_DIRECTORY.into());
+    let plan = archive.plan_restore(round, &xids, staging_directory.as_ref(), &drop).await?;
+    for examined in plan.transactions.into_iter().filter(|examined| xids.contains(&examined.xid)) {
+        let xid = examined.xid.to_string();
+        if let Some(planned) = transactions.iter_mut().find(|planned| planned.xid == xid) {
+            planned.assessment = examined.assessment;
+        }
+    }
+    Ok(())
+}
+
 /// `url` replaces the plan's.
 pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreOptions<'_>) -> Result<()> {
-    let (entry, manifest) = read_plan(plan_path)?;
+    let (entry, mut manifest) = read_plan(plan_path)?;
     if !options.accepts_data_loss {
         return Err(ExitStatus::Refused.with_message(format!(
             "a restore of {plan_path:?} discards everything after {}, and needs --accept-data-loss. For a copy beside the \
@@ -258,6 +329,8 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
             return Err(ExitStatus::Refused
                 .with_message(format!("{plan_path:?} is a plan of another archive than {url:?}")));
         }
+        search_missing_votes(&archive, &round, &options.fleet.commit, &mut manifest.in_doubt_transactions)
+            .await?;
         let sources = list_sources(&archive, &round);
         // The rebuild of the index reads every byte again.
         let get_total_bytes = |store: &StoreEntry, _: &RestoreProgress| {

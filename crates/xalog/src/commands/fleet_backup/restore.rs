@@ -31,7 +31,7 @@ pub struct FleetRestoreArguments {
     store_id: Option<[u8; 16]>,
     /// Commit this transaction, which the backup or plan does not decide. Pass the same flags for every store
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
-    commit: Vec<Xid>,
+    pub(super) commit: Vec<Xid>,
     /// Roll back this transaction, likewise
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
     rollback: Vec<Xid>,
@@ -102,13 +102,13 @@ fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry, is_rehearsal: b
         let decision = transaction.assessment.decision.expect("apply_decisions has succeeded");
         decisions.push(build_decision_request(decision, branch.xid.parse()?));
     }
+    // As stores of the cut that were not restored, they fail the fleet check even if the operator omits them.
+    let later_ids =
+        manifest.archive.iter().filter(|_| !is_rehearsal).flat_map(|entry| &entry.later_store_ids);
+    let store_ids = manifest.stores.iter().map(|store| &store.store_id).chain(later_ids);
     Ok(StoreCut {
         cut_id: manifest.compute_cut_name(),
-        fleet_store_ids: manifest
-            .stores
-            .iter()
-            .map(|store| store.store_id.parse())
-            .collect::<Result<_, _>>()?,
+        fleet_store_ids: store_ids.map(|store_id| store_id.parse()).collect::<Result<_, _>>()?,
         store_id: store.store_id.parse()?,
         incarnation: store.incarnation,
         last_sequence: store.last_record,

@@ -113,6 +113,34 @@ async fn a_one_phase_commit_of_a_last_resource_counts_as_a_vote() {
     fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
 }
 
+#[tokio::test]
+async fn a_store_that_the_cut_lacks_needs_a_waiver_unless_it_is_empty() {
+    let (mut fleet, added_nodes) = (Fleet::start(2, &[]).await, [TestNode::start(), TestNode::start()]);
+    fleet.back_up().assert_success();
+    fleet.prepare_branch("booking", 0).await.commit().await.unwrap();
+    prepare_branch(&added_nodes[0].create_client(), "booking", vec![operation::put("booking", "value")])
+        .await;
+    added_nodes[0].create_client().commit(create_commit("booking")).await.unwrap();
+    let flags = added_nodes.each_ref().map(|node| {
+        format!("--endpoints={},{}", fleet.cluster.get_endpoints().join(","), node.process.get_endpoint())
+    });
+    let added_id = added_nodes[0].process.read_store_id().unwrap().to_string();
+    for node_index in 0..2 {
+        fleet.serve_restored_store(node_index, &format!("first-{node_index}")).await;
+    }
+    run_xalog(&["status", &flags[0]]).assert_failure(8, &format!("{added_id} is not in that cut"));
+    assert_writes_are_refused(&fleet, 0).await;
+    run_xalog(&["status", &flags[0], "--waive-store", &added_id]).assert_success();
+    run_xalog(&["status", &flags[0]]).assert_success();
+
+    for node_index in 0..2 {
+        fleet.serve_restored_store(node_index, &format!("second-{node_index}")).await;
+    }
+    added_nodes[1].create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    run_xalog(&["status", &flags[1]]).assert_success();
+    fleet.commit_everywhere("later").await;
+}
+
 /// Returns the request of a client of the restore that the only store serves.
 async fn commit_on_restore(fleet: &Fleet, key: &str) -> GetStoreInfoRequest {
     let client = fleet.create_client(0);

@@ -55,7 +55,7 @@ impl TestArchive {
         Archive::open(&self.url).unwrap()
     }
 
-    fn build_command(&self, subcommand: &str) -> Command {
+    pub fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.env_clear().envs(self.variables.clone()).args([subcommand, "--archive", &self.url]);
         command
@@ -113,6 +113,7 @@ impl TestArchive {
     pub fn build_restore_command(&self, data_directory: &Path, arguments: &[&str]) -> Command {
         let mut command = self.build_command("restore");
         command
+            .env("XALOG_STAGING_DIRECTORY", self.directory.path())
             .arg("--plan")
             .arg(self.get_plan_path())
             .arg("--data-directory")

@@ -2,8 +2,11 @@
 
 use std::{fs, process::Stdio, time::Duration};
 
-use xalog_client::operation::{increment, put};
-use xalog_proto::{CommitRequest, ReleaseOutcomesRequest};
+use xalog_client::{
+    Branch,
+    operation::{increment, put},
+};
+use xalog_proto::{CommitRequest, ReleaseOutcomesRequest, Xid};
 
 use super::fixture::*;
 use crate::support::*;
@@ -61,6 +64,76 @@ async fn a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a
         let keys = Vec::from_iter(rows.keys().map(|key| str::from_utf8(key).unwrap()));
         assert_eq!(keys, ["after-base", "before-base", "heuristic", "released-after", "released-before"]);
     }
+}
+
+async fn start_archived_nodes() -> ([TestNode; 2], TestArchive, ChildProcess) {
+    let (nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
+    let archiver = archive.start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
+    archive.wait_for_restore_point().await;
+    (nodes, archive, archiver)
+}
+
+#[tokio::test]
+async fn an_operators_commit_long_before_a_vote_needs_a_flag() {
+    for (has_later_base, is_forgotten) in [(false, false), (false, true), (true, false)] {
+        let (nodes, mut archive, mut archiver) = start_archived_nodes().await;
+        prepare_branch(&nodes[0].create_client(), "booking", vec![put("booking", "")]).await;
+        nodes[0].run_command(&["commit", "1:booking:", "--reason=the manager hangs"]).assert_success();
+        if has_later_base {
+            drop(archiver);
+            archive = TestArchive::create();
+            archiver = archive.start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
+        }
+        for _ in 0..2 {
+            archive.wait_for_restore_point().await;
+        }
+        prepare_branch(&nodes[1].create_client(), "booking", vec![put("booking", "")]).await;
+        if is_forgotten {
+            nodes[0].run_command(&["forget", "1:booking:"]).assert_success();
+        }
+        archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+        let data_directory = archive.directory.path().join("restored");
+        archive.run_restore(&data_directory, &["--rehearsal"]).assert_failure(4, "an operator has committed");
+        drop(archiver);
+    }
+}
+
+#[tokio::test]
+async fn a_vote_whose_sibling_is_not_in_the_archive_needs_a_flag() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    let java_context = format!("{} {}/00:01", "f".repeat(32), "ab".repeat(16));
+    let mut branch = create_branch(&nodes[0].create_client(), "booking");
+    branch.execute_and_prepare(vec![put("booking", "")], java_context.into()).await.unwrap();
+    let result = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms);
+    assert!(result.stderr.contains("needs --commit or --rollback for 1:booking:"), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_commit_flag_is_refused_only_if_the_whole_log_lacks_a_participants_vote() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    // The context of an unmarked transaction of xalog's coordinator lists its participants.
+    let store_keys = nodes.iter().flat_map(|node| node.process.read_store_id().unwrap().0[..8].to_vec());
+    let context = Vec::from_iter([1].into_iter().chain(store_keys));
+    let xids =
+        ["read", "unvoted"].map(|name| Xid { format_id: xalog_coordinator::FORMAT_ID, ..create_xid(name) });
+    let mut reader = Branch::new(&nodes[0].create_client(), xids[0].clone());
+    reader.execute_and_prepare(Vec::new(), context.clone()).await.unwrap();
+    for _ in 0..2 {
+        archive.wait_for_restore_point().await;
+    }
+    for xid in &xids {
+        let mut writer = Branch::new(&nodes[1].create_client(), xid.clone());
+        writer
+            .execute_and_prepare(vec![put(xid.global_transaction_id.clone(), "")], context.clone())
+            .await
+            .unwrap();
+    }
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let flags = xids.map(|xid| format!("--commit={xid}"));
+    let data_directory = archive.directory.path().join("restored");
+    archive.run_restore(&data_directory, &["--rehearsal", &flags[1]]).assert_failure(2, "has not voted");
+    let node = archive.start_restored_node(nodes[1].process.read_store_id().unwrap(), &[&flags[0]]);
+    assert!(read_rows(&node.create_client()).await.keys().eq([b"read"]));
 }
 
 #[tokio::test]

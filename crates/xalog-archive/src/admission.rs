@@ -1,0 +1,194 @@
+//! An archive belongs to one fleet and one history. This decides which stores may change it.
+//!
+//! A store's ID is no proof, because a restored copy has it too. The proof is that the store has the archived position,
+//! or has replaced the archived store at its address.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xalog_client::split_endpoint;
+use xalog_log::{HistoryPosition, StoreId};
+
+use crate::{
+    ArchiveError, ArchiverOptions, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
+    store_source::StoreSource,
+};
+
+/// An archiver that still reaches the archived timeline writes a round within this time.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(MAX_POINT_DISTANCE_MS);
+
+pub(crate) enum Admission {
+    ContinuesChain,
+    StartsChain,
+    /// The store's entry stays as it is.
+    Deferred(ArchiveError),
+    /// No round may be written, because it could hide those of another archiver.
+    AwaitsTakeover,
+}
+
+/// Watches for another archiver that still reaches the archived timeline.
+pub(crate) struct Takeover {
+    start_time: Instant,
+    round_number: u64,
+    has_seen_round: bool,
+}
+
+pub(crate) struct AdmissionRules<'a> {
+    pub options: &'a ArchiverOptions,
+    pub previous: &'a Round,
+    /// Every store has answered, and has passed the fleet check.
+    pub is_fleet_checked: bool,
+    /// See [`is_whole_fleet_proven`].
+    pub is_fleet_proven: bool,
+}
+
+fn list_enrolled_stores<'a>(
+    options: &'a ArchiverOptions,
+    previous: &'a Round,
+) -> impl Iterator<Item = &'a StoreEntry> {
+    previous.stores.iter().filter(|store| !options.retired_store_ids.contains(&store.store_id))
+}
+
+fn is_store_proven(sources: &[StoreSource], store: &StoreEntry) -> bool {
+    sources.iter().any(|source| {
+        source.store_id == Some(store.store_id)
+            && source.proven_timeline_id == Some(store.position.timeline_id)
+    })
+}
+
+/// Whether this process has reached the archived history of every store. Only then may it add a store, or prune.
+pub(crate) fn is_whole_fleet_proven(
+    options: &ArchiverOptions,
+    previous: &Round,
+    sources: &[StoreSource],
+) -> bool {
+    list_enrolled_stores(options, previous).all(|store| is_store_proven(sources, store))
+}
+
+/// Whether this process has reached the archived history of any store.
+pub(crate) fn is_any_store_proven(previous: &Round, sources: &[StoreSource]) -> bool {
+    previous.stores.iter().any(|store| is_store_proven(sources, store))
+}
+
+/// Fails once every endpoint has answered, and none has a store of the archive.
+pub(crate) fn check_same_fleet(
+    options: &ArchiverOptions,
+    previous: &Round,
+    sources: &[StoreSource],
+) -> Result<()> {
+    let is_foreign =
+        |source: &StoreSource| source.store_id.is_some_and(|id| previous.find_store(id).is_none());
+    match list_enrolled_stores(options, previous).next() {
+        Some(StoreEntry { store_id, endpoint, .. }) if sources.iter().all(is_foreign) => {
+            Err(ArchiveError::InvalidArgument(format!(
+                "--archive belongs to another fleet, with store {store_id} at {endpoint:?}, and has no store of \
+                 --endpoints; use a separate archive for each fleet"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl AdmissionRules<'_> {
+    /// The flag names a round, so it has no effect once the archive is complete again, or beside a live archiver.
+    fn is_change_accepted(&self) -> bool {
+        self.options.accepted_change_round_number == Some(self.previous.get_last_complete_number())
+    }
+
+    fn format_flag(&self) -> String {
+        format!("--accept-history-change {}", self.previous.get_last_complete_number())
+    }
+
+    /// `reason` says which archived position the store lacks.
+    pub fn describe_lost_records(&self, reason: &str) -> ArchiveError {
+        ArchiveError::Store(format!(
+            "it is an old disk or a copy, and lacks archived records ({reason}); no later time is restorable until it \
+             returns to its current disk, `xalog accept-data-loss` or a restore has replaced it, or the archiver has {}",
+            self.format_flag()
+        ))
+    }
+
+    /// Fails for a copy of the archived store.
+    pub async fn admit_store(
+        &self,
+        source: &mut StoreSource,
+        (store_id, position): (StoreId, HistoryPosition),
+    ) -> Result<Admission> {
+        let Some(store) = self.previous.find_store(store_id) else {
+            let reason = "it is added only once every archived store has answered with its archived history";
+            return Ok(match self.is_fleet_proven {
+                true => Admission::StartsChain,
+                false => Admission::Deferred(ArchiveError::Store(reason.into())),
+            });
+        };
+        if store.position.timeline_id != position.timeline_id {
+            return self.admit_timeline(source, store, position.timeline_id);
+        }
+        source.takeover = None;
+        if source.proven_timeline_id == Some(position.timeline_id) {
+            return Ok(Admission::ContinuesChain);
+        }
+        Ok(match source.confirm_position(store).await {
+            Ok(()) => Admission::ContinuesChain,
+            Err(ArchiveError::Diverged(_)) if self.is_change_accepted() => Admission::StartsChain,
+            Err(ArchiveError::Diverged(reason)) => Admission::Deferred(self.describe_lost_records(&reason)),
+            Err(error) => Admission::Deferred(error),
+        })
+    }
+
+    fn admit_timeline(
+        &self,
+        source: &mut StoreSource,
+        store: &StoreEntry,
+        timeline_id: u64,
+    ) -> Result<Admission> {
+        let (store_id, archived_id) = (store.store_id, store.position.timeline_id);
+        let change = format!(
+            "{} serves store {store_id} on timeline {timeline_id:x}, but --archive has its timeline {archived_id:x}",
+            source.endpoint
+        );
+        let defer =
+            |reason: &str| Ok(Admission::Deferred(ArchiveError::Store(format!("{change}, {reason}"))));
+        if !self.is_change_accepted() {
+            if !split_endpoint(&store.endpoint)
+                .any(|old| split_endpoint(&source.endpoint).any(|new| new == old))
+            {
+                return Err(ArchiveError::InvalidArgument(format!(
+                    "{change} at {:?}; give a copy its own archive. If it has replaced that store, stop the earlier \
+                     archivers, and pass {}",
+                    store.endpoint,
+                    self.format_flag()
+                )));
+            }
+            if timeline_id == 0 || self.previous.checks.left_timelines.contains(&(store_id, timeline_id)) {
+                let flag = self.format_flag();
+                return defer(&format!("which has replaced it; start the current directory, or pass {flag}"));
+            }
+            // The same address may name another machine in a copy's network.
+            if source.proven_timeline_id != Some(archived_id) {
+                let (start_time, round_number) = (Instant::now(), self.previous.number);
+                let takeover = source.takeover.get_or_insert(Takeover {
+                    start_time,
+                    round_number,
+                    has_seen_round: false,
+                });
+                if round_number > takeover.round_number && store.start.is_some() {
+                    // The first such round may have read the position before the replacement.
+                    if takeover.has_seen_round {
+                        return Err(ArchiveError::InvalidArgument(format!(
+                            "{change}, which another archiver still reaches; give a copy its own archive"
+                        )));
+                    }
+                    *takeover = Takeover { start_time, round_number, has_seen_round: true };
+                }
+                if takeover.start_time.elapsed() < TAKEOVER_DELAY {
+                    return Ok(Admission::AwaitsTakeover);
+                }
+            }
+        }
+        match self.is_fleet_checked {
+            true => Ok(Admission::StartsChain),
+            false => defer("and follows it only after the fleet check"),
+        }
+    }
+}

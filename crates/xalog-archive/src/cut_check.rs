@@ -1,0 +1,85 @@
+//! Checks that the stores of a round belong together, by the rules of [`plan_fleet_check`].
+
+use futures::future::try_join_all;
+use xalog_backup::{CheckedStore, plan_fleet_check};
+use xalog_log::{HistoryPosition, Manifest, StoreId};
+use xalog_proto::{RestorePhase, Timeline, TimelineStatus};
+
+use crate::{
+    Archive, ArchiveError, CutStart, Result, Round, StoreEntry, base::has_position, error::catch_damage,
+    store_source::StoreSource,
+};
+
+/// What a plan must report about its round.
+#[derive(Default)]
+pub struct CutFindings {
+    /// Names two stores whose transactions may be split.
+    pub difference: Option<String>,
+    /// Archived positions that a store had lost by this round, without a new timeline.
+    pub lost_positions: Vec<(StoreId, HistoryPosition)>,
+    /// Stores that have joined the archive since.
+    pub later_stores: Vec<StoreEntry>,
+}
+
+/// Fails unless the stores at `positions` have passed their fleet check, and still would. Changes no store.
+pub(crate) async fn check_live_stores(
+    sources: &mut [StoreSource],
+    positions: &[(StoreId, CutStart)],
+) -> Result<Vec<CheckedStore>> {
+    let queries = sources.iter_mut().zip(positions).map(async |(source, (store_id, start))| {
+        let status = source.read_timeline_status(start.position.timeline_id).await?;
+        let (endpoint, is_empty) = (source.endpoint.clone(), start.position.sequence == 0);
+        Ok::<_, ArchiveError>(CheckedStore { endpoint, store_id: store_id.0.into(), status, is_empty })
+    });
+    let stores = try_join_all(queries).await?;
+    plan_fleet_check(&stores, &[]).map_err(ArchiveError::Store)?;
+    match stores.iter().find(|store| store.status.phase() == RestorePhase::Unconfirmed) {
+        Some(store) => {
+            Err(ArchiveError::Store(format!("{} awaits `xalog status --endpoints`", store.endpoint)))
+        }
+        None => Ok(stores),
+    }
+}
+
+/// A manifest has the cut. It lacks the phase and the waivers, which are rows.
+fn describe_archived_store(store: &StoreEntry, manifest: &Manifest) -> CheckedStore {
+    let ancestry = manifest.timelines.get_current_cut().map(|cut| Timeline {
+        id: manifest.timelines.get_current_id(),
+        cut_id: cut.id.clone(),
+        cut_store_ids: cut.store_ids.iter().map(|store_id| store_id.0.into()).collect(),
+        ..Timeline::default()
+    });
+    CheckedStore {
+        endpoint: format!("store {}", store.store_id),
+        store_id: store.store_id.0.into(),
+        status: TimelineStatus { ancestry: Vec::from_iter(ancestry), ..TimelineStatus::default() },
+        is_empty: false,
+    }
+}
+
+impl Archive {
+    /// `round` is that of a restore point. No store of `waived_ids` needs to match any other.
+    pub async fn check_cut(&self, round: &Round, waived_ids: &[StoreId]) -> Result<CutFindings> {
+        let (mut findings, mut stores) = (CutFindings::default(), Vec::new());
+        for (store, base) in round.stores.iter().filter_map(|store| Some((store, store.base?))) {
+            let file_set = self.read_file_set(base).await?;
+            stores.push(describe_archived_store(store, &file_set.manifest));
+            let earlier_round = catch_damage(self.read_round(store.chain_round_number - 1).await)?.ok();
+            let earlier_store = earlier_round.as_ref().and_then(|round| round.find_store(store.store_id));
+            if let Some(&StoreEntry { position, .. }) = earlier_store
+                && position.timeline_id == store.position.timeline_id
+                && !has_position(&file_set, position)
+            {
+                findings.lost_positions.push((store.store_id, position));
+            }
+        }
+        if !round.checks.has_passed_fleet_check {
+            let waived_ids = Vec::from_iter(waived_ids.iter().map(|store_id| Vec::from(store_id.0)));
+            findings.difference = plan_fleet_check(&stores, &waived_ids).err();
+        }
+        let last_round = self.find_last_intact_round(self.find_round_numbers().await?).await?;
+        findings.later_stores = last_round.unwrap_or_default().stores;
+        findings.later_stores.retain(|store| round.find_store(store.store_id).is_none());
+        Ok(findings)
+    }
+}

@@ -1,13 +1,12 @@
-# Another application can vote in a series on a store that has no claim of it
+# Another application's vote under a booking's XID splits that booking
 
-Status: open
-Scripts: none
+Status: fixed
+Scripts: access/known-b1-forged-vote-splits-booking
 
-- **Found by:** a model tester, on real processes. 0.2.0 has no access rules, so there any certificate can split any booking.
-- **Symptom:** Under access rules, billing votes on store A for a one-sync booking that also names store B, which its series has never used. Inventory takes the XID and the context from `Recover` on A, and prepares its own keys under that XID on B. That claims the series there, so B refuses billing's vote. A resolver with `decide_all` finds two votes and commits: the booking is on A alone.
-- **Reach:** It needs an accepted certificate whose program copies another's XID. No client library does that, and series have random IDs, so it cannot happen by accident. No key outside the forger's prefixes is read or written.
-- **Cause:** The first branch on each store claims the series, and the stores never compare their claims. A resolver counts a vote by its XID alone.
-- **Left to try:**
-  - The owner claims the series on every store before its first vote. That is not enough: by reading, an application that starts 10,000 series evicts the claim.
-  - A vote's context names its subject, each answer to a resolver names the claimant, and a vote of another application counts as missing. That changes both resolvers, snapshots and the restore planner.
-- **Test:** `another_applications_vote_on_a_store_without_a_claim_decides_no_booking` in `crates/xalog/tests/end_to_end/tls/access_rules/branches.rs` is expected to fail.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Under access rules, billing votes on store A for a one-sync booking that also names store B, which its series has never used. Inventory takes the XID and the context from `Recover` on A, and prepares or commits its own keys under that XID on B. A resolver with `decide_all` finds two votes and commits: the booking is on A alone.
+- **Cause:** A resolver counted a vote by its XID alone.
+- **Fix:** Every vote has an [owner](../branch-owners.md), which `Recover` lists. The Rust and Java resolvers and a coordinator's recovery pass it back as `expected_vote`, and a node refuses to fence, report or decide a branch of another application. Billing's own rollback still works. `xalog transaction` and restores of backups find no decision for branches of two applications.
+- **Options that lost:** Counting the foreign vote as missing, which would roll the booking back without an operator. One process may vote with the certificates of two applications, and no store can tell that from a forgery, so it would lose acknowledged commits.
+- **Cost:** If billing's process is dead, its vote [waits for an operator](unused-xids-belong-to-their-first-user.md). So does a dead process's booking whose certificates belong to two applications. Each vote under rules grows by its owner, typically 50 bytes.
+- **Test:** `another_applications_vote_on_a_store_without_a_claim_decides_no_booking` and `coordinators_recovery_counts_no_commit_of_another_application` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs`. The first was expected to fail, and waited for a resolver's rollback. It now waits for the resolver's refusal, rolls back as the owner, and makes the same assertion, also for a forged commit.

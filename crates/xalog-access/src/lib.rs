@@ -2,6 +2,7 @@
 //!
 //! The engine's `xa::authorization` applies them to requests.
 
+mod owner;
 mod permissions;
 mod prefix_set;
 mod reload;

@@ -6,6 +6,8 @@ use xalog_proto::compute_prefix_end;
 
 use crate::{
     RuleSet, Subject,
+    owner::has_known_origin,
+    prefix_set::PrefixSet,
     rules::{Application, Grant},
 };
 
@@ -24,17 +26,20 @@ pub enum KeyAccess {
 pub enum Ownership {
     /// The same subject, even if it has no rule any more, or one of the same application.
     Own,
-    /// A subject of another application.
+    /// A subject of another application, even of one that the rules no longer have, or an operator.
     Foreign,
-    /// The subject is unknown, or belongs to no application any more.
+    /// The subject is unknown, or it has no labels and belongs to no application any more.
     Ownerless,
 }
 
 #[derive(Debug)]
 pub struct Permissions {
     subject: Arc<Subject>,
+    labeled_subject: Arc<Subject>,
     rules: Arc<RuleSet>,
     application_index: Option<usize>,
+    /// Operators and peers may do everything. They have permissions so that their branches have an owner.
+    has_role: bool,
 }
 
 fn quote_key(key: &[u8]) -> String {
@@ -45,11 +50,31 @@ fn quote_key(key: &[u8]) -> String {
 
 impl Permissions {
     pub fn new(rules: Arc<RuleSet>, subject: Arc<Subject>) -> Self {
-        Self { application_index: rules.find_application(&subject), subject, rules }
+        let has_role = subject.is_role();
+        let application_index = rules.find_application(&subject).filter(|_| !has_role);
+        let labeled_subject = application_index.map_or(subject.clone(), |index| {
+            let Application { name, write_checksum, .. } = &rules.applications[index];
+            Subject::clone(&subject).with_labels(name, write_checksum.as_deref()).into()
+        });
+        Self { subject, labeled_subject, rules, application_index, has_role }
     }
 
     pub fn get_subject(&self) -> &Arc<Subject> {
         &self.subject
+    }
+
+    /// The subject, with labels that identify its application after it is revoked or moved.
+    pub fn get_labeled_subject(&self) -> &Arc<Subject> {
+        &self.labeled_subject
+    }
+
+    pub fn has_role(&self) -> bool {
+        self.has_role
+    }
+
+    /// Whether the caller has neither an application nor a role.
+    pub fn is_revoked(&self) -> bool {
+        self.application_index.is_none() && !self.has_role
     }
 
     fn get_application(&self) -> Option<&Application> {
@@ -65,23 +90,35 @@ impl Permissions {
         Some(if access == KeyAccess::Read { &application.read } else { &application.write })
     }
 
+    fn is_granted(&self, access: KeyAccess, is_covered: impl FnOnce(&PrefixSet) -> bool) -> bool {
+        self.has_role || self.get_grant(access).is_some_and(|grant| is_covered(&grant.keys))
+    }
+
     pub fn decides_all(&self) -> bool {
-        self.get_application().is_some_and(|application| application.decides_all)
+        self.has_role || self.get_application().is_some_and(|application| application.decides_all)
     }
 
     pub fn has_any_key(&self, access: KeyAccess) -> bool {
-        self.get_grant(access).is_some_and(|grant| !grant.keys.is_empty())
+        self.is_granted(access, |keys| !keys.is_empty())
     }
 
     pub fn find_ownership(&self, owner: &Subject) -> Ownership {
-        if *owner == *self.subject {
+        if owner.has_same_attributes(&self.subject) {
             return Ownership::Own;
         }
-        match self.rules.find_application(owner) {
-            None => Ownership::Ownerless,
-            index if index == self.application_index => Ownership::Own,
-            Some(_) => Ownership::Foreign,
+        let mut ownership = if has_known_origin(owner) { Ownership::Foreign } else { Ownership::Ownerless };
+        for index in self.rules.list_owner_applications(owner) {
+            if Some(index) == self.application_index {
+                return Ownership::Own;
+            }
+            ownership = Ownership::Foreign;
         }
+        ownership
+    }
+
+    /// Whether the caller's version of the rules lets the branches of both owners form one transaction.
+    pub fn is_same_owner(&self, first: &Subject, second: &Subject) -> bool {
+        self.rules.is_same_owner(first, second)
     }
 
     /// `action` continues the sentence "The caller may not".
@@ -89,6 +126,7 @@ impl Permissions {
     pub fn create_denial(&self, action: fmt::Arguments<'_>) -> Denial {
         Denial(match self.get_application_name() {
             Some(name) => format!("application {name:?} may not {action}"),
+            None if self.has_role => format!("an operator or peer may not {action}"),
             None if *self.subject == Subject::default() => format!(
                 "the certificate's subject is empty, is too long or has an undecodable attribute, so it has no \
                  application in the access rules, and may not {action}"
@@ -108,13 +146,13 @@ impl Permissions {
         self.create_denial(format_args!("{verb} {keys}{grant}"))
     }
 
-    /// Succeeds for a subject that belongs to an application.
+    /// Succeeds for a subject that belongs to an application, or has a role.
     pub fn check_application(&self, action: &str) -> Result<(), Denial> {
-        self.application_index.map(drop).ok_or_else(|| self.create_denial(format_args!("{action}")))
+        if self.is_revoked() { Err(self.create_denial(format_args!("{action}"))) } else { Ok(()) }
     }
 
     pub fn check_key(&self, access: KeyAccess, key: &[u8]) -> Result<(), Denial> {
-        if self.get_grant(access).is_some_and(|grant| grant.keys.contains_key(key)) {
+        if self.is_granted(access, |keys| keys.contains_key(key)) {
             return Ok(());
         }
         Err(self.deny_keys(access, format_args!("the key {}", quote_key(key))))
@@ -122,8 +160,7 @@ impl Permissions {
 
     /// For a read of `[start_key, end_key)`. An empty `end_key` means no upper bound.
     pub fn check_range(&self, start_key: &[u8], end_key: &[u8]) -> Result<(), Denial> {
-        if self.get_grant(KeyAccess::Read).is_some_and(|grant| grant.keys.contains_range(start_key, end_key))
-        {
+        if self.is_granted(KeyAccess::Read, |keys| keys.contains_range(start_key, end_key)) {
             return Ok(());
         }
         let keys = match (start_key, end_key) {

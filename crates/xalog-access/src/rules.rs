@@ -144,7 +144,14 @@ pub(crate) struct Application {
     /// Includes `write`.
     pub read: Grant,
     pub write: Grant,
+    /// Of the prefixes in `write`, if there are any.
+    pub write_checksum: Option<String>,
     pub decides_all: bool,
+}
+
+fn compute_checksum(prefixes: &[Prefix]) -> Option<String> {
+    let text = prefixes.iter().map(|prefix| hex::encode(&prefix.0)).sorted().dedup().join(",");
+    (!prefixes.is_empty()).then(|| format!("{:08x}", crc32c::crc32c(text.as_bytes())))
 }
 
 /// The applications of one version of the file, in its order.
@@ -204,6 +211,7 @@ impl RuleSet {
                 subjects: subjects.into_iter().map(|subject| subject.into_inner().0).collect(),
                 read: Grant::new(read.iter().chain(&write)),
                 write: Grant::new(write.iter()),
+                write_checksum: compute_checksum(&write),
                 decides_all: decide_all,
             });
         }

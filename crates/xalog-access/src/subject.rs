@@ -8,9 +8,17 @@ use serde::{Deserialize, Serialize};
 pub(crate) const ATTRIBUTE_NAMES: [&str; 7] = ["CN", "OU", "O", "L", "ST", "C", "DC"];
 /// A subject is part of an index key.
 const MAX_SUBJECT_LENGTH: usize = 1024;
+/// No certificate has these attributes. They sort after every name in `ATTRIBUTE_NAMES`.
+const APPLICATION_NAME_LABEL: &str = "application";
+const WRITE_CHECKSUM_LABEL: &str = "write";
+const MAX_LABEL_LENGTH: usize = 256;
+/// A certificate with this attribute has a role, so no application has this subject.
+const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
 
 /// Sorted pairs of an attribute's name and its value. Its encoding is part of the log's format.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// As the owner of a branch or a series, it may also have labels, which describe its application at that time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Subject(Vec<(String, String)>);
 
 impl Subject {
@@ -29,6 +37,51 @@ impl Subject {
         let attributes = attributes.iter().filter(|(name, _)| ATTRIBUTE_NAMES.contains(&&name[..]));
         let attributes = attributes.map(|(name, value)| Some((&name[..], value.as_deref()?)));
         attributes.collect::<Option<Vec<_>>>().map(Self::from_attributes).unwrap_or_default()
+    }
+
+    /// The one subject of all operators and peers. It has no other attribute, so no wide rule matches it.
+    pub fn create_for_roles() -> Self {
+        Self::from_attributes([ROLE_ATTRIBUTE])
+    }
+
+    pub fn is_role(&self) -> bool {
+        matches!(&self.0[..], [(name, value)] if (&name[..], &value[..]) == ROLE_ATTRIBUTE)
+    }
+
+    /// Adds no label if `application_name` is too long for an index key.
+    pub(crate) fn with_labels(mut self, application_name: &str, write_checksum: Option<&str>) -> Self {
+        if application_name.len() <= MAX_LABEL_LENGTH {
+            self.0.push((APPLICATION_NAME_LABEL.into(), application_name.into()));
+            self.0.extend(write_checksum.map(|checksum| (WRITE_CHECKSUM_LABEL.into(), checksum.into())));
+        }
+        self
+    }
+
+    fn find_label(&self, label: &str) -> Option<&str> {
+        self.0.iter().find(|(name, _)| name == label).map(|(_, value)| &value[..])
+    }
+
+    pub(crate) fn get_application_name(&self) -> Option<&str> {
+        self.find_label(APPLICATION_NAME_LABEL)
+    }
+
+    pub(crate) fn get_write_checksum(&self) -> Option<&str> {
+        self.find_label(WRITE_CHECKSUM_LABEL)
+    }
+
+    /// Returns the subject without its labels, and the name of its application, unless that is unknown.
+    pub fn describe_owner(&self) -> Option<(String, &str)> {
+        let name = if self.is_role() { ROLE_ATTRIBUTE.1 } else { self.get_application_name()? };
+        Some((Self(self.list_attributes().cloned().collect()).to_string(), name))
+    }
+
+    fn list_attributes(&self) -> impl Iterator<Item = &(String, String)> {
+        self.0.iter().take_while(|(name, _)| name != APPLICATION_NAME_LABEL)
+    }
+
+    /// Whether both are equal without their labels.
+    pub(crate) fn has_same_attributes(&self, other: &Self) -> bool {
+        self.list_attributes().eq(other.list_attributes())
     }
 
     /// Whether this subject has every attribute of `pattern`, which an empty pattern never is.

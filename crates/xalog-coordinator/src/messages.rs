@@ -2,8 +2,8 @@
 
 use xalog_client::{Client, ClientError, ResponseFuture};
 use xalog_proto::{
-    BranchState, CommitRequest, ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, Request, Response,
-    RollbackRequest, Xid,
+    BranchState, CommitRequest, ErrorCode, ExpectedVote, GetStoreInfoRequest, GetStoreInfoResponse, Request,
+    Response, RollbackRequest, Xid,
 };
 
 use crate::Decision;
@@ -21,6 +21,16 @@ pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
             Request::Rollback(RollbackRequest { xid: Some(xid), is_verified: true, ..Default::default() })
         }
     }
+}
+
+/// Makes a `Commit` or `Rollback` fail on a branch of another transaction than that of `expected_vote`.
+pub(crate) fn add_expected_vote(mut request: Request, expected_vote: ExpectedVote) -> Request {
+    if let Request::Commit(CommitRequest { expected_vote: field, .. })
+    | Request::Rollback(RollbackRequest { expected_vote: field, .. }) = &mut request
+    {
+        *field = (expected_vote != ExpectedVote::default()).then(|| expected_vote.into());
+    }
+    request
 }
 
 /// The commit of an unmarked transaction, until a participant has committed.

@@ -62,11 +62,13 @@ pub(crate) struct Entry {
     pub participants: Participants,
     /// Dropped when no participant is pending, which wakes the caller that waits for delivery.
     pub waiter: Option<oneshot::Sender<()>>,
+    /// The `InDoubtBranch::owner` of the vote that the participants are from, if recovery has adopted it.
+    pub listed_owner: Box<[u8]>,
 }
 
 impl Entry {
     pub fn new(phase: Phase, participants: Participants) -> Self {
-        Self { phase, participants, waiter: None }
+        Self { phase, participants, waiter: None, listed_owner: Box::default() }
     }
 
     pub fn find_participant(&mut self, store: StoreKey) -> Option<&mut Participant> {

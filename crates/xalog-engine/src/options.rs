@@ -109,6 +109,8 @@ pub struct EngineOptions {
     pub has_followers: bool,
     /// Accepts a rollback of a vote from before an accepted loss. A fleet restore sets it, having compared the stores.
     pub trusts_rollbacks: bool,
+    /// Callers are limited by access rules, so one must not be trusted with another's transactions.
+    pub has_access_rules: bool,
 }
 
 impl Default for EngineOptions {
@@ -137,6 +139,7 @@ impl Default for EngineOptions {
             agreed_sequence: 0,
             has_followers: false,
             trusts_rollbacks: false,
+            has_access_rules: false,
         }
     }
 }

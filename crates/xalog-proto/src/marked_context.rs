@@ -54,7 +54,7 @@ impl FromStr for StoreKey {
 
 /// A participant of a marked transaction, with a point in its history from before the vote. An old or
 /// restored copy of the store can thus tell that it may have lost the vote. Encoded with postcard.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Voter {
     pub store: StoreKey,
     pub incarnation: u64,

@@ -48,20 +48,29 @@ fn convert_denial(PermissionDenied(reason): PermissionDenied) -> Error {
 /// The caller of one call or stream.
 pub(crate) struct Authorizer {
     caller: Arc<Caller>,
-    /// `None` without access rules, and for a role, which can copy the whole store anyway.
-    permission_cache: Option<PermissionCache>,
+    /// `None` without access rules.
+    permission_cache: Option<Arc<PermissionCache>>,
 }
 
 impl Authorizer {
     pub fn new(node: &ServerState, caller: Arc<Caller>) -> Self {
-        let permission_cache = node.access_rules.as_ref().filter(|_| !caller.has_role()).map(|file| {
-            PermissionCache::new(file.clone(), Subject::from_certificate(&caller.subject_attributes))
+        let permission_cache = node.access_rules.as_ref().map(|file| {
+            // A role is unrestricted, because it can copy the whole store anyway.
+            let subject = match caller.has_role() {
+                true => Subject::create_for_roles(),
+                false => Subject::from_certificate(&caller.subject_attributes),
+            };
+            PermissionCache::new(file.clone(), subject).into()
         });
         Self { caller, permission_cache }
     }
 
+    pub fn get_permission_cache(&self) -> Option<Arc<PermissionCache>> {
+        self.permission_cache.clone()
+    }
+
     fn get_permissions(&self) -> Option<Arc<Permissions>> {
-        self.permission_cache.as_ref().map(PermissionCache::get_permissions)
+        self.permission_cache.as_deref().map(PermissionCache::get_permissions)
     }
 
     /// Returns the `RequestOrigin::permissions` of `request`.

@@ -175,6 +175,7 @@ impl MultiplexStream {
         requests: RequestStream,
     ) -> Self {
         let presence = StreamPresence::default();
+        let authorizer = Authorizer::new(node, connection.caller.clone());
         Self {
             presence_monitor: PresenceMonitor::new(presence.clone(), &connection),
             requests: Some(requests),
@@ -196,14 +197,14 @@ impl MultiplexStream {
                 engine,
                 client: ClientIdentity::new(connection.client, metadata),
                 diagnostics: node.diagnostics.clone(),
-                authorizer: Authorizer::new(node, connection.caller),
+                gate: SessionGate::new(authorizer.get_permission_cache()).into(),
+                authorizer,
                 presence,
                 reply_budget: ReplyBudget::new(
                     &node.pools.replies,
                     connection.close_signal,
                     &connection.tasks,
                 ),
-                gate: Arc::default(),
                 sessions: node.sessions.clone(),
             }),
         }

@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
+use xalog_access::{PermissionCache, Permissions};
 use xalog_proto::{Error, ErrorCode, Session};
 
 use crate::status_code::create_error;
@@ -22,6 +23,8 @@ const MAX_OWNER_ID_LENGTH: usize = 64;
 #[derive(Default)]
 pub(crate) struct SessionGate {
     session: OnceLock<Session>,
+    /// Those of the stream's caller, under access rules.
+    permission_cache: Option<Arc<PermissionCache>>,
     /// Read-locked during each poll of a request, so a writer knows that none is running.
     later_epoch: RwLock<Option<u64>>,
     /// Cancelled after `later_epoch` is set. It wakes the pending requests, whose end releases their locks.
@@ -35,6 +38,20 @@ fn create_replaced_error(session: &Session, later_epoch: u64) -> Error {
 }
 
 impl SessionGate {
+    pub fn new(permission_cache: Option<Arc<PermissionCache>>) -> Self {
+        Self { permission_cache, ..Self::default() }
+    }
+
+    /// Returns the caller's permissions if the current rules give it no application.
+    fn find_revoked_permissions(&self) -> Option<Arc<Permissions>> {
+        Some(self.permission_cache.as_ref()?.get_permissions()).filter(|permissions| permissions.is_revoked())
+    }
+
+    fn revoke_stream(&self, later_epoch: u64) {
+        *self.later_epoch.write() = Some(later_epoch);
+        self.revocation.cancel();
+    }
+
     /// Stops polling `request` once the stream is revoked. It is pinned by the caller, because an async
     /// function would hold a large future twice.
     pub async fn run_request<T>(&self, mut request: Pin<&mut impl Future<Output = T>>) -> Result<T, Error> {
@@ -62,6 +79,9 @@ pub(crate) struct SessionRegistry(Mutex<Vec<Weak<SessionGate>>>);
 
 impl SessionRegistry {
     /// When this returns, no request of an earlier epoch of the same owner can take effect.
+    ///
+    /// A revoked certificate needs a session only to decide its votes, and chooses its epoch freely. So it fences
+    /// only its own subject's streams, and any other caller's session replaces its session.
     pub fn start_session(&self, gate: &Arc<SessionGate>, session: &Session) -> Result<(), Error> {
         let length = session.owner_id.len();
         if !(1..=MAX_OWNER_ID_LENGTH).contains(&length) {
@@ -73,16 +93,25 @@ impl SessionRegistry {
         }
         let mut gates = self.0.lock();
         gates.retain(|other| other.strong_count() > 0);
-        let mut result = Ok(());
+        let (mut result, revoked_permissions) = (Ok(()), gate.find_revoked_permissions());
         for other in gates.iter().filter_map(Weak::upgrade) {
             let other_session = other.session.get().expect("a registered gate has a session");
             if other_session.owner_id != session.owner_id {
                 continue;
             }
-            if other_session.epoch < session.epoch {
-                *other.later_epoch.write() = Some(session.epoch);
-                other.revocation.cancel();
-            } else if other_session.epoch > session.epoch {
+            let (is_other_replaced, is_replaced) =
+                match (&revoked_permissions, other.find_revoked_permissions()) {
+                    (None, Some(_)) => (true, false),
+                    (Some(own), other)
+                        if other.as_ref().is_none_or(|other| other.get_subject() != own.get_subject()) =>
+                    {
+                        (false, other.is_none() && other_session.epoch > session.epoch)
+                    }
+                    _ => (other_session.epoch < session.epoch, other_session.epoch > session.epoch),
+                };
+            if is_other_replaced {
+                other.revoke_stream(session.epoch);
+            } else if is_replaced {
                 *gate.later_epoch.write() = Some(other_session.epoch);
                 result = Err(create_replaced_error(session, other_session.epoch));
             }

@@ -114,10 +114,10 @@ impl BranchSet {
     }
 
     fn describe_transaction(&self) -> MarkedTransaction {
-        MarkedTransaction {
-            xid: self.coordinator.get_id().encode_xid(self.id),
-            voters: self.list_voters().collect(),
-        }
+        MarkedTransaction::create_as_owner(
+            self.coordinator.get_id().encode_xid(self.id),
+            self.list_voters().collect(),
+        )
     }
 
     /// Whether a resolver could find every vote.

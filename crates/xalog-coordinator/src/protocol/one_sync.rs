@@ -11,15 +11,15 @@ use futures::{
 use tokio::time::sleep;
 use xalog_client::ClientError;
 use xalog_proto::{
-    BranchState, ErrorCode, GetBranchRequest, HistoryPoint, Request, Response, RollbackCondition,
-    RollbackRequest, Xid,
+    BranchState, ErrorCode, ExpectedVote, GetBranchRequest, HistoryPoint, Request, Response,
+    RollbackCondition, RollbackRequest, Xid,
 };
 
 use crate::{
     Decision, StoreKey,
     id::{MARKED_FORMAT_IDS, decode_marked_context},
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
-    messages::{Acknowledgement, build_decision_request},
+    messages::{Acknowledgement, add_expected_vote, build_decision_request},
     tuning::ROLLBACK_RETRY_DELAY,
 };
 pub use crate::{
@@ -75,18 +75,33 @@ pub fn excludes_vote(error: &ClientError) -> bool {
     refusal.state() == BranchState::RolledBack && !is_earlier_outcome
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct MarkedTransaction {
     pub xid: Xid,
     pub voters: Vec<Voter>,
+    /// Any application can vote under any XID, so every request names the vote that `voters` are from.
+    expected_vote: ExpectedVote,
 }
 
 impl MarkedTransaction {
+    /// For the process that has started the transaction.
+    pub fn create_as_owner(xid: Xid, voters: Vec<Voter>) -> Self {
+        Self { xid, voters, expected_vote: ExpectedVote { is_own: true, ..Default::default() } }
+    }
+
+    /// `owner` is the `InDoubtBranch::owner` of the branch that was passed to [`Self::from_branch`].
+    pub(crate) fn with_owner(mut self, owner: Vec<u8>) -> Self {
+        self.expected_vote.owner = owner;
+        self
+    }
+
     /// Returns `None` unless the branch belongs to a marked transaction.
     pub fn from_branch(xid: &Xid, coordinator_context: &[u8]) -> Option<Self> {
         let voters = decode_marked_context(coordinator_context)
             .filter(|_| MARKED_FORMAT_IDS.contains(&xid.format_id))?;
-        Some(Self { xid: xid.clone(), voters })
+        let expected_vote =
+            ExpectedVote { coordinator_context: coordinator_context.into(), ..Default::default() };
+        Some(Self { xid: xid.clone(), voters, expected_vote })
     }
 
     pub(crate) fn list_stores(&self) -> Vec<StoreKey> {
@@ -108,7 +123,8 @@ impl MarkedTransaction {
                 synced_position: voter.synced_position,
                 ..Default::default()
             }),
-            ..Default::default()
+            is_verified: false,
+            expected_vote: Some(self.expected_vote.clone().into()),
         };
         call_store(transport, voter.store, Request::Rollback(request))
     }
@@ -196,7 +212,10 @@ impl MarkedTransaction {
             responses.push(call_store(
                 transport,
                 voter.store,
-                build_decision_request(decision, self.xid.clone()),
+                add_expected_vote(
+                    build_decision_request(decision, self.xid.clone()),
+                    self.expected_vote.clone(),
+                ),
             ));
         }
         let responses = join_all(responses).await;

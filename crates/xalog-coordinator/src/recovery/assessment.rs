@@ -234,6 +234,32 @@ fn list_earlier_timeline_ids<'a>(responses: impl Iterator<Item = &'a GetTransact
     ids
 }
 
+/// Describes two branches that may belong to different transactions. Under access rules, another application can
+/// vote under the XID on a store that the series has not used.
+fn describe_owner_conflict(answers: &[StoreAnswer<'_>]) -> Option<String> {
+    let list_owned_branches = || {
+        let branches = answers.iter().flat_map(|(name, response)| {
+            response
+                .iter()
+                .flat_map(move |response| response.branches.iter().map(move |branch| (name, branch)))
+        });
+        branches.filter(|(_, branch)| {
+            !branch.application_name.is_empty()
+                && (branch.state() != BranchState::RolledBack || branch.is_heuristic)
+        })
+    };
+    list_owned_branches().filter(|(_, vote)| vote.in_doubt.is_some()).find_map(|(vote_store, vote)| {
+        let (other_store, other) = list_owned_branches().find(|(_, other)| {
+            other.application_name != vote.application_name && other.owner_subject != vote.owner_subject
+        })?;
+        Some(format!(
+            "the branch on {vote_store} belongs to the application {:?}, and that on {other_store} to {:?}, so they \
+             may be different transactions",
+            vote.application_name, other.application_name
+        ))
+    })
+}
+
 /// Whether `answer` is a cause of `verdict`.
 fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
     let Some(answer) = answer else { return verdict == Verdict::Unanswered };
@@ -296,6 +322,10 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     {
         described_answers
             .push((Some(Answer::LOST), format!("{name} may have discarded the outcome of another branch")));
+        verdict = Verdict::Unprovable;
+    }
+    if let Some(text) = describe_owner_conflict(answers).filter(|_| is_coordinator_format(xid.format_id)) {
+        described_answers.push((Some(Answer::LOST), text));
         verdict = Verdict::Unprovable;
     }
     let causes = described_answers.iter().filter(|(answer, _)| explains_verdict(*answer, verdict));

@@ -21,7 +21,7 @@ use crate::{
     Decision,
     decision_log::Record,
     id::{TransactionId, decode_context},
-    messages::{Acknowledgement, build_decision_request},
+    messages::{Acknowledgement, add_expected_vote, build_decision_request},
     one_sync::MarkedTransaction,
     recovery::{release::ReleasedRanges, resolution::Resolution},
     shared::Shared,
@@ -137,12 +137,18 @@ impl<'a> RecoveryWorker<'a> {
         loop {
             let page_size = if self.is_scan_periodic() { PERIODIC_PAGE_SIZE } else { SCAN_PAGE_SIZE };
             let page = client.recover(RecoverRequest { page_size, page_token, filter: None }).await?;
-            let prepared = page.branches.into_iter().map(|branch| (branch.xid, branch.coordinator_context));
-            let heuristic =
-                page.heuristic_branches.into_iter().map(|branch| (branch.xid, branch.coordinator_context));
-            for (xid, context) in prepared.chain(heuristic) {
+            let prepared = page
+                .branches
+                .into_iter()
+                .map(|branch| (branch.xid, branch.coordinator_context, branch.owner));
+            let heuristic = page
+                .heuristic_branches
+                .into_iter()
+                .map(|branch| (branch.xid, branch.coordinator_context, Vec::new()));
+            for (xid, context, owner) in prepared.chain(heuristic) {
                 let xid = xid.unwrap_or_default();
-                if self.shared.id.decode_xid(&xid).is_some_and(|id| !self.adopt_branch(id, &context)) {
+                if self.shared.id.decode_xid(&xid).is_some_and(|id| !self.adopt_branch(id, &context, &owner))
+                {
                     unadopted_xids.push(xid);
                 }
             }
@@ -159,7 +165,7 @@ impl<'a> RecoveryWorker<'a> {
 
     /// Takes over a listed branch unless its transaction is running. Returns `false` for a branch
     /// that must be left alone: one of a later epoch, or without a list of participants.
-    fn adopt_branch(&self, id: TransactionId, context: &[u8]) -> bool {
+    fn adopt_branch(&self, id: TransactionId, context: &[u8], owner: &[u8]) -> bool {
         let (shared, key) = (self.shared, self.store.key);
         let mut shard = shared.table.lock_shard(id);
         let entry = match shard.entries.entry(id) {
@@ -169,8 +175,8 @@ impl<'a> RecoveryWorker<'a> {
                 vacant.insert(Entry::new(Phase::RollingBack, Default::default()))
             }
             hash_map::Entry::Vacant(vacant) => {
-                let Some(resolution) = self.create_resolution(id, context) else { return false };
-                vacant.insert(shared.start_resolution(id, resolution))
+                let Some(resolution) = self.create_resolution(id, context, owner) else { return false };
+                vacant.insert(Entry { listed_owner: owner.into(), ..shared.start_resolution(id, resolution) })
             }
         };
         let phase = entry.phase;
@@ -190,10 +196,10 @@ impl<'a> RecoveryWorker<'a> {
     }
 
     /// Returns `None` if `context` is malformed.
-    fn create_resolution(&self, id: TransactionId, context: &[u8]) -> Option<Resolution> {
+    fn create_resolution(&self, id: TransactionId, context: &[u8], owner: &[u8]) -> Option<Resolution> {
         let (shared, own_key) = (self.shared, self.store.key);
         if let Some(transaction) = MarkedTransaction::from_branch(&shared.id.encode_xid(id), context) {
-            return Some(Resolution::Marked(transaction));
+            return Some(Resolution::Marked(transaction.with_owner(owner.into())));
         }
         let mut siblings = decode_context(context)?;
         siblings.retain(|key| *key != own_key && !shared.stores.retired_keys.contains(key));
@@ -228,7 +234,8 @@ impl<'a> RecoveryWorker<'a> {
                 }
                 _ => continue,
             };
-            let request = build_decision_request(decision, xid);
+            let request =
+                add_expected_vote(build_decision_request(decision, xid), self.shared.get_expected_vote(id));
             requests.push((id, decision, self.store.get_stream(id).client.send_request(request)));
         }
         let mut failures = Vec::new();

@@ -4,12 +4,13 @@ use std::sync::{Arc, atomic::Ordering};
 
 use futures::{StreamExt, future::BoxFuture, stream};
 use tokio::{sync::mpsc, time::sleep};
-use xalog_proto::{GetBranchRequest, Request, RollbackCondition, RollbackRequest};
+use xalog_proto::{ExpectedVote, GetBranchRequest, Request, RollbackCondition, RollbackRequest};
 
 use crate::{
     Decision, StoreKey,
     id::TransactionId,
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
+    messages::add_expected_vote,
     one_sync::{MarkedTransaction, ResponseResult, call_store, extract_answer},
     shared::Shared,
     table::{Entry, Participant, Phase, Progress},
@@ -63,6 +64,12 @@ impl Shared {
         call_store(self, store, Request::GetBranch(GetBranchRequest { xid: Some(self.id.encode_xid(id)) }))
     }
 
+    /// Another application can vote under this coordinator's XIDs, on a store that the coordinator has never used.
+    pub(super) fn get_expected_vote(&self, id: TransactionId) -> ExpectedVote {
+        let owner = self.table.lock_shard(id).entries.get(&id).map(|entry| entry.listed_owner.to_vec());
+        ExpectedVote { owner: owner.unwrap_or_default(), ..Default::default() }
+    }
+
     /// With `should_fence`, the answer is final: the branch can neither vote nor be the first to commit.
     async fn ask_participant(
         &self,
@@ -72,12 +79,17 @@ impl Shared {
     ) -> Option<Answer> {
         let mut answer = Answer::from_branch_result(self.get_branch(id, store).await)?;
         answer.may_have_lost_records |= answer.evidence == Evidence::NotVoted && id.can_outcome_expire();
-        if !should_fence || !(answer.is_prepared() || answer.evidence == Evidence::NotVoted) {
+        let expected_vote = self.get_expected_vote(id);
+        // `GetBranch` does not show whose commit it is. The rollback does, and leaves a commit unchanged.
+        let needs_owner_check = answer.evidence == Evidence::Committed && !expected_vote.owner.is_empty();
+        let needs_fence = should_fence && (answer.is_prepared() || answer.evidence == Evidence::NotVoted);
+        if !needs_owner_check && !needs_fence {
             return Some(answer);
         }
         let (xid, condition) = (Some(self.id.encode_xid(id)), RollbackCondition::UnlessVoted.into());
         let request = Request::Rollback(RollbackRequest { xid, condition, ..Default::default() });
-        let final_answer = extract_answer(&call_store(self, store, request).await)?;
+        let final_answer =
+            extract_answer(&call_store(self, store, add_expected_vote(request, expected_vote)).await)?;
         Some(Answer { may_have_lost_records: answer.may_have_lost_records, ..final_answer })
     }
 

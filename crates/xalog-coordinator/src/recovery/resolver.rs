@@ -53,7 +53,10 @@ pub async fn list_marked_transactions(
                 return Err(create_unexpected_response_error());
             };
             transactions.extend(page.branches.into_iter().filter_map(|branch| {
-                MarkedTransaction::from_branch(&branch.xid?, &branch.coordinator_context)
+                Some(
+                    MarkedTransaction::from_branch(&branch.xid?, &branch.coordinator_context)?
+                        .with_owner(branch.owner),
+                )
             }));
             page_token = page.next_page_token;
             if page_token.is_empty() {
@@ -77,7 +80,9 @@ pub async fn run_resolver(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut scans, mut scanned_stores, mut failed_stores) =
         (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
-    let (mut resolutions, mut pending_xids) = (FuturesUnordered::new(), HashSet::<Xid>::default());
+    // Not by XID, because another application's vote under that XID must not displace the transaction.
+    let (mut resolutions, mut pending_transactions) =
+        (FuturesUnordered::new(), HashSet::<MarkedTransaction>::default());
     let scan_store = |store, resolver_group| async move {
         (store, list_marked_transactions(transport, store, takeover_timeout, resolver_group).await)
     };
@@ -88,15 +93,16 @@ pub async fn run_resolver(
         {
             report_decision(&transaction.xid, decision);
         }
-        (transaction.xid, matches!(result, Err(Undecided::Unprovable(_))))
+        (transaction, matches!(result, Err(Undecided::Unprovable(_))))
     };
     let mut unprovable_xids = HashSet::<Xid>::default();
     loop {
         tokio::select! {
             biased;
-            Some((xid, is_unprovable)) = resolutions.next() => {
-                pending_xids.remove(&xid);
-                if is_unprovable && unprovable_xids.insert(Xid::clone(&xid)) {
+            Some((transaction, is_unprovable)) = resolutions.next() => {
+                pending_transactions.remove(&transaction);
+                let MarkedTransaction { xid, .. } = transaction;
+                if is_unprovable && unprovable_xids.insert(xid.clone()) {
                     report_unprovable_transaction(&xid);
                 }
             }
@@ -117,7 +123,7 @@ pub async fn run_resolver(
                 }
                 for transaction in result.unwrap_or_default() {
                     let is_excluded = excluded_owner.is_some_and(|owner| owner.decode_xid(&transaction.xid).is_some());
-                    if !is_excluded && pending_xids.insert(transaction.xid.clone()) {
+                    if !is_excluded && pending_transactions.insert(transaction.clone()) {
                         resolutions.push(resolve_transaction(transaction));
                     }
                 }

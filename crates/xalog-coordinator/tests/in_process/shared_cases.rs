@@ -89,7 +89,7 @@ async fn resolver_and_owner_follow_the_decision_table_in_every_rotation_of_the_p
             stores.0.rotate_left(1);
             let create_voter = |store| Voter { store, incarnation: 1, synced_position: 1 };
             let voters = stores.list_stores().into_iter().map(create_voter).collect();
-            let transaction = MarkedTransaction { xid: create_xid(), voters };
+            let transaction = MarkedTransaction::create_as_owner(create_xid(), voters);
             let resolver_result = match transaction.find_decision(&stores).await {
                 Ok(decision) => &decision.to_string(),
                 Err(Undecided::Unanswered(_)) => "wait",

@@ -55,7 +55,7 @@ pub struct PrepareRecord {
     /// This and `owner` follow the record's other metadata, where formats 1 to 3 have nothing or zeros.
     #[serde(skip)]
     pub client_name: Option<Arc<str>>,
-    /// Under access rules, the subject of an XID outside a series, which no claim covers.
+    /// Under access rules, the subject that has started the branch. Release 0.3.0 omits it in a series of XIDs.
     #[serde(skip)]
     pub owner: Option<Arc<Subject>>,
 }
@@ -272,6 +272,25 @@ pub struct HeuristicDetails {
     pub time_unix_ms: i64,
     #[serde(with = "serde_bytes")]
     pub coordinator_context: Vec<u8>,
+    /// That of the vote. It follows the other fields, where earlier releases have nothing and ignore it.
+    #[serde(skip)]
+    pub owner: Option<Arc<Subject>>,
+}
+
+impl HeuristicDetails {
+    pub(crate) fn encode_value(&self) -> Vec<u8> {
+        let result = match &self.owner {
+            Some(owner) => postcard::to_allocvec(&(self, owner)),
+            None => postcard::to_allocvec(self),
+        };
+        result.expect("encoding into memory cannot fail")
+    }
+
+    pub(crate) fn decode_value(value: &[u8]) -> postcard::Result<Self> {
+        let (details, rest) = postcard::take_from_bytes::<Self>(value)?;
+        let owner = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { owner, ..details })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

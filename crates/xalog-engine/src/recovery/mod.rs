@@ -415,7 +415,7 @@ fn restore_heuristics(
         let result =
             (1..DETAILS_READ_ATTEMPTS).fold(read_details(), |result, _| result.or_else(|_| read_details()));
         let details = match result {
-            Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
+            Ok(value) => HeuristicDetails::decode_value(&value).unwrap_or_default(),
             // The key has the outcome. With followers, a start that meets corruption is repeated after a repair.
             Err(ReadFailure::DamagedValue(error))
                 if error.is_failed_read()

@@ -36,7 +36,7 @@ use crate::{
     request_error::RequestError,
     snapshots::{
         cut::{Cut, PendingCut},
-        evidence::{Evidence, Question, choose_visibility, collect_evidence},
+        evidence::{Evidence, Question, Visibility, choose_visibility, collect_evidence},
         hold_budget::BudgetedHold,
         position::format_signed_position,
         rows::Snapshot,
@@ -270,8 +270,16 @@ impl Node {
                 }
                 Step::Cut(cut) => self.answer_questions(cut, contents).await?,
                 Step::Answered { cut, first_question_index, reused_ids } => {
-                    let build = move |_: &Self| {
-                        build_snapshot(cut, parameters, first_question_index, &reused_ids, &contents)
+                    let build = move |node: &Self| {
+                        let trusts_commits = !node.options.has_access_rules;
+                        build_snapshot(
+                            cut,
+                            parameters,
+                            first_question_index,
+                            &reused_ids,
+                            &contents,
+                            trusts_commits,
+                        )
                     };
                     return Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None));
                 }
@@ -328,6 +336,7 @@ fn build_snapshot(
     first_question_index: usize,
     reused_ids: &BTreeSet<BranchId>,
     contents: &Contents,
+    trusts_commits: bool,
 ) -> Result<Snapshot, RequestError> {
     let visibilities = cut.branches.iter().zip(first_question_index..).map(|(branch, question_index)| {
         let reports = contents.values().filter_map(|content| match content {
@@ -336,7 +345,17 @@ fn build_snapshot(
         });
         let evidence = reports.fold(Evidence::Inconclusive, Evidence::max);
         let is_reused = reused_ids.contains(&branch.vote.id);
-        choose_visibility(branch, is_reused, evidence, cut.segments.get_manifest(), parameters.start_sequence)
+        match choose_visibility(
+            branch,
+            is_reused,
+            evidence,
+            cut.segments.get_manifest(),
+            parameters.start_sequence,
+        ) {
+            // The commit may be another application's under the same ID, or the client may have altered the message.
+            Visibility::Shown if !trusts_commits => Visibility::FollowsDecision,
+            visibility => visibility,
+        }
     });
     let visibilities = visibilities.collect_vec();
     let snapshot = Snapshot::new(cut, visibilities);

@@ -52,7 +52,7 @@ pub struct ActiveBranch {
 
 impl ActiveBranch {
     pub fn get_subject(&self) -> Option<&Arc<Subject>> {
-        Some(self.owner.as_ref()?.get_subject())
+        Some(self.owner.as_ref()?.get_labeled_subject())
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -75,8 +75,6 @@ pub struct PreparedBranch {
     #[serde(skip)]
     pub client: Option<Arc<str>>,
     #[serde(skip)]
-    pub owner: Option<Arc<Permissions>>,
-    #[serde(skip)]
     pub start_time: Option<Instant>,
     /// One for each increment of `vote`, once its locks are held.
     #[serde(skip)]
@@ -95,7 +93,6 @@ impl PreparedBranch {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length(),
             client: None,
-            owner: None,
             start_time: None,
             counters: SmallVec::new(),
             decision_signal: None,

@@ -8,7 +8,7 @@
 use std::{hash::BuildHasher, sync::Arc};
 
 use foldhash::fast::FixedState;
-use xalog_access::{Denial, KeyAccess, Ownership, Permissions};
+use xalog_access::{Denial, KeyAccess, Ownership, Permissions, Subject};
 use xalog_proto::{
     ErrorCode, Operation, ReleaseOutcomesRequest, Request, Xid, find_owner_series, operation::Kind,
 };
@@ -28,7 +28,7 @@ use crate::{
     },
 };
 
-/// `None` without access rules, and for operators and peers.
+/// `None` without access rules.
 pub type CallerPermissions<'a> = Option<&'a Arc<Permissions>>;
 
 impl From<Denial> for RequestError {
@@ -111,10 +111,7 @@ pub(super) fn authorize_request(
         Request::Prepare(request) => authorize_new_xid(claims, permissions, request.new_xid.as_deref()),
         // `with_branch` checks these, so a revoked subject can still finish its own branches.
         Request::Commit(_) | Request::Rollback(_) | Request::GetBranch(_) => Ok(()),
-        Request::Forget(request) => {
-            permissions.check_application("call Forget")?;
-            authorize_series(claims, permissions, &BranchId::from_request(request.xid.as_ref())?)
-        }
+        Request::Forget(_) => Ok(permissions.check_application("call Forget")?),
         Request::Read(request) => authorize_operations(permissions, &request.operations),
         // It lists every branch: recovery would take an omitted one for a finished one.
         Request::Recover(request) => {
@@ -207,23 +204,29 @@ pub(super) fn authorize_branch(
     let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
         return Ok(());
     };
-    let find_ownership = |owner: &Option<Arc<Permissions>>, sequence_bound| match owner {
-        Some(owner) if Arc::ptr_eq(owner, permissions) => Ownership::Own,
-        Some(owner) => permissions.find_ownership(owner.get_subject()),
+    // An operator may run an application's coordinator, whose next run must be able to decide those branches.
+    let find_ownership = |owner: Option<&Arc<Subject>>, sequence_bound| match owner {
+        Some(owner) if !owner.is_role() => permissions.find_ownership(owner),
+        Some(_) if claims.find_ownership(permissions, id, sequence_bound) == Ownership::Own => Ownership::Own,
+        Some(owner) => permissions.find_ownership(owner),
         None => claims.find_ownership(permissions, id, sequence_bound),
     };
     // The denial of a lock is dropped, because it names another application's key.
     let is_permitted = match lookup {
-        BranchLookup::Active(branch) => match find_ownership(&branch.owner, 0) {
+        BranchLookup::Active(branch)
+            if branch.owner.as_ref().is_some_and(|owner| Arc::ptr_eq(owner, permissions)) =>
+        {
+            true
+        }
+        BranchLookup::Active(branch) => match find_ownership(branch.get_subject(), 0) {
             Ownership::Ownerless => check_active_locks(permissions, branch).is_ok(),
             ownership => ownership == Ownership::Own,
         },
         BranchLookup::Prepared { sequence } => {
-            let branch = &shard.prepared[id];
-            let keys = branch.vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
-            let logged_ownership = branch.vote.owner.as_ref().map(|owner| permissions.find_ownership(owner));
-            match logged_ownership.unwrap_or_else(|| find_ownership(&branch.owner, *sequence)) {
-                Ownership::Ownerless => check_locks(permissions, keys, &branch.vote.ranges).is_ok(),
+            let vote = &shard.prepared[id].vote;
+            let keys = vote.keys.iter().map(|locked| (&locked.key[..], locked.access.get_lock_mode()));
+            match find_ownership(vote.owner.as_ref(), *sequence) {
+                Ownership::Ownerless => check_locks(permissions, keys, &vote.ranges).is_ok(),
                 ownership => ownership == Ownership::Own,
             }
         }
@@ -231,13 +234,14 @@ pub(super) fn authorize_branch(
         | BranchLookup::Decided { .. }
         | BranchLookup::Released
         | BranchLookup::Expired => {
-            return authorize_series(claims, permissions, id);
+            let owner = shard.heuristics.get(id).and_then(|heuristic| heuristic.details.owner.as_ref());
+            find_ownership(owner, u64::MAX) != Ownership::Foreign
         }
     };
     if is_permitted { Ok(()) } else { Err(deny_foreign_xid(permissions, id)) }
 }
 
-/// Claims the series of a new branch. Not even `decide_all` starts a branch in another application's series.
+/// Claims the series of a new branch. Only an operator starts a branch in another application's series.
 pub(super) fn authorize_start(
     claims: &XidClaims,
     writer: RecordWriter,
@@ -245,8 +249,7 @@ pub(super) fn authorize_start(
     shard: &mut BranchShard,
     id: &BranchId,
 ) -> Result<(), RequestError> {
-    let is_own = claims.find_ownership(permissions, id, u64::MAX) == Ownership::Own;
-    if is_own || claims.try_claim_series(writer, shard, permissions, id) {
+    if claims.try_claim_series(writer, shard, permissions, id)? {
         return Ok(());
     }
     Err(deny_foreign_xid(permissions, id))

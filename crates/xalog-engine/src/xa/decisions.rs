@@ -24,7 +24,7 @@ use crate::{
     },
     tuning::MAX_REASON_LENGTH,
     xa::{
-        authorization::CallerPermissions,
+        authorization::{CallerPermissions, authorize_branch},
         epoch_gaps::is_unused_range,
         release_bounds::parse_release_bounds,
         update::{Update, append_with_mode},
@@ -120,9 +120,10 @@ impl Node {
             reason,
             time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
             coordinator_context: shard.prepared[&id].vote.coordinator_context.clone(),
+            owner: shard.prepared[&id].vote.owner.clone(),
         };
         let key = Heuristic::to_row_key(&id, outcome);
-        let value = postcard::to_allocvec(&details).expect("encoding into memory cannot fail");
+        let value = details.encode_value();
         writes.push(LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } });
         let update = Update {
             decision,
@@ -145,8 +146,9 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let sync_mode = SyncMode::from_flag(request.defers_sync);
-        let decided =
-            self.with_branch(&id, permissions, ReadPriority::Decision, |shard, lookup| match lookup {
+        let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, lookup| {
+            self.check_expected_vote(request.expected_vote.as_deref(), permissions, shard, &id, &lookup)?;
+            match lookup {
                 BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
                     Err(RequestError::from_state("commit fenced", &id, &lookup))
                 }
@@ -158,7 +160,8 @@ impl Node {
                     Ok((sequence, is_heuristic))
                 }
                 lookup => Err(self.create_state_error("commit", &id, &lookup)),
-            });
+            }
+        });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
         Ok(Reply { sync_mode, ..Reply::new(response, self.cover_forget(durable_at, heuristic)) })
@@ -202,6 +205,7 @@ impl Node {
             lookup => Err(RequestError::from_state("roll back", &id, &lookup)),
         };
         let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, mut lookup| {
+            self.check_expected_vote(request.expected_vote.as_deref(), permissions, shard, &id, &lookup)?;
             if let Some(conditional) = conditional {
                 conditional.check_condition(self.get_writer(), shard, &id, &mut lookup)?;
             }
@@ -217,10 +221,22 @@ impl Node {
         Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }
 
-    pub fn forget(&self, request: ForgetRequest) -> Result<Reply, RequestError> {
+    pub fn forget(
+        &self,
+        request: ForgetRequest,
+        permissions: CallerPermissions,
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let shard = &mut *self.state.branches.lock_shard(&id);
-        match shard.find_branch(&id) {
+        let lookup = shard.find_branch(&id);
+        authorize_branch(
+            &self.xid_claims,
+            permissions,
+            shard,
+            &id,
+            lookup.as_ref().unwrap_or(&BranchLookup::Unknown),
+        )?;
+        match lookup {
             Some(BranchLookup::Decided { outcome, .. }) => {
                 let write = LockedKey {
                     key: Heuristic::to_row_key(&id, outcome),

@@ -38,7 +38,7 @@ use crate::{
         authorization::{CallerPermissions, authorize_completion, authorize_operations, authorize_start},
         rename::{VoteResult, parse_new_id},
         update::{Update, append_record},
-        xid_claims::find_unclaimed_owner,
+        xid_claims::get_logged_owner,
     },
 };
 
@@ -110,6 +110,10 @@ impl Node {
             permissions.and_then(|permissions| authorize_operations(permissions, &request.operations).err());
         if denial.is_some() {
             request.operations.clear();
+        }
+        let has_new_series = || new_id.iter().chain([&id]).any(|id| self.xid_claims.is_eviction_due(id));
+        if let Some(permissions) = permissions.filter(|_| denial.is_none() && has_new_series()) {
+            Box::pin(self.evict_claims(permissions)).await;
         }
         self.prefetch_operations(Some(&id), &request.operations);
         let deadline = wait_parameters.get_deadline();
@@ -187,6 +191,7 @@ impl Node {
             }
             Completion::Prepare => {
                 let log_vote = |shard: &mut BranchShard, branch: &ActiveBranch| {
+                    self.claim_new_series(shard, branch, permissions.filter(|_| new_id.is_some()))?;
                     self.prepare_or_roll_back(shard, branch, request.coordinator_context, Ok(large_payload))
                 };
                 match rename_target {
@@ -252,6 +257,18 @@ impl Node {
         Ok(branch)
     }
 
+    /// For a `branch` that is about to vote under a new XID. A refusal rolls it back.
+    fn claim_new_series(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+        permissions: CallerPermissions,
+    ) -> Result<(), RequestError> {
+        let Some(permissions) = permissions else { return Ok(()) };
+        authorize_start(&self.xid_claims, self.get_writer(), permissions, shard, &branch.id)
+            .map_err(|refusal| self.fail_branch(shard, branch, refusal))
+    }
+
     /// No token is ever issued twice for one XID, not even after a restart.
     fn issue_token(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> [u8; 16] {
         shard.token_count += 1;
@@ -292,6 +309,7 @@ impl Node {
         let log_vote = |shard: &mut BranchShard, branch: &ActiveBranch| {
             authorize_completion(permissions, branch)
                 .map_err(|denial| self.fail_branch(shard, branch, denial))?;
+            self.claim_new_series(shard, branch, permissions.filter(|_| new_id.is_some()))?;
             if !branch.workspace.lock().has_writes() {
                 return Ok((BranchState::ReadOnly, self.finish_active(shard, branch, Outcome::ReadOnly)));
             }
@@ -370,7 +388,7 @@ impl Node {
                 .collect(),
             ranges: workspace.ranges.clone(),
             client_name: branch.client_name.clone(),
-            owner: find_unclaimed_owner(branch),
+            owner: branch.owner.as_ref().map(|owner| get_logged_owner(&self.log, owner).clone()),
         });
         let (kind, prepared_bytes) =
             (WriteKind::from_workspace(&workspace), self.admission.get_prepared_bytes());
@@ -402,7 +420,6 @@ impl Node {
             payload_offset: record.get_payload_offset(),
             record_length: appended.length,
             client: Some(branch.client.clone()),
-            owner: branch.owner.clone(),
             start_time: Some(branch.start_time),
             counters,
             decision_signal: None,

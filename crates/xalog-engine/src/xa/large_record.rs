@@ -68,7 +68,6 @@ impl Node {
             if workspace.token != token || workspace.is_finished {
                 return Ok(None);
             }
-            // A rename may take the branch out of its series, so any owner counts.
             let origin_length = measure_origin(branch.client_name.as_deref(), branch.get_subject());
             let mut payload =
                 Box::new(build_payload(&workspace, MAX_BRANCH_ID_LENGTH + context_length + origin_length));

@@ -27,6 +27,7 @@ pub mod commit_hold;
 mod decisions;
 pub mod epoch_gaps;
 mod execute;
+mod expected_vote;
 pub mod known_timelines;
 mod large_record;
 mod linearizable_calls;
@@ -107,7 +108,7 @@ impl Node {
             }
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request, permissions).await,
-            Request::Forget(request) => self.forget(request),
+            Request::Forget(request) => self.forget(request, permissions),
             Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request)).await,
             Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request)).await,
             Request::ReleaseSnapshot(request) => Ok(self.release_snapshot(request)),

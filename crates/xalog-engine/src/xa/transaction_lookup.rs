@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Bound};
 
+use xalog_access::Subject;
 use xalog_index::{Direction, IndexView, Key, Value};
 use xalog_log::Manifest;
 use xalog_platform::file_system::ReadMode;
@@ -21,7 +22,7 @@ use crate::{
         released::{Coverage, is_expired},
         retention::{measure_vote_age_ms, read_lookup_horizon},
     },
-    xa::known_timelines::TimelineRows,
+    xa::{known_timelines::TimelineRows, xid_claims::read_claimant},
 };
 
 const SCAN_PAGE_SIZE: usize = 1000;
@@ -143,6 +144,12 @@ fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
     TransactionBranch { xid: Some(id.to_xid()), state: state.into(), ..Default::default() }
 }
 
+fn set_owner(branch: &mut TransactionBranch, owner: Option<&Subject>) {
+    if let Some((subject, application_name)) = owner.and_then(Subject::describe_owner) {
+        (branch.owner_subject, branch.application_name) = (subject, application_name.into());
+    }
+}
+
 /// `first_id` has an empty qualifier. An offline store has no `time_unix_ms`. Blocks.
 ///
 /// A branch moves from the branch table to the index, and from there into a released range. They are read
@@ -165,7 +172,7 @@ pub(crate) fn find_transaction(
             branches.insert(id.clone(), create_branch(id, BranchState::Active));
         }
         for (id, prepared) in shard.prepared.range(bounds).take_while(|(id, _)| is_sibling(id)) {
-            let branch = TransactionBranch {
+            let mut branch = TransactionBranch {
                 in_doubt: Some(prepared.vote.to_message()),
                 age_ms: time_unix_ms
                     .and_then(|time| measure_vote_age_ms(prepared.start_time, &prepared.vote, time)),
@@ -173,6 +180,7 @@ pub(crate) fn find_transaction(
                 earlier_timeline_ids: timeline_rows.list_earlier_ids(prepared.sequence),
                 ..create_branch(id, BranchState::Prepared)
             };
+            set_owner(&mut branch, prepared.vote.owner.as_deref());
             votes.push((id.clone(), prepared.sequence, branch));
         }
     }
@@ -182,6 +190,8 @@ pub(crate) fn find_transaction(
         branches.insert(id, TransactionBranch { is_reused, ..branch });
     }
     let is_complete = decided.is_complete;
+    let claimant = read_claimant(state, first_id)?;
+    decided.branches.values_mut().for_each(|branch| set_owner(branch, claimant.as_ref()));
     branches.extend(decided.branches);
     let coverage = state.read_released().find_coverage(transaction_key);
     Ok(GetTransactionResponse {

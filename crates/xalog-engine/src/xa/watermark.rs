@@ -34,6 +34,8 @@ const RANGE_LIMIT_DIVISOR: usize = 10;
 const DISCARDED_RANGE_DIVISOR: usize = 8;
 /// Resolvers get this long whatever the number of ranges.
 const MIN_EXPIRY_AGE_MS: u64 = 60_000;
+/// The same under access rules. The watermark is shared, and one application can add ranges at any rate.
+const MIN_SHARED_EXPIRY_AGE_MS: u64 = 2 * 24 * 3_600_000;
 
 #[derive(Default)]
 pub struct WatermarkProgress {
@@ -77,7 +79,9 @@ pub(super) fn get_range_count_limit(store: StoreView, start_time_ms: Option<u64>
 fn plan_step_by_count(store: StoreView) -> Option<u64> {
     let limit = store.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR;
     let released = Some(store.state.read_released()).filter(|released| released.get_range_count() > limit)?;
-    let old_ids = to_ordered_range(get_clock_ms(store).checked_sub(MIN_EXPIRY_AGE_MS)?);
+    let min_age_ms =
+        if store.options.has_access_rules { MIN_SHARED_EXPIRY_AGE_MS } else { MIN_EXPIRY_AGE_MS };
+    let old_ids = to_ordered_range(get_clock_ms(store).checked_sub(min_age_ms)?);
     let discarded_count = limit / DISCARDED_RANGE_DIVISOR;
     let mut starts = released.list_starts(&old_ids).rev();
     let newest_discarded_start = starts.nth(limit - discarded_count)?;

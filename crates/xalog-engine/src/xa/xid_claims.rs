@@ -3,52 +3,136 @@
 //! A coordinator, a JVM and an import start all of their XIDs with one random ID. The first branch of such a series
 //! claims it. An outcome names neither keys nor an owner, so only a claim keeps another application from releasing it,
 //! which a resolver would take for a rollback. A claim is a row that precedes the series' votes, so it survives
-//! whatever they survive.
+//! whatever they survive. It stays for as long as the series has a branch or an outcome.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
-use crossbeam_utils::sync::ShardedLock;
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use foldhash::HashMap;
 use xalog_access::{Ownership, Permissions, Subject};
 use xalog_index::Key;
+use xalog_log::Log;
 use xalog_platform::file_system::ReadMode;
-use xalog_proto::get_series_id_length;
+use xalog_proto::{ErrorCode, compute_prefix_end, get_series_id_length};
 
 use crate::{
     error::StoreError,
     format::{
-        branch_id::{BranchId, PREFIX_LENGTH},
-        keys::HEURISTIC_SPACE,
+        branch_id::{BranchId, PREFIX_LENGTH, get_format_id, get_transaction_key},
+        keys::{HEURISTIC_SPACE, to_successor},
         records::{Access, LockedKey},
     },
-    state::{
-        State,
-        branches::{ActiveBranch, BranchShard},
-    },
+    node::Node,
+    request_error::RequestError,
+    state::{State, branches::BranchShard},
+    store_view::StoreView,
     xa::update::{RecordWriter, Update},
 };
 
 /// The series and the subject follow, in postcard. The second byte is no outcome of a heuristic decision.
 pub const CLAIM_KEY_PREFIX: [u8; 2] = [HEURISTIC_SPACE, u8::MAX - 3];
-/// Beyond this, the oldest claim is deleted. A series that is still in use is claimed again by its next branch.
-const MAX_CLAIM_COUNT: usize = 10_000;
+/// An application with this many claims loses its oldest ones whose series have no record. A series that is still in
+/// use is claimed again by its next branch.
+const RETAINED_CLAIM_COUNT: usize = 10_000;
+/// An application with this many claims can start no new series.
+const MAX_CLAIM_COUNT: usize = 100_000;
+/// How many old claims are checked for each new one.
+const MAX_CANDIDATE_COUNT: usize = 4;
+/// A series that needs more lookups keeps its claim.
+const MAX_RECORD_LOOKUP_COUNT: usize = 1000;
+/// Earlier releases would not recognize a revoked subject that has labels.
+const MIN_LABEL_FORMAT: u32 = 5;
 
 struct Claim {
     subject: Arc<Subject>,
     sequence: u64,
+    /// Its key in `ClaimTable::queues`.
+    queue_position: u64,
+    /// Set by each new branch, and cleared when the claim becomes a candidate for eviction.
+    is_used: AtomicBool,
 }
 
-/// By [`get_series`]. Every new branch of an application reads it.
-pub struct XidClaims(ShardedLock<HashMap<Key, Claim>>);
+#[derive(Default)]
+struct ClaimTable {
+    /// By [`get_series`].
+    claims: HashMap<Key, Claim>,
+    /// The series of each subject, in the order of their eviction. No queue is empty.
+    queues: HashMap<Arc<Subject>, BTreeMap<u64, Key>>,
+    next_queue_position: u64,
+}
+
+impl ClaimTable {
+    /// The claim goes to the end of its queue. Returns its position there.
+    fn insert_claim(&mut self, series: Key, subject: Arc<Subject>, sequence: u64, is_used: bool) -> u64 {
+        self.remove_claim(&series);
+        let queue_position = self.next_queue_position;
+        self.next_queue_position += 1;
+        self.queues.entry(subject.clone()).or_default().insert(queue_position, series.clone());
+        self.claims.insert(series, Claim { subject, sequence, queue_position, is_used: is_used.into() });
+        queue_position
+    }
+
+    fn remove_claim(&mut self, series: &[u8]) -> Option<Claim> {
+        let claim = self.claims.remove(series)?;
+        let queue = self.queues.get_mut(&claim.subject).expect("each claim is in a queue");
+        queue.remove(&claim.queue_position);
+        if queue.is_empty() {
+            self.queues.remove(&claim.subject);
+        }
+        Some(claim)
+    }
+
+    /// Returns the queues of the claims that count for the caller's application, if there are `min_count` claims.
+    fn find_full_queues(
+        &self,
+        permissions: &Permissions,
+        min_count: usize,
+    ) -> Option<Vec<&BTreeMap<u64, Key>>> {
+        if self.claims.len() < min_count {
+            return None;
+        }
+        let queues =
+            self.queues.iter().filter(|(owner, _)| permissions.find_ownership(owner) != Ownership::Foreign);
+        let queues = Vec::from_iter(queues.map(|(_, queue)| queue));
+        (queues.iter().map(|queue| queue.len()).sum::<usize>() >= min_count).then_some(queues)
+    }
+
+    /// Returns the caller's oldest series with their new queue positions: those that keep their claims go last.
+    fn take_candidates(&mut self, permissions: &Permissions) -> Vec<(Key, u64)> {
+        let queues = self.find_full_queues(permissions, RETAINED_CLAIM_COUNT).unwrap_or_default();
+        let excess_count =
+            (queues.iter().map(|queue| queue.len()).sum::<usize>() + 1).saturating_sub(RETAINED_CLAIM_COUNT);
+        let count = excess_count.min(MAX_CANDIDATE_COUNT);
+        let oldest: BTreeMap<_, _> = queues.iter().flat_map(|queue| queue.iter().take(count)).collect();
+        let candidates = Vec::from_iter(oldest.into_values().take(count).cloned());
+        let requeue_claim = |series: Key| {
+            let claim = self.remove_claim(&series).expect("each queued series has a claim");
+            (series.clone(), self.insert_claim(series, claim.subject, claim.sequence, false))
+        };
+        candidates.into_iter().map(requeue_claim).collect()
+    }
+}
+
+/// Every new branch under access rules reads it. A shard is locked before it.
+pub struct XidClaims(ShardedLock<ClaimTable>);
 
 /// The prefix that the transaction keys of one series share.
 pub fn get_series(id: &BranchId) -> Option<&[u8]> {
     id.get_transaction_key().get(..PREFIX_LENGTH + get_series_id_length(id.get_format_id())?)
 }
 
-/// The owner that the branch's vote must name, because no claim can.
-pub fn find_unclaimed_owner(branch: &ActiveBranch) -> Option<Arc<Subject>> {
-    branch.get_subject().filter(|_| get_series(&branch.id).is_none()).cloned()
+/// The subject that `log` records as the owner of the caller's votes and series.
+pub fn get_logged_owner<'a>(log: &Log, permissions: &'a Permissions) -> &'a Arc<Subject> {
+    match log.get_active_format() >= MIN_LABEL_FORMAT {
+        true => permissions.get_labeled_subject(),
+        false => permissions.get_subject(),
+    }
 }
 
 fn encode_key(series: &[u8], subject: &Subject) -> Key {
@@ -56,60 +140,188 @@ fn encode_key(series: &[u8], subject: &Subject) -> Key {
     Key::from_parts(&[&CLAIM_KEY_PREFIX, &bytes])
 }
 
+fn decode_key(key: &[u8]) -> Result<(&[u8], Subject), StoreError> {
+    postcard::from_bytes(&key[CLAIM_KEY_PREFIX.len()..])
+        .map_err(|error| StoreError::IndexDamaged(format!("malformed claim key: {error}")))
+}
+
+/// [`XidClaims::find_claimant`] for a store that may be offline. Blocks.
+pub(crate) fn read_claimant(state: &State, id: &BranchId) -> Result<Option<Subject>, StoreError> {
+    let Some(series) = get_series(id) else { return Ok(None) };
+    let start =
+        postcard::to_extend(series, CLAIM_KEY_PREFIX.to_vec()).expect("encoding into memory cannot fail");
+    let entries = state.index.scan(&start, &compute_prefix_end(&start), 1, ReadMode::Blocking)?.entries;
+    entries.first().map(|(key, _)| Ok(decode_key(key)?.1)).transpose()
+}
+
+fn create_delete(series: &[u8], claim: &Claim) -> LockedKey {
+    LockedKey { key: encode_key(series, &claim.subject), access: Access::Delete { replaced: None } }
+}
+
 impl XidClaims {
     /// Blocks.
     pub fn restore(state: &State) -> Result<Self, StoreError> {
         let end = [CLAIM_KEY_PREFIX[0], CLAIM_KEY_PREFIX[1] + 1];
-        let mut claims = HashMap::default();
-        for (key, entry) in state.index.scan(&CLAIM_KEY_PREFIX, &end, usize::MAX, ReadMode::Blocking)?.entries
-        {
-            let (series, subject): (&[u8], Subject) = postcard::from_bytes(&key[CLAIM_KEY_PREFIX.len()..])
-                .map_err(|error| StoreError::IndexDamaged(format!("malformed claim key: {error}")))?;
-            claims.insert(Key::from(series), Claim { subject: subject.into(), sequence: entry.version });
+        let mut entries = state.index.scan(&CLAIM_KEY_PREFIX, &end, usize::MAX, ReadMode::Blocking)?.entries;
+        entries.sort_by_key(|(_, entry)| entry.version);
+        let mut table = ClaimTable::default();
+        for (key, entry) in entries {
+            let (series, subject) = decode_key(&key)?;
+            let shared_subject = table.queues.get_key_value(&subject).map(|(subject, _)| subject.clone());
+            table.insert_claim(
+                Key::from(series),
+                shared_subject.unwrap_or_else(|| subject.into()),
+                entry.version,
+                false,
+            );
         }
-        Ok(Self(claims.into()))
+        Ok(Self(table.into()))
+    }
+
+    fn read_table(&self) -> ShardedLockReadGuard<'_, ClaimTable> {
+        self.0.read().expect("a panic aborts the process")
+    }
+
+    fn write_table(&self) -> ShardedLockWriteGuard<'_, ClaimTable> {
+        self.0.write().expect("a panic aborts the process")
     }
 
     /// A claim says nothing about a vote that precedes it, so it counts only if it is below `sequence_bound`.
     pub fn find_ownership(&self, permissions: &Permissions, id: &BranchId, sequence_bound: u64) -> Ownership {
         let Some(series) = get_series(id) else { return Ownership::Ownerless };
-        let claims = self.0.read().expect("a panic aborts the process");
-        let claim = claims.get(series).filter(|claim| claim.sequence < sequence_bound);
+        let table = self.read_table();
+        let claim = table.claims.get(series).filter(|claim| claim.sequence < sequence_bound);
         claim.map_or(Ownership::Ownerless, |claim| permissions.find_ownership(&claim.subject))
     }
 
-    /// Claims the series of `id`, if it has one without an owner. Returns `false` if it is another application's.
+    pub(super) fn find_claimant(&self, id: &BranchId) -> Option<Arc<Subject>> {
+        Some(self.read_table().claims.get(get_series(id)?)?.subject.clone())
+    }
+
+    /// Makes the caller the claimant of the series of `id`, if it has one. Returns `false` if that is another
+    /// application's. An operator may use an application's series, and leaves its claim unchanged.
     pub(super) fn try_claim_series(
         &self,
         writer: RecordWriter,
         shard: &mut BranchShard,
         permissions: &Permissions,
         id: &BranchId,
-    ) -> bool {
-        let Some(series) = get_series(id) else { return true };
-        let mut claims = self.0.write().expect("a panic aborts the process");
-        let replaced_series = match claims.get(series).map(|claim| permissions.find_ownership(&claim.subject))
-        {
-            Some(Ownership::Ownerless) => Some(Key::from(series)),
-            Some(ownership) => return ownership == Ownership::Own,
-            None if claims.len() < MAX_CLAIM_COUNT => None,
-            None => claims.iter().min_by_key(|(_, claim)| claim.sequence).map(|(series, _)| series.clone()),
+    ) -> Result<bool, RequestError> {
+        let Some(series) = get_series(id) else { return Ok(true) };
+        let subject = get_logged_owner(writer.log, permissions);
+        // Returns the result if the claim stays as it is.
+        let check_claim = |table: &ClaimTable| {
+            let claim = table.claims.get(series)?;
+            // A store on every branch would move the cache line between cores.
+            if !claim.is_used.load(Ordering::Relaxed) {
+                claim.is_used.store(true, Ordering::Relaxed);
+            }
+            if claim.subject == *subject || permissions.has_role() {
+                return Some(true);
+            }
+            (permissions.find_ownership(&claim.subject) == Ownership::Foreign).then_some(false)
         };
-        let subject = permissions.get_subject().clone();
-        let put = LockedKey {
-            key: encode_key(series, &subject),
-            access: Access::Put { length: 0, replaced: None },
-        };
-        let delete =
-            replaced_series.and_then(|series| claims.remove_entry(&series)).map(|(series, claim)| {
-                LockedKey {
-                    key: encode_key(&series, &claim.subject),
-                    access: Access::Delete { replaced: None },
-                }
-            });
+        if let Some(result) = check_claim(&self.read_table()) {
+            return Ok(result);
+        }
+        let mut table = self.write_table();
+        if let Some(result) = check_claim(&table) {
+            return Ok(result);
+        }
+        let delete = table.claims.get(series).map(|claim| create_delete(series, claim));
+        if delete.is_none() && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some() {
+            let message = format!(
+                "cannot start branch {id}: the caller's application has {MAX_CLAIM_COUNT} series of XIDs on this \
+                 store, which is the limit; a series counts until its outcomes are released or have expired"
+            );
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
+        }
+        let put =
+            LockedKey { key: encode_key(series, subject), access: Access::Put { length: 0, replaced: None } };
         let writes = delete.into_iter().chain([put]).collect();
         let sequence = writer.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
-        claims.insert(Key::from(series), Claim { subject, sequence });
-        true
+        table.insert_claim(Key::from(series), subject.clone(), sequence, true);
+        Ok(true)
+    }
+
+    /// Whether a branch with `id` needs a new claim, in a table that may have claims to evict.
+    pub(super) fn is_eviction_due(&self, id: &BranchId) -> bool {
+        get_series(id).is_some_and(|series| {
+            let table = self.read_table();
+            table.claims.len() >= RETAINED_CLAIM_COUNT && !table.claims.contains_key(series)
+        })
+    }
+}
+
+fn to_first_id(series: &[u8]) -> BranchId {
+    BranchId::from_parts(get_format_id(series), &series[PREFIX_LENGTH..], &[])
+}
+
+/// Whether the series has no branch and no outcome. A branch moves from the branch table to the index, so they are
+/// read in that order. Blocks.
+fn is_finished_series(store: StoreView, series: &[u8]) -> bool {
+    let first_id = to_first_id(series);
+    let has_open_branch = store.state.branches.lock_each_shard().any(|shard| {
+        let next_ids = [
+            shard.active.range(&first_id..).next().map(|(id, _)| id),
+            shard.prepared.range(&first_id..).next().map(|(id, _)| id),
+            shard.heuristics.range(&first_id..).next().map(|(id, _)| id),
+        ];
+        next_ids.into_iter().flatten().any(|id| id.get_transaction_key().starts_with(series))
+    });
+    if has_open_branch {
+        return false;
+    }
+    let filter = store.create_outcome_filter(store.state.read_released().clone());
+    let (mut start, end) = (Key::from(series), compute_prefix_end(series));
+    for _ in 0..MAX_RECORD_LOOKUP_COUNT {
+        if start[..] >= end[..] {
+            return true;
+        }
+        let Ok(page) = store.state.index.scan(&start, &end, 1, ReadMode::Blocking) else { return false };
+        let Some((key, entry)) = page.entries.first() else { return true };
+        if !filter.is_obsolete(key, entry) {
+            return false;
+        }
+        // The index keeps released outcomes until a merge, and a range can have millions. The watermark's range has
+        // no ID in its start, and does not cover the outcomes of later decisions.
+        let range = get_transaction_key(key).and_then(|key| filter.released.find_range(key));
+        let range_end = range.filter(|(start, _)| start.len() > PREFIX_LENGTH).map(|(_, end)| end.clone());
+        start = range_end.into_iter().fold(to_successor(key), Key::max);
+    }
+    false
+}
+
+impl Node {
+    /// Deletes a few old claims of the caller's application, if it has too many.
+    ///
+    /// The claim of a series with an outcome must stay, even for its own application's sake: without it, that
+    /// outcome would pass for one of the series' next claimant.
+    pub(super) async fn evict_claims(self: &Arc<Self>, permissions: &Permissions) {
+        if self.xid_claims.read_table().find_full_queues(permissions, RETAINED_CLAIM_COUNT).is_none() {
+            return;
+        }
+        let (node, mut candidates) =
+            (self.clone(), self.xid_claims.write_table().take_candidates(permissions));
+        let find_finished = move || {
+            candidates.retain(|(series, _)| is_finished_series(node.get_store_view(), series));
+            candidates
+        };
+        for (series, queue_position) in self.environment.run_blocking(find_finished).await.unwrap_or_default()
+        {
+            if self.space.check_last_segment(&self.log).is_err() {
+                return;
+            }
+            let shard = &mut *self.state.branches.lock_shard(&to_first_id(&series));
+            let mut table = self.xid_claims.write_table();
+            let is_idle = |claim: &Claim| {
+                claim.queue_position == queue_position && !claim.is_used.load(Ordering::Relaxed)
+            };
+            if table.claims.get(&series).is_some_and(is_idle) {
+                let writes =
+                    table.remove_claim(&series).iter().map(|claim| create_delete(&series, claim)).collect();
+                self.get_writer().log_update(shard, Update { writes, ..Update::default() });
+            }
+        }
     }
 }

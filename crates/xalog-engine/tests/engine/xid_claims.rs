@@ -1,11 +1,12 @@
 //! The owners of XIDs, which access rules need, are durable, and the claims of series are bounded.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use xalog_access::{Permissions, RuleSet, Subject};
 use xalog_engine::{EngineOptions, RequestOrigin};
 use xalog_proto::{
-    CommitRequest, Completion, ErrorCode, ExecuteRequest, GetBranchRequest, Request, Response,
+    BranchState, CommitRequest, Completion, ErrorCode, ExecuteRequest, GetBranchRequest, ORDERED_FORMAT_ID,
+    ReleaseOutcomesRequest, Request, Response, Xid,
 };
 
 use crate::support::*;
@@ -34,16 +35,22 @@ async fn send_under_rules(node: &TestNode, rules: &[u8], name: &str, request: Re
     if let Response::Error(error) = reply.response { Some(error.code()) } else { None }
 }
 
+async fn commit_row(node: &TestNode, name: &str, xid: Option<Xid>) {
+    let (operations, completion) = (vec![put("key", "value")], Completion::Commit.into());
+    let request = ExecuteRequest { xid, operations, completion, ..Default::default() };
+    assert_eq!(send_request(node, name, Request::Execute(request)).await, None);
+}
+
 #[tokio::test(start_paused = true)]
-async fn latest_claims_survive_cleaning_a_power_loss_and_a_rebuild() {
+async fn application_evicts_only_its_own_claims_of_finished_series_and_the_rest_are_durable() {
     let mut node = TestNode::create(get_small_options());
     let start_time_ms = node.create_owner(0).start_time_ms;
-    let create_xid = |random_bits| Owner { start_time_ms, random_bits }.create_xid(0);
-    for random_bits in 0..10_002 {
-        let (operations, completion) = (vec![put("key", "value")], Completion::Commit.into());
-        let request =
-            ExecuteRequest { xid: create_xid(random_bits), operations, completion, ..Default::default() };
-        assert_eq!(send_request(&node, "a", Request::Execute(request)).await, None);
+    let create_xid = |random_bits, sequence| Owner { start_time_ms, random_bits }.create_xid(sequence);
+    for random_bits in 0..10_010 {
+        commit_row(&node, if random_bits < 2 { "b" } else { "a" }, create_xid(random_bits, 0)).await;
+        if [1, 3].contains(&random_bits) {
+            node.release_xids(create_xid(random_bits, 0), create_xid(random_bits, 1)).await.unwrap();
+        }
     }
     for step in 0..4 {
         match step {
@@ -52,17 +59,55 @@ async fn latest_claims_survive_cleaning_a_power_loss_and_a_rebuild() {
             2 => node.engine.clean_log().await.unwrap(),
             _ => node = node.rebuild().await,
         }
-        for (random_bits, is_claimed) in [(0, false), (1, false), (2, true), (10_001, true)] {
-            let request = Request::GetBranch(GetBranchRequest { xid: create_xid(random_bits) });
-            assert_eq!(send_request(&node, "a", request.clone()).await, None);
-            let expected = is_claimed.then_some(ErrorCode::PermissionDenied);
-            assert_eq!(
-                send_request(&node, "b", request).await,
-                expected,
-                "series {random_bits} in step {step}"
-            );
+        for (random_bits, permitted_names) in
+            [(0, "b"), (1, "b"), (2, "a"), (3, "ab"), (4, "a"), (10_009, "a")]
+        {
+            for name in ["a", "b"] {
+                let request = Request::GetBranch(GetBranchRequest { xid: create_xid(random_bits, 1) });
+                let expected = (!permitted_names.contains(name)).then_some(ErrorCode::PermissionDenied);
+                let refusal = send_request(&node, name, request).await;
+                assert_eq!(refusal, expected, "{name} in series {random_bits} in step {step}");
+            }
         }
     }
+}
+
+/// Returns a store under access rules in which the ranges of one application exceed the watermark's limit.
+async fn fill_released_ranges(range_count: u128) -> TestNode {
+    let mut options = EngineOptions { has_access_rules: true, ..get_small_options() };
+    options.limits.max_released_range_count = 1000;
+    let node = TestNode::create(options);
+    for random_bits in 0..range_count {
+        let owner = Owner { random_bits, ..node.create_owner(-300_000) };
+        send_request(&node, "b", create_release(&owner)).await;
+    }
+    node
+}
+
+fn create_release(owner: &Owner) -> Request {
+    let [start_id, end_id] = [0, 1].map(|sequence| owner.create_xid(sequence).unwrap().global_transaction_id);
+    Request::ReleaseOutcomes(ReleaseOutcomesRequest {
+        format_id: ORDERED_FORMAT_ID,
+        start_id,
+        end_id,
+        ..Default::default()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_of_another_application_expire_no_running_series() {
+    let node = fill_released_ranges(200).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.get_state(node.create_owner(-600_000).create_xid(0)).await, Ok(BranchState::Unspecified));
+}
+
+/// An open bug: see `journal/bugs/applications-share-the-released-ranges.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another application has taken every range")]
+async fn releases_of_another_application_leave_room_for_ranges() {
+    let node = fill_released_ranges(1000).await;
+    let refusal = send_request(&node, "a", create_release(&node.create_owner(0))).await;
+    assert_eq!(refusal, None, "another application has taken every range");
 }
 
 #[tokio::test(start_paused = true)]

@@ -140,7 +140,7 @@ impl Owner {
         let xid = self.create_xid(booking_index);
         let is_managed = self.manager.is_some() && cluster.choose_index(3) == 0;
         let manager_xid = is_managed.then(|| Xid { format_id: MANAGER_FORMAT_ID, ..xid.clone() });
-        let transaction = MarkedTransaction { xid: xid.clone(), voters };
+        let transaction = MarkedTransaction::create_as_owner(xid.clone(), voters);
         self.bookings.borrow_mut().push(Booking {
             xid,
             manager_xid: manager_xid.clone(),
@@ -205,7 +205,7 @@ impl Owner {
         written_stores: &[StoreKey],
         manager_xid: &Option<Xid>,
     ) -> Result<Vec<Request>, ClientError> {
-        let (cluster, MarkedTransaction { xid, voters }) = (&self.link.cluster, transaction);
+        let (cluster, MarkedTransaction { xid, voters, .. }) = (&self.link.cluster, transaction);
         let context =
             if manager_xid.is_some() { Vec::new() } else { encode_marked_context(voters.iter().copied()) };
         let new_xid = manager_xid.clone().map(Box::new);

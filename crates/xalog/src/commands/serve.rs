@@ -178,6 +178,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
             max_bytes: arguments.history_size,
         },
         ordered_id_retention: arguments.ordered_id_retention,
+        has_access_rules: arguments.access_rules.is_some(),
         ..EngineOptions::default()
     };
     engine.limits.max_branch_timeout = arguments.max_branch_timeout;

@@ -1,6 +1,7 @@
 //! `--access-rules` against real processes: the file, and the keys of each request.
 
 mod branches;
+mod owners;
 
 use std::{path::PathBuf, time::Duration};
 

@@ -20,26 +20,26 @@ use xalog_proto::{Request, *};
 
 use super::*;
 
-fn create_series(random_bits: u128) -> impl Fn(u64) -> Xid {
+pub(super) fn create_series(random_bits: u128) -> impl Fn(u64) -> Xid {
     let start_time_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     move |sequence| OrderedId { start_time_unix_ms, random_bits, sequence }.encode_xid()
 }
 
-async fn prepare_xid(client: &Client, xid: &Xid, operation: Operation, context: &[u8]) {
+pub(super) async fn prepare_xid(client: &Client, xid: &Xid, operation: Operation, context: &[u8]) {
     let mut branch = xalog_client::Branch::new(client, xid.clone());
     branch.execute_and_prepare(vec![operation], context.into()).await.unwrap();
 }
 
-fn create_release(start_xid: Xid, end_xid: Xid) -> ReleaseOutcomesRequest {
+pub(super) fn create_release(start_xid: Xid, end_xid: Xid) -> ReleaseOutcomesRequest {
     let (start_id, end_id) = (start_xid.global_transaction_id, end_xid.global_transaction_id);
     ReleaseOutcomesRequest { format_id: start_xid.format_id, start_id, end_id, ..Default::default() }
 }
 
-async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitResponse, ClientError> {
+pub(super) async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitResponse, ClientError> {
     client.commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }).await
 }
 
-async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
+pub(super) async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
     let mut voters = Vec::new();
     for client in clients {
         client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
@@ -55,7 +55,7 @@ async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
 
 impl Deployment {
     /// Also returns the directory of its certificate.
-    fn start_watcher(&self, name: &str, endpoints: &[String]) -> (Child, tempfile::TempDir) {
+    pub(super) fn start_watcher(&self, name: &str, endpoints: &[String]) -> (Child, tempfile::TempDir) {
         let (directory, flags) = write_files(&self.issue_certificate(name));
         let mut command = Command::new(EXECUTABLE);
         command
@@ -86,7 +86,7 @@ async fn run_booking(coordinator: &Coordinator, keys: [&str; 2]) -> Result<(), T
 }
 
 /// No refusal may have a state, which a resolver would take for an answer, or name a key.
-async fn assert_xid_is_foreign(client: &Client, xid: &Xid, branch_token: &[u8]) {
+pub(super) async fn assert_xid_is_foreign(client: &Client, xid: &Xid, branch_token: &[u8]) {
     let (xid, branch_token) = (Some(xid.clone()), branch_token.to_vec());
     let roll_back = |condition: RollbackCondition| {
         Request::Rollback(RollbackRequest {
@@ -248,12 +248,17 @@ async fn restored_backup_has_the_owners_of_votes_and_series() {
 #[tokio::test(flavor = "multi_thread")]
 async fn claim_of_a_series_gives_no_access_to_its_earlier_votes() {
     let deployment = Deployment::new();
-    let node = deployment.start_node();
-    let [billing, inventory, operator] =
-        deployment.connect_clients(&node.process.get_endpoint(), ["billing", "inventory", "operator"]);
-    let create_id = create_series(1);
-    // Like a vote from before the rules, it has no owner.
-    prepare_xid(&operator, &create_id(0), operation::put("billing/1", ""), &[]).await;
+    let mut node = deployment.start_node();
+    let serve_arguments = node.process.serve_arguments.clone();
+    node.process.serve_arguments.retain(|argument| !argument.starts_with("--access-rules"));
+    node.process.restart().unwrap();
+    let (endpoint, create_id) = (node.process.get_endpoint(), create_series(1));
+    let [billing] = deployment.connect_clients(&endpoint, ["billing"]);
+    // A vote from before the rules has no owner.
+    prepare_xid(&billing, &create_id(0), operation::put("billing/1", ""), &[]).await;
+    node.process.serve_arguments = serve_arguments;
+    node.process.restart().unwrap();
+    let [billing, inventory] = deployment.connect_clients(&endpoint, ["billing", "inventory"]);
     prepare_xid(&inventory, &create_id(1), operation::put("inventory/1", ""), &[]).await;
     assert_xid_is_foreign(&inventory, &create_id(0), &[]).await;
     commit_xid(&billing, &create_id(0)).await.unwrap();
@@ -341,27 +346,6 @@ async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
         watcher.kill().and_then(|()| watcher.wait()).unwrap();
     }
     foreign_watcher.kill().and_then(|()| foreign_watcher.wait()).unwrap();
-}
-
-/// An open bug: see `journal/bugs/unclaimed-series-accepts-foreign-vote.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the booking has committed on one of its two stores")]
-async fn another_applications_vote_on_a_store_without_a_claim_decides_no_booking() {
-    let deployment = Deployment::new();
-    let nodes = [(); 2].map(|()| deployment.start_node());
-    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
-    let clients =
-        endpoints.each_ref().map(|endpoint| deployment.connect_clients(endpoint, ["billing"])[0].clone());
-    let (context, xid) = (create_marked_context(&clients).await, create_series(1)(0));
-    prepare_xid(&clients[0], &xid, operation::put("billing/1", ""), &context).await;
-    // `Recover` on the first store shows the XID and the context to every application.
-    let [inventory] = deployment.connect_clients(&endpoints[1], ["inventory"]);
-    prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
-
-    let (mut watcher, _files) = deployment.start_watcher("resolver", &endpoints);
-    let response = clients[0].read(create_get("billing/1", LONG_TIMEOUT)).await.unwrap();
-    watcher.kill().and_then(|()| watcher.wait()).unwrap();
-    assert!(response.results[0].value.is_none(), "the booking has committed on one of its two stores");
 }
 
 #[tokio::test(flavor = "multi_thread")]

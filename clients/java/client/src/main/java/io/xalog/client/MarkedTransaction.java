@@ -146,6 +146,8 @@ record MarkedTransaction(XalogXid xid, List<Voter> voters) {
     private CompletableFuture<MultiplexResponse> sendRollback(
             Transport transport, Voter voter, RollbackCondition condition) {
         MultiplexRequest.Builder request = NodeApi.buildRollback(xid);
+        // A resolver's transport replaces it with the vote that it has found.
+        request.getRollbackBuilder().getExpectedVoteBuilder().setIsOwn(true);
         request.getRollbackBuilder().setCondition(condition).getKnownPointBuilder()
                 .setIncarnation(voter.incarnation())
                 .setSyncedPosition(voter.syncedPosition());

@@ -3,9 +3,11 @@ package io.xalog.client;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.xalog.client.Inquiry.Verdict;
+import io.xalog.client.MarkedTransaction.Transport;
 import io.xalog.client.MarkedTransaction.Voter;
 import io.xalog.v1.BranchFilter;
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.ExpectedVote;
 import io.xalog.v1.InDoubtBranch;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
@@ -56,7 +58,8 @@ final class Resolver {
     private final List<XalogClient> clients;
     /** Only {@link #startScans} uses the map. */
     private final Map<XalogClient, StoreScans> storeScans = new HashMap<>();
-    private final Set<XalogXid> resolvingXids = ConcurrentHashMap.newKeySet();
+    /** Not by XID alone, because another application's vote under that XID must not displace the transaction. */
+    private final Set<Map.Entry<XalogXid, ExpectedVote>> resolvingVotes = ConcurrentHashMap.newKeySet();
     private final Cache<String, Boolean> loggedMessages =
             CacheBuilder.newBuilder().maximumSize(MAX_RESOLUTION_COUNT).build();
 
@@ -109,15 +112,32 @@ final class Resolver {
     private void startResolution(InDoubtBranch branch) {
         XalogXid xid = new XalogXid(branch.getXid());
         MarkedTransaction transaction = MarkedTransaction.parseContext(xid, branch.getCoordinatorContext());
-        if (transaction != null && resolvingXids.size() < MAX_RESOLUTION_COUNT && resolvingXids.add(xid)) {
-            transaction.findDecision(this::sendRequest)
-                    .thenAccept(inquiry -> applyVerdict(transaction, inquiry.getVerdict()))
-                    .whenComplete((result, failure) -> resolvingXids.remove(xid));
+        ExpectedVote vote = ExpectedVote.newBuilder()
+                .setOwner(branch.getOwner())
+                .setCoordinatorContext(branch.getCoordinatorContext())
+                .build();
+        Map.Entry<XalogXid, ExpectedVote> key = Map.entry(xid, vote);
+        if (transaction != null && resolvingVotes.size() < MAX_RESOLUTION_COUNT && resolvingVotes.add(key)) {
+            Transport transport = (voter, request) -> sendRequest(voter, addExpectedVote(request, vote));
+            transaction.findDecision(transport)
+                    .thenAccept(inquiry -> applyVerdict(transport, transaction, inquiry.getVerdict()))
+                    .whenComplete((result, failure) -> resolvingVotes.remove(key));
         }
     }
 
+    /** Any application can vote under any XID, so a decision must name the vote that its participants are from. */
+    private static MultiplexRequest addExpectedVote(MultiplexRequest request, ExpectedVote vote) {
+        MultiplexRequest.Builder builder = request.toBuilder();
+        if (request.hasCommit()) {
+            builder.getCommitBuilder().setExpectedVote(vote);
+        } else if (request.hasRollback()) {
+            builder.getRollbackBuilder().setExpectedVote(vote);
+        }
+        return builder.build();
+    }
+
     /** Sends a decision once. A branch that it misses is found by the next scan. */
-    private void applyVerdict(MarkedTransaction transaction, Verdict verdict) {
+    private void applyVerdict(Transport transport, MarkedTransaction transaction, Verdict verdict) {
         XalogXid xid = transaction.xid();
         if (verdict == Verdict.OPERATOR) {
             logOnce(Level.ERROR, "the evidence of the decision of transaction " + xid + " is lost; an operator must"
@@ -126,7 +146,7 @@ final class Resolver {
             logOnce(Level.INFO, "finishing the abandoned transaction " + xid + " with a " + verdict);
             MultiplexRequest decision = MarkedTransaction.buildDecision(xid, verdict == Verdict.COMMIT);
             for (Voter voter : transaction.voters()) {
-                sendRequest(voter, decision)
+                transport.sendRequest(voter, decision)
                         .thenAccept(response -> MarkedTransaction.logContraryOutcome(xid, response));
             }
         }

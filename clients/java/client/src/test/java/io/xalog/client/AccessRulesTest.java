@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.xalog.client.MarkedTransaction.Voter;
@@ -145,6 +146,27 @@ class AccessRulesTest extends NodeFixture {
         assertFinalValue(clients, VALUE);
     }
 
+    private static void sendVote(XalogClient target, XalogXid orderedXid, byte[] key, ByteString context) {
+        assertTrue(target.getNode().startExecute(ExecuteRequest.newBuilder().setXid(orderedXid.message())
+                .addOperations(Operations.put(key, VALUE)).setCompletion(Completion.COMPLETION_PREPARE)
+                .setCoordinatorContext(context)).getResponse().hasExecute());
+    }
+
+    @Test
+    void resolverAppliesAnotherApplicationsListOfParticipantsOnlyToItsBranches() throws Exception {
+        List<XalogClient> clients = connectClients("billing");
+        assertFinalValue(clients, null);
+        XalogXid orderedXid = new TransactionIds(System::currentTimeMillis).createId().encodeXid();
+        sendVote(clients.get(0), orderedXid, KEY, ByteString.EMPTY);
+        List<Voter> voters = List.of(new Voter(clients.get(0).getNode().getHistoryPoint()));
+        sendVote(connectClients("inventory").get(1), orderedXid, OTHER_KEY,
+                new MarkedTransaction(orderedXid, voters).encodeContext());
+        closeAfterTest(new XalogFleet(clients));
+        waitUntil("the resolver has acted", () -> clients.get(0).getNode().recover().isEmpty()
+                || Files.readString(directory.resolve("a/node.log")).contains("expected_vote"));
+        assertEquals(1, clients.get(0).getNode().recover().size());
+    }
+
     @Test
     void onlyASurvivorOfTheApplicationFinishesADeadJvmsBookingAfterARestart() throws Exception {
         List<XalogClient> clients = connectClients("billing");
@@ -153,9 +175,7 @@ class AccessRulesTest extends NodeFixture {
         List<Voter> voters = clients.stream().map(target -> new Voter(target.getNode().getHistoryPoint())).toList();
         ByteString context = new MarkedTransaction(orderedXid, voters).encodeContext();
         for (XalogClient target : clients) {
-            target.getNode().startExecute(ExecuteRequest.newBuilder().setXid(orderedXid.message())
-                    .addOperations(Operations.put(KEY, VALUE)).setCompletion(Completion.COMPLETION_PREPARE)
-                    .setCoordinatorContext(context)).getResponse();
+            sendVote(target, orderedXid, KEY, context);
         }
         nodes.get(0).restart();
         closeAfterTest(new XalogFleet(connectClients("inventory")));

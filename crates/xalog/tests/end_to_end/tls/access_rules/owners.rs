@@ -1,0 +1,372 @@
+//! An application cannot affect another's transactions by reusing its XIDs, whatever happens to the rules.
+
+use xalog_client::operation;
+use xalog_coordinator::FORMAT_ID;
+use xalog_proto::{Request, *};
+
+use super::{branches::*, *};
+
+/// The part of a refusal's message that shows that a resolver has found a branch of another transaction.
+const MISMATCH_TEXT: &str = "expected_vote";
+
+struct Fleet<const N: usize> {
+    deployment: Deployment,
+    nodes: [TestNode; N],
+    endpoints: [String; N],
+}
+
+impl<const N: usize> Fleet<N> {
+    fn start_nodes() -> Self {
+        let deployment = Deployment::new();
+        let nodes = [(); N].map(|()| deployment.start_node());
+        Self { endpoints: nodes.each_ref().map(|node| node.process.get_endpoint()), deployment, nodes }
+    }
+
+    fn connect_clients(&self, name: &str) -> [Client; N] {
+        self.endpoints.each_ref().map(|endpoint| self.deployment.connect_clients(endpoint, [name])[0].clone())
+    }
+
+    /// Returns the output of `xalog transaction`.
+    fn inspect_transaction(&self, xid: &Xid) -> String {
+        let (_directory, flags) = write_files(&self.deployment.issue_certificate("operator"));
+        let arguments = ["transaction", &xid.to_string(), "--endpoints", &self.endpoints.join(",")];
+        run_xalog(&[&arguments[..], &flags.each_ref().map(String::as_str)].concat()).stdout
+    }
+
+    /// Waits until the node at `node_index` has refused a resolver, or `xid` is decided on the first node.
+    async fn wait_for_resolver(&self, node_index: usize, xid: &Xid) {
+        let operator = &self.connect_clients("operator")[0];
+        let has_acted = async || {
+            let events = list_log_events(&self.nodes[node_index].process, "permission denied");
+            events.iter().any(|event| event["reason"].as_str().unwrap().contains(MISMATCH_TEXT))
+                || get_state(operator, xid).await != BranchState::Prepared
+        };
+        wait_until("the resolver has acted", has_acted).await;
+    }
+}
+
+async fn get_state(client: &Client, xid: &Xid) -> BranchState {
+    client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await.unwrap().state()
+}
+
+async fn roll_back_xid(client: &Client, xid: &Xid) -> Result<RollbackResponse, ClientError> {
+    client.rollback(RollbackRequest { xid: Some(xid.clone()), ..Default::default() }).await
+}
+
+const COORDINATOR_ID: [u8; 8] = [7; 8];
+
+fn create_coordinator_xid(sequence: u64) -> Xid {
+    let parts = [COORDINATOR_ID, (1 << 63 | 1_u64).to_be_bytes(), sequence.to_be_bytes()];
+    Xid { format_id: FORMAT_ID, global_transaction_id: parts.concat(), ..Default::default() }
+}
+
+async fn start_session(client: &Client, epoch: u64) -> Result<GetStoreInfoResponse, ClientError> {
+    let session = Some(Session { owner_id: COORDINATOR_ID.into(), epoch });
+    client.get_store_info(GetStoreInfoRequest { session, ..Default::default() }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_applications_vote_on_a_store_without_a_claim_decides_no_booking() {
+    let check_forgery = async |forged_state| {
+        let fleet = Fleet::<2>::start_nodes();
+        let (billing, [_, inventory]) =
+            (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
+        let (context, xid) = (create_marked_context(&billing).await, create_series(1)(0));
+        prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+        // `Recover` on the first store shows the XID and the context to every application.
+        prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
+        if forged_state == BranchState::Committed {
+            commit_xid(&inventory, &xid).await.unwrap();
+        }
+
+        let (mut watcher, _files) = fleet.deployment.start_watcher("resolver", &fleet.endpoints);
+        fleet.wait_for_resolver(1, &xid).await;
+        let advice = fleet.inspect_transaction(&xid);
+        let rollback = roll_back_xid(&billing[0], &xid).await;
+        let response = billing[0].read(create_get("billing/1", LONG_TIMEOUT)).await.unwrap();
+        watcher.kill().and_then(|()| watcher.wait()).unwrap();
+        assert!(response.results[0].value.is_none(), "the booking has committed on one of its two stores");
+        rollback.unwrap();
+        assert!(advice.contains(r#"to "inventory", so they may be different transactions"#), "{advice}");
+        assert!(!advice.contains("Decision: commit"), "{advice}");
+    };
+    tokio::join!(check_forgery(BranchState::Prepared), check_forgery(BranchState::Committed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolver_applies_another_applications_list_of_participants_only_to_its_branches() {
+    // With the third store, the forged transaction lacks a vote, and is rolled back.
+    let check_forgery = async |voter_count| {
+        let fleet = Fleet::<3>::start_nodes();
+        let (billing, inventory) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
+        let (context, xid) =
+            (create_marked_context(&inventory[..voter_count]).await, create_coordinator_xid(0));
+        prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &[]).await;
+        prepare_xid(&inventory[1], &xid, operation::put("inventory/1", ""), &context).await;
+
+        let (mut watcher, _files) = fleet.deployment.start_watcher("resolver", &fleet.endpoints);
+        fleet.wait_for_resolver(0, &xid).await;
+        if voter_count == 3 {
+            assert_eq!(
+                inventory[1].read(create_get("inventory/1", LONG_TIMEOUT)).await.unwrap().results[0].value,
+                None
+            );
+        }
+        let commit = CommitRequest { xid: Some(xid), unless_fenced: true, ..Default::default() };
+        let state = get_state(&billing[0], commit.xid.as_ref().unwrap()).await;
+        let result = billing[0].commit(commit).await;
+        watcher.kill().and_then(|()| watcher.wait()).unwrap();
+        assert_eq!(state, BranchState::Prepared, "with {voter_count} voters");
+        result.unwrap();
+    };
+    tokio::join!(check_forgery(2), check_forgery(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_recovery_counts_no_commit_of_another_application() {
+    let fleet = Fleet::<2>::start_nodes();
+    let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
+    let (mut context, xid) = (vec![1], create_coordinator_xid(0));
+    for client in &billing {
+        context
+            .extend(&client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id[..8]);
+    }
+    prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+    prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
+    commit_xid(&inventory, &xid).await.unwrap();
+
+    let (directory, flags) = write_files(&fleet.deployment.issue_certificate("operator"));
+    let own_flags = [
+        format!("--directory={}", directory.path().join("log").display()),
+        format!("--coordinator-id={}", hex::encode(COORDINATOR_ID)),
+        format!("--endpoints={}", fleet.endpoints.join(",")),
+    ];
+    let flags = own_flags.iter().chain(&flags).map(String::as_str);
+    run_xalog(&Vec::from_iter(["resolve", "--timeout=3s"].into_iter().chain(flags)));
+    fleet.wait_for_resolver(1, &xid).await;
+    assert_eq!(get_state(&billing[0], &xid).await, BranchState::Prepared);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolver_finishes_a_booking_of_two_subjects_after_the_revocation_of_one() {
+    let fleet = Fleet::<2>::start_nodes();
+    let ([first, _], [_, second]) = (fleet.connect_clients("billing"), fleet.connect_clients("billing-2"));
+    let (clients, create_id) = ([first, second], create_series(1));
+    let context = create_marked_context(&clients).await;
+    for sequence in 0..2 {
+        for client in &clients {
+            prepare_xid(
+                client,
+                &create_id(sequence),
+                operation::put(format!("billing/{sequence}"), ""),
+                &context,
+            )
+            .await;
+        }
+    }
+    commit_xid(&clients[0], &create_id(1)).await.unwrap();
+    let rules =
+        RULES.replace(r#"{ CN = "billing" }, "#, "").replace(r#"name = "billing""#, r#"name = "invoices""#);
+    fleet.deployment.replace_rules(&fleet.nodes.each_ref().map(|node| &node.process), &rules).await;
+
+    let (mut watcher, _files) = fleet.deployment.start_watcher("billing-2", &fleet.endpoints);
+    for client in fleet.connect_clients("billing-2") {
+        for key in ["billing/0", "billing/1"] {
+            assert!(client.read(create_get(key, LONG_TIMEOUT)).await.unwrap().results[0].value.is_some());
+        }
+    }
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_and_removed_applications_keep_their_branches_and_outcomes() {
+    let mut fleet = Fleet::<1>::start_nodes();
+    let owners = [("operator", create_series(1)), ("billing", create_series(2))];
+    for (name, create_id) in &owners {
+        let [client] = fleet.connect_clients(name);
+        for xid in [create_xid(name), create_id(0), create_id(1)] {
+            // The other application could take this lock too.
+            prepare_xid(&client, &xid, operation::get("ports/1"), &[]).await;
+        }
+        commit_xid(&client, &create_id(0)).await.unwrap();
+    }
+    let rules =
+        "application = [{ name = 'inventory', subjects = [{ CN = 'inventory' }], write = ['ports/'] }]";
+    fs::write(&fleet.deployment.rules_path, rules).unwrap();
+    fleet.nodes[0].process.restart().unwrap();
+
+    let [inventory] = fleet.connect_clients("inventory");
+    for (name, create_id) in &owners {
+        for xid in [create_xid(name), create_id(0), create_id(1), create_id(2)] {
+            assert_xid_is_foreign(&inventory, &xid, &[]).await;
+        }
+        assert_denied(inventory.release_outcomes(create_release(create_id(0), create_id(1))).await);
+        commit_xid(&fleet.connect_clients(name)[0], &create_id(1)).await.unwrap();
+    }
+
+    // This hands an operator's series over.
+    let rules = rules.replace("{ CN", "{ OU = 'xalog-operator' }, { CN");
+    fleet.deployment.replace_rules(&[&fleet.nodes[0].process], &rules).await;
+    prepare_xid(&inventory, &owners[0].1(2), operation::get("ports/1"), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn application_decides_the_votes_of_an_operator_in_its_series() {
+    let fleet = Fleet::<1>::start_nodes();
+    let [[billing], [inventory], [operator]] =
+        ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
+    for (client, sequence) in [(&billing, 0), (&operator, 1), (&billing, 2)] {
+        prepare_xid(client, &create_coordinator_xid(sequence), operation::get("ports/1"), &[]).await;
+    }
+    assert_xid_is_foreign(&inventory, &create_coordinator_xid(1), &[]).await;
+    commit_xid(&billing, &create_coordinator_xid(1)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vote_under_a_new_xid_claims_its_series_and_keeps_its_owner() {
+    let mut fleet = Fleet::<1>::start_nodes();
+    let [[billing], [resolver]] = ["billing", "resolver"].map(|name| fleet.connect_clients(name));
+    let send_vote = async |client: &Client, name, operations, sequence| {
+        let request = create_execute(name, operations, Completion::Prepare);
+        client
+            .execute(ExecuteRequest { new_xid: Some(create_coordinator_xid(sequence).into()), ..request })
+            .await
+    };
+    send_vote(&billing, "first", vec![operation::get("ports/1")], 0).await.unwrap();
+    assert_denied(send_vote(&resolver, "second", Vec::new(), 1).await);
+    fleet.nodes[0].process.restart().unwrap();
+    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+    for sequence in [0, 2] {
+        assert_xid_is_foreign(&inventory, &create_coordinator_xid(sequence), &[]).await;
+    }
+    commit_xid(&billing, &create_coordinator_xid(0)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn series_stays_with_its_application_when_a_former_subject_moves_to_another() {
+    let mut fleet = Fleet::<1>::start_nodes();
+    let [[former], [current]] = ["billing", "billing-2"].map(|name| fleet.connect_clients(name));
+    let (idle_id, xid) = (create_series(1), create_coordinator_xid(1));
+    for former_xid in [idle_id(0), create_coordinator_xid(0)] {
+        prepare_xid(&former, &former_xid, operation::put("billing/0", ""), &[]).await;
+        commit_xid(&former, &former_xid).await.unwrap();
+    }
+    prepare_xid(&current, &xid, operation::put("billing/1", ""), &[]).await;
+    let rules = RULES.replace(r#"{ CN = "billing" }, "#, "");
+    let rules = rules.replace(r#"{ CN = "inventory" }"#, r#"{ CN = "inventory" }, { CN = "billing" }"#);
+    fs::write(&fleet.deployment.rules_path, rules).unwrap();
+    fleet.nodes[0].process.restart().unwrap();
+
+    let [[current], [inventory]] = ["billing-2", "inventory"].map(|name| fleet.connect_clients(name));
+    start_session(&current, 2).await.unwrap();
+    prepare_xid(&current, &idle_id(1), operation::put("billing/2", ""), &[]).await;
+    for xid in [&xid, &create_coordinator_xid(2), &idle_id(2)] {
+        assert_xid_is_foreign(&inventory, xid, &[]).await;
+    }
+    commit_xid(&current, &xid).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_certificate_fences_only_its_own_sessions() {
+    let fleet = Fleet::<1>::start_nodes();
+    let connect_client = |name| fleet.connect_clients(name)[0].clone();
+    let [early, first, second, third] = ["billing"; 4].map(connect_client);
+    for sequence in 0..2 {
+        prepare_xid(&early, &create_coordinator_xid(sequence), operation::get("ports/1"), &[]).await;
+    }
+    start_session(&early, u64::MAX).await.unwrap();
+    let rules = RULES.replace(r#"{ CN = "billing" }, "#, "");
+    fleet.deployment.replace_rules(&[&fleet.nodes[0].process], &rules).await;
+
+    let successor = connect_client("billing-2");
+    start_session(&successor, 1).await.unwrap();
+    assert_refused(commit_xid(&early, &create_coordinator_xid(0)).await, ErrorCode::InvalidState);
+    assert_refused(start_session(&first, 2).await, ErrorCode::InvalidState);
+    start_session(&second, u64::MAX).await.unwrap();
+    commit_xid(&second, &create_coordinator_xid(0)).await.unwrap();
+    commit_xid(&successor, &create_coordinator_xid(1)).await.unwrap();
+    start_session(&third, u64::MAX).await.unwrap();
+    start_session(&connect_client("operator"), 2).await.unwrap();
+    assert_refused(successor.recover_all().await, ErrorCode::InvalidState);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_owner_reads_and_forgets_an_operators_decision() {
+    let mut fleet = Fleet::<1>::start_nodes();
+    let ([[billing], [operator]], xid) =
+        (["billing", "operator"].map(|name| fleet.connect_clients(name)), create_xid("manager"));
+    prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
+    let heuristic_reason = Some("ticket".into());
+    operator
+        .rollback(RollbackRequest { xid: Some(xid.clone()), heuristic_reason, ..Default::default() })
+        .await
+        .unwrap();
+    let request = ForgetRequest { xid: Some(xid.clone()) };
+    for _ in 0..2 {
+        let [inventory] = fleet.connect_clients("inventory");
+        assert_denied(inventory.forget(request.clone()).await);
+        assert_xid_is_foreign(&inventory, &xid, &[]).await;
+        fleet.nodes[0].process.restart().unwrap();
+    }
+    let [survivor] = fleet.connect_clients("billing-2");
+    assert_eq!(survivor.recover_all().await.unwrap().heuristic_branches[0].reason, "ticket");
+    survivor.forget(request).await.unwrap();
+    assert!(survivor.recover_all().await.unwrap().heuristic_branches.is_empty());
+}
+
+/// Billing's branch is in doubt, and inventory has committed one with the same global transaction ID.
+async fn commit_foreign_sibling(fleet: &Fleet<1>) -> Xid {
+    let ([[billing], [inventory]], xid) =
+        (["billing", "inventory"].map(|name| fleet.connect_clients(name)), create_xid("manager"));
+    prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
+    let sibling = Xid { branch_qualifier: "inventory".into(), ..xid.clone() };
+    prepare_xid(&inventory, &sibling, operation::put("inventory/1", ""), &[]).await;
+    commit_xid(&inventory, &sibling).await.unwrap();
+    xid
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_shows_a_branch_in_doubt_only_after_its_own_commit() {
+    for is_committed in [false, true] {
+        let fleet = Fleet::<1>::start_nodes();
+        let ([billing], xid) = (fleet.connect_clients("billing"), commit_foreign_sibling(&fleet).await);
+        let snapshot = Snapshot::create(&billing, LONG_TIMEOUT).await.unwrap();
+        match is_committed {
+            true => drop(commit_xid(&billing, &xid).await.unwrap()),
+            false => drop(roll_back_xid(&billing, &xid).await.unwrap()),
+        }
+        assert_eq!(snapshot.get("billing/1").await.unwrap().value.is_some(), is_committed);
+    }
+}
+
+/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application's commit has decided the transaction")]
+async fn another_applications_commit_outside_a_series_is_no_evidence() {
+    let fleet = Fleet::<1>::start_nodes();
+    let advice = fleet.inspect_transaction(&commit_foreign_sibling(&fleet).await);
+    assert!(!advice.contains("Decision: commit"), "another application's commit has decided the transaction");
+}
+
+/// An open bug: see `journal/bugs/unused-xids-belong-to-their-first-user.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application has taken the XID")]
+async fn another_application_cannot_take_an_unused_xid() {
+    let fleet = Fleet::<1>::start_nodes();
+    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+    drop(roll_back_xid(&inventory, &create_xid("next")).await);
+    let request = create_execute("next", vec![operation::put("billing/1", "")], Completion::Prepare);
+    billing.send_request(Request::Execute(request)).await.expect("another application has taken the XID");
+}
+
+/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application has read the outcome")]
+async fn another_application_cannot_read_an_outcome_outside_a_series() {
+    let (fleet, xid) = (Fleet::<1>::start_nodes(), create_xid("manager"));
+    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+    prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
+    commit_xid(&billing, &xid).await.unwrap();
+    let result = inventory.get_branch(GetBranchRequest { xid: Some(xid) }).await;
+    assert!(result.is_err(), "another application has read the outcome");
+}

@@ -1,0 +1,11 @@
+# The outcome of an XID outside a series has no owner
+
+Status: open
+Scripts: access/known-b15-foreign-xids-outside-a-series, access/foreign-sibling-exposes-undecided-write
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Under access rules, a certificate without an application read `COMMITTED` for the XID of billing's JTA manager. Another application's commit under the same global transaction ID also counts as that manager's decision for `xalog transaction` and fleet restores, which then commit a branch that the manager may have rolled back.
+- **Cause:** An outcome is an index entry with a kind and a time. Only a series has a claim that names its owner.
+- **Tried:** Refusing `GetBranch` to certificates without an application. A repeated `Commit` reveals the same, and a revoked owner needs that answer after a lost response.
+- **Left to try:** An owner number in each outcome, which changes the index, decision records and the archive.
+- **Test:** `another_application_cannot_read_an_outcome_outside_a_series` and `another_applications_commit_outside_a_series_is_no_evidence` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` are expected to fail.

@@ -1,5 +1,7 @@
 //! An application cannot affect another's transactions by reusing its XIDs, whatever happens to the rules.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use xalog_client::operation;
 use xalog_coordinator::FORMAT_ID;
 use xalog_proto::{Request, *};
@@ -337,6 +339,40 @@ async fn snapshot_shows_a_branch_in_doubt_only_after_its_own_commit() {
         }
         assert_eq!(snapshot.get("billing/1").await.unwrap().value.is_some(), is_committed);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn altered_snapshot_message_shows_no_undecided_write() {
+    /// The variant `Evidence`, and then a list with `Inconclusive` for the only branch in doubt.
+    const EVIDENCE_SUFFIX: [u8; 3] = [3, 1, 0];
+    const COMMITTED_EVIDENCE: u8 = 3;
+    let fleet = Fleet::<2>::start_nodes();
+    let (clients, xid) = (fleet.connect_clients("billing"), create_xid("manager"));
+    prepare_xid(&clients[0], &xid, operation::put("billing/1", ""), &[]).await;
+    let is_altered = AtomicBool::new(false);
+    let send_request = |index: usize, mut request| {
+        if let Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages }) = &mut request
+            && messages.iter().all(|message| message.ends_with(&EVIDENCE_SUFFIX))
+        {
+            *messages[1].last_mut().unwrap() = COMMITTED_EVIDENCE;
+            is_altered.store(true, Ordering::Relaxed);
+        }
+        clients[index].send_request(request)
+    };
+    let request = CreateSnapshotRequest { store_count: 2, ..Default::default() };
+    let snapshot_id = loop {
+        match xalog_client::create_snapshot_ids(request.clone(), send_request).await {
+            // A store's hold can time out on a loaded machine.
+            Err(error) if error.is_retryable() => tokio::time::sleep(Duration::from_millis(200)).await,
+            result => break result.unwrap()[0].0,
+        }
+    };
+    assert!(is_altered.into_inner());
+    roll_back_xid(&clients[0], &xid).await.unwrap();
+    let get = Get { key: "billing/1".into(), snapshot_id, ..Default::default() };
+    let operations = vec![Operation { kind: Some(xalog_proto::operation::Kind::Get(get)) }];
+    let response = clients[0].read(ReadRequest { operations, lock_timeout_ms: None }).await.unwrap();
+    assert_eq!(response.results[0].value, None);
 }
 
 /// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.

@@ -37,7 +37,7 @@ Atomikos has no event for an enlistment, but it calls `usesXAResource` on every 
 
 ## Options that lost
 
-- **Refusing every unknown resource** would also refuse message brokers. So a hand-written wrapper that hides pgjdbc in anything but an `XAResource` field is neither checked nor refused any more.
+- **Refusing every unknown resource** would also refuse message brokers. So a hand-written wrapper that hides pgjdbc in anything but an `XAResource` field was neither checked nor refused. That [split bookings, and was reversed](java-accepted-resources.md).
 - **Refusing the direct enlistment of pgjdbc** would break programs for which closing the connection suffices.
 - **Refusing DBCP on the class path** would refuse every application in Tomcat.
 - **Dropping `xalog-jdbc-guards`:** both adapters need its three classes, and `xalog-client` uses no reflection.

@@ -1,6 +1,6 @@
 # A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits
 
-Status: closed; another vendor's bug
+Status: fixed
 Scripts: none
 
 - **Found by:** a model, by reading, and then on real processes.
@@ -11,5 +11,5 @@ Scripts: none
 - **Cost:** One query in each commit of such a branch. If its `recover` fails for another reason than `UnsupportedOperationException`, the booking rolls back too. Every resource but xalog's gets a subclass of Narayana's XID, which serializes as the original class. The added time was not measured.
 - **Left open by that fix:** Under Atomikos and in an imported transaction, the client neither creates the XID nor ends the branch. A wrapper that copies the XID, or does not pass `recover` to the branch's connection, hides the error under Narayana too.
 - **Workaround:** Set `autosave=always` in the JDBC URL, or keep the resource in an instance field.
-- **Resolution:** The object search and `ObservedXid` are removed, and dynamic proxies are refused. The manual lists the defect for any other wrapper without an `XAResource` field. See [the decision](../java-supported-resources.md).
-- **Test:** `DatabaseBranchTest.unsupportedResourceIsRefused`.
+- **Resolution:** The object search and `ObservedXid` are removed, and dynamic proxies are refused. Any other wrapper without an `XAResource` field is [refused beside xalog](wrapper-splits-booking.md).
+- **Test:** `DatabaseBranchTest.unsupportedResourceIsRefused` and `ResourceSafetyTest.unknownResourceIsRefused`.

@@ -16,5 +16,10 @@
       <groupId>io.xalog</groupId>
       <artifactId>xalog-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hibernate.orm</groupId>
+      <artifactId>hibernate-core</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

@@ -33,5 +33,10 @@
       <artifactId>agroal-narayana</artifactId>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.agroal</groupId>
+      <artifactId>agroal-pool</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

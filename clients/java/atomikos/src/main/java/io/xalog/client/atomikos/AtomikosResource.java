@@ -6,6 +6,7 @@ import com.atomikos.icatch.RecoveryService;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.PendingTransactionRecord;
 import io.xalog.client.XalogClient;
+import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.UnsupportedResources;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -23,6 +24,7 @@ public final class AtomikosResource extends XATransactionalResource {
     private final XalogClient client;
     /** Set by init(), if the resource is registered by then. */
     private volatile NodeRecovery recovery;
+    private volatile CoordinatorObserver observer;
 
     /** uniqueName has at most 45 bytes and must stay the same across restarts. */
     public AtomikosResource(String uniqueName, XalogClient client) {
@@ -38,6 +40,7 @@ public final class AtomikosResource extends XATransactionalResource {
     }
 
     void startRecovery(AtomikosAdapter adapter) {
+        observer = adapter.getLog().getObserver();
         if (recovery == null) {
             recovery = new NodeRecovery(getName(), adapter, client);
             recovery.startScans();
@@ -58,6 +61,9 @@ public final class AtomikosResource extends XATransactionalResource {
     @Override
     public boolean usesXAResource(XAResource resource) {
         UnsupportedResources.checkEnlistment(resource, SUPPORTED_POOL);
+        if (observer != null && PostgresBranches.isPostgresBranch(resource)) {
+            observer.recordAllResources();
+        }
         return super.usesXAResource(resource);
     }
 

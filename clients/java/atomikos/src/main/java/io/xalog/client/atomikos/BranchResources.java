@@ -4,7 +4,9 @@ import com.atomikos.datasource.xa.XAResourceTransaction;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.SupportedResources;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,9 +17,10 @@ import javax.transaction.xa.XAResource;
  * pool, and leaves the branch with that connection although pgjdbc refuses the join. The branch's own connection would
  * then stay in its transaction, and in pgjdbc 42.7.11 the misdirected rollback commits the other connection's branch.
  */
-record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XAResource> firstResources) {
+record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XAResource> firstResources,
+        long factoryCloseCount) {
     BranchResources(CoordinatorImp coordinator) {
-        this(coordinator, new ConcurrentHashMap<>());
+        this(coordinator, new ConcurrentHashMap<>(), HibernateFactories.countClosedFactories());
     }
 
     /** May return null. */
@@ -32,6 +35,16 @@ record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XA
                 firstResources.computeIfAbsent(branch, BranchResources::getResource);
             }
         }
+    }
+
+    /** Throws IllegalStateException if the branches must not commit together. Must follow the synchronizations. */
+    void checkTransaction() {
+        List<XAResource> resources = List.copyOf(coordinator.getParticipants()).stream()
+                .filter(XAResourceTransaction.class::isInstance)
+                .map(branch -> getResource((XAResourceTransaction) branch))
+                .toList();
+        SupportedResources.checkTransaction(resources, AtomikosResource.SUPPORTED_POOL);
+        HibernateFactories.checkNoneClosed(factoryCloseCount, resources);
     }
 
     /** Must run before a branch is checked, prepared, committed in one phase or rolled back. */

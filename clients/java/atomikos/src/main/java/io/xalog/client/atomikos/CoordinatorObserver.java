@@ -37,7 +37,8 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
         log.addTransaction(coordinator.getCoordinatorId());
         for (TxState state : TxState.values()) {
-            if (state.isOneOf(TxState.PREPARING, TxState.ABORTING) || state.isFinalStateForOltp()) {
+            if (state.isOneOf(TxState.PREPARING, TxState.ABORTING) || state.isFinalStateForOltp()
+                    || state.isHeuristic()) {
                 coordinator.addFSMEnterListener(this, state);
             }
         }
@@ -52,14 +53,23 @@ final class CoordinatorObserver implements FSMEnterListener {
         return Optional.ofNullable(coordinators.get(transactionId));
     }
 
+    /** Must precede an enlistment on a Transaction object, which makes no lookup and need not be the thread's. */
+    void recordAllResources() {
+        coordinators.values().forEach(BranchResources::recordResources);
+    }
+
     /** After an exception, Atomikos rolls back instead of preparing. */
     @Override
     public void preEnter(FSMEnterEvent event) {
         CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
         findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
+        if (event.getState().isOneOf(TxState.HEUR_HAZARD, TxState.HEUR_MIXED)) {
+            UnknownCompletion.wrapSynchronizations(coordinator);
+        }
         try {
             if (event.getState() == TxState.PREPARING) {
                 List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
+                findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::checkTransaction);
                 log.syncTransaction(coordinator.getCoordinatorId());
             }
         } catch (IOException exception) {

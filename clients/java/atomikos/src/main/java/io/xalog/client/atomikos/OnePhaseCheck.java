@@ -20,6 +20,7 @@ record OnePhaseCheck(CoordinatorObserver observer) implements SubTxAwareParticip
                 if (participants.size() == 1) {
                     observer.findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
                     CoordinatorObserver.checkParticipant(participants.get(0));
+                    observer.findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::checkTransaction);
                 }
             } catch (IllegalStateException exception) {
                 transaction.setRollbackOnly();

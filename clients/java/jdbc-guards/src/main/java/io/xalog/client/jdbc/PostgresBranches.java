@@ -26,6 +26,37 @@ public final class PostgresBranches {
         }
     }
 
+    /**
+     * Throws IllegalStateException if resource is or wraps a read-only connection. pgjdbc prepares its branch, which
+     * may have writes, and then votes XA_RDONLY, so the manager never commits it.
+     */
+    static void checkNotReadOnly(XAResource resource) {
+        if (listConnections(resource).anyMatch(PostgresBranches::isReadOnly)) {
+            throw UnsupportedResources.buildRefusal("a read-only PostgreSQL connection",
+                    "pgjdbc leaves its branch prepared",
+                    "readOnly=false with a role that cannot write, or a connection outside the transaction");
+        }
+    }
+
+    private static boolean isReadOnly(Connection connection) {
+        try {
+            return connection.isReadOnly();
+        } catch (SQLException closedConnection) {
+            // Its prepare fails too.
+            return false;
+        }
+    }
+
+    /** Whether connection is or wraps the one on which resource runs its PostgreSQL branch. */
+    public static boolean isConnectionOf(XAResource resource, Connection connection) throws SQLException {
+        for (Connection physical : listConnections(resource).toList()) {
+            if (connection.isWrapperFor(physical.getClass()) && connection.unwrap(physical.getClass()) == physical) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether resource is or wraps one of pgjdbc. */
     public static boolean isPostgresBranch(XAResource resource) {
         return listDriverResources(resource).findAny().isPresent();
@@ -50,10 +81,13 @@ public final class PostgresBranches {
     }
 
     /** By name, because the driver may be absent, relocated or in another class loader. */
+    static boolean isDriverResource(XAResource layer) {
+        return layer.getClass().getName().endsWith("postgresql.xa.PGXAConnection");
+    }
+
     private static Stream<XAResource> listDriverResources(XAResource resource) {
         return ManagerAdapter.isXalogResource(resource) ? Stream.empty()
-                : ResourceWrappers.listLayers(resource).stream()
-                        .filter(layer -> layer.getClass().getName().endsWith("postgresql.xa.PGXAConnection"));
+                : ResourceWrappers.listLayers(resource).stream().filter(PostgresBranches::isDriverResource);
     }
 
     private static Stream<Connection> listConnections(XAResource resource) {

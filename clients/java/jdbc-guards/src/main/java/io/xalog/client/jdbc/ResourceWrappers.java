@@ -31,15 +31,22 @@ final class ResourceWrappers {
     static List<XAResource> listLayers(XAResource resource) {
         List<XAResource> layers = new ArrayList<>(Stream.ofNullable(resource).toList());
         for (int index = 0; index < layers.size(); index++) {
-            XAResource layer = layers.get(index);
-            for (Field field : DELEGATE_FIELDS.get(layer.getClass())) {
-                if (readField(field, layer) instanceof XAResource delegate
-                        && layers.stream().noneMatch(other -> other == delegate)) {
+            for (XAResource delegate : listDelegates(layers.get(index))) {
+                if (layers.stream().noneMatch(other -> other == delegate)) {
                     layers.add(delegate);
                 }
             }
         }
         return layers;
+    }
+
+    /** The resources in layer's own fields. */
+    static List<XAResource> listDelegates(XAResource layer) {
+        return DELEGATE_FIELDS.get(layer.getClass()).stream()
+                .map(field -> readField(field, layer))
+                .filter(XAResource.class::isInstance)
+                .map(XAResource.class::cast)
+                .toList();
     }
 
     static Object readField(Field field, Object owner) {

@@ -4,7 +4,6 @@ import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.xalog.client.managers.Booking.Participant;
 import jakarta.transaction.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,25 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** PostgreSQL's branch ends while the application still uses it. The default manager is Narayana. */
-class DatabaseBranchTest extends ParticipantsFixture {
-    private static final String ROLLBACK = "jakarta.transaction.RollbackException";
-
-    private String runSteps(Manager manager, String steps, String urlParameters) throws Exception {
-        List<String> arguments =
-                List.of(manager.name(), postgres.getJdbcUrl() + urlParameters, node.getEndpoint(), steps);
-        return startJvm(DatabaseProcess.class, arguments).readUntil("result ");
-    }
-
-    private String runSteps(String steps) throws Exception {
-        return runSteps(Manager.NARAYANA, steps, "");
-    }
-
-    /** The node's and PostgreSQL's. */
-    private List<Long> readCounters() throws Exception {
-        return List.of(readCounter(Participant.NODE_0, DatabaseProcess.KEY),
-                readCounter(Participant.POSTGRES, DatabaseProcess.KEY));
-    }
-
+class DatabaseBranchTest extends DatabaseFixture {
     @ParameterizedTest
     @ValueSource(strings = {"enlist-database insert wait-for-rollback",
         "enlist-database insert suspend wait-for-rollback resume",

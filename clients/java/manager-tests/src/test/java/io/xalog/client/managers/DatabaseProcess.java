@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -32,8 +33,11 @@ import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
+import io.xalog.client.managers.ForwardingResource.Readable;
 import io.xalog.client.narayana.AgroalIntegration;
 import io.xalog.testing.HookResource;
+import jakarta.transaction.HeuristicMixedException;
+import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
@@ -43,6 +47,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -51,6 +56,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import javax.sql.ConnectionEventListener;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.xa.XAException;
@@ -59,7 +65,9 @@ import javax.transaction.xa.Xid;
 import org.apache.derby.jdbc.EmbeddedXADataSource;
 import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
 import org.h2.jdbcx.JdbcDataSource;
+import org.hibernate.SessionFactory;
 import org.junit.jupiter.api.function.Executable;
+import org.postgresql.Driver;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.xa.PGXAConnection;
 import org.postgresql.xa.PGXADataSource;
@@ -82,6 +90,12 @@ final class DatabaseProcess {
     private AgroalDataSource agroalPool;
     /** The driver would close it once it is unreachable. */
     private Connection blockingConnection;
+    private XAConnection otherConnection;
+    private Class<?> providerClass = PGXADataSource.class;
+    private int maxPoolSize = 8;
+    private boolean isRecoveryEnabled = true;
+    private Thread poolCloser;
+    private SessionFactory hibernateFactory;
 
     private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
         source.setUrl(jdbcUrl);
@@ -92,7 +106,8 @@ final class DatabaseProcess {
         // Atomikos enlists only a resource that is registered for recovery.
         List<XAResource> others = List.of();
         if (managerType == Manager.ATOMIKOS) {
-            others = List.of(source.getXAConnection().getXAResource(), new SuspendableResource());
+            others = List.of(source.getXAConnection().getXAResource(), new SuspendableResource(),
+                    new ForwardingResource(null), new Readable(connection.getXAResource()));
         }
         manager = managerType.start(Path.of("log"), List.of(client), others);
         dbcpPool.setTransactionManager(manager);
@@ -141,7 +156,48 @@ final class DatabaseProcess {
             }
             case "enlist-database" -> transaction.enlistResource(connection.getXAResource());
             case "enlist-wrapped-database" ->
-                    transaction.enlistResource(new Wrapper(new Wrapper(connection.getXAResource())));
+                    transaction.enlistResource(new Readable(new Readable(connection.getXAResource())));
+            case "enlist-opaque-wrapper" -> {
+                XAResource target = connection.getXAResource();
+                transaction.enlistResource(new ForwardingResource(() -> target));
+            }
+            case "add-pool-listener" -> connection.addConnectionEventListener((ConnectionEventListener)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ConnectionEventListener.class},
+                            (proxy, method, arguments) -> null));
+            case "trust-classes" -> System.setProperty("xalog.trustedResources",
+                    ForwardingResource.class.getName() + ", " + OtherDataSource.OtherConnection.class.getName());
+            case "use-other-driver" -> providerClass = OtherDataSource.class;
+            case "use-plain-driver" -> providerClass = Driver.class;
+            case "use-one-connection" -> maxPoolSize = 1;
+            case "disable-recovery" -> isRecoveryEnabled = false;
+            case "bypass-pool" -> statement = statement.getConnection().unwrap(BaseConnection.class).createStatement();
+            case "fill-pool" -> {
+                try (Connection first = agroalPool.getConnection(); Connection second = agroalPool.getConnection()) {
+                    assertNotSame(first, second);
+                }
+            }
+            case "close-pool" -> agroalPool.close();
+            case "close-pool-in-commit" -> transaction.enlistResource(new HookResource(null, this::startPoolClose));
+            case "wait-for-pool-close" -> poolCloser.join();
+            case "crash-in-commit" -> transaction.enlistResource(new HookResource(null, HookResource.CRASH));
+            case "disconnect-in-commit" ->
+                    transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
+            case "commit-by-hand" -> decideByHand("COMMIT");
+            case "roll-back-by-hand" -> decideByHand("ROLLBACK");
+            case "print-completion" -> printCompletionStatus();
+            case "open-factory" -> hibernateFactory = new org.hibernate.cfg.Configuration()
+                    .setProperty("hibernate.connection.url", source.getUrl())
+                    .setProperty("hibernate.connection.username", source.getUser()).buildSessionFactory();
+            case "close-factory" -> hibernateFactory.close();
+            case "fail-direct-join" -> failDirectJoin();
+            case "commit-with-any-hazard" -> {
+                try {
+                    manager.commit();
+                } catch (HeuristicMixedException expected) {
+                    // The driver's error code depends on whether it has read the server's last message.
+                }
+            }
+            case "catch-rollback" -> assertThrows(RollbackException.class, manager::commit);
             case "enlist-proxy" -> transaction.enlistResource(createProxy(connection.getXAResource()));
             case "enlist-h2", "enlist-derby" ->
                     transaction.enlistResource(createEmbeddedSource(step).getXAConnection().getXAResource());
@@ -154,7 +210,12 @@ final class DatabaseProcess {
             case "catch-creation-error" -> assertThrows(SQLException.class, statement.getConnection()::createStatement);
             case "catch-blocked-error" -> catchBlockedStatementError();
             case "borrow-from-dbcp" -> useConnection(dbcpPool.getConnection());
-            case "borrow-from-atomikos" -> useConnection(createAtomikosPool(source).getConnection());
+            case "borrow-from-atomikos" -> {
+                PGXADataSource poolSource = providerClass == OtherDataSource.class ? new OtherDataSource() : source;
+                poolSource.setUrl(source.getUrl());
+                poolSource.setUser(source.getUser());
+                useConnection(createAtomikosPool(poolSource).getConnection());
+            }
             case "borrow-from-atomikos-h2" ->
                     useConnection(createAtomikosPool(createEmbeddedSource(step)).getConnection());
             case "borrow-from-driver" -> useConnection(connectThroughTransactionalDriver());
@@ -239,8 +300,9 @@ final class DatabaseProcess {
 
     private AgroalDataSource createAgroalPool(TransactionIntegration integration) throws SQLException {
         return AgroalDataSource.from(new AgroalDataSourceConfigurationSupplier().connectionPoolConfiguration(
-                settings -> settings.maxSize(8).transactionIntegration(integration)
-                        .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(PGXADataSource.class)
+                settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled)
+                        .transactionIntegration(integration)
+                        .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(providerClass)
                                 .jdbcUrl(source.getUrl()).principal(new NamePrincipal(source.getUser())))));
     }
 
@@ -337,26 +399,57 @@ final class DatabaseProcess {
         }
     }
 
-    /** Forwards the calls of a branch that rolls back. */
-    private static final class Wrapper extends HookResource {
-        private static final long serialVersionUID = 1L;
-
-        private final transient XAResource target;
-
-        Wrapper(XAResource target) {
-            super(null, null);
-            this.target = target;
+    /** Uses only the Transaction object, so that no lookup falls between the enlistments. */
+    private void failDirectJoin() throws Exception {
+        otherConnection = source.getXAConnection();
+        List<XAResource> resources = List.of(connection.getXAResource(), otherConnection.getXAResource());
+        for (XAResource resource : resources) {
+            transaction.enlistResource(resource);
         }
-
-        @Override
-        public void start(Xid xid, int flags) {
-            assertDoesNotThrow(() -> target.start(xid, flags));
+        statement.executeUpdate(INSERT_SQL);
+        for (XAResource resource : resources) {
+            transaction.delistResource(resource, XAResource.TMSUCCESS);
         }
+        assertThrows(SystemException.class, () -> transaction.enlistResource(resources.get(1)));
+        statement = source.getConnection().createStatement();
+    }
 
-        @Override
-        public void rollback(Xid xid) throws XAException {
-            target.rollback(xid);
+    /** Acts as an operator once the earlier participants have voted. */
+    private void decideByHand(String decision) throws Exception {
+        transaction.enlistResource(new HookResource(() -> {
+            ResultSet rows = source.getConnection().createStatement().executeQuery("SELECT gid FROM pg_prepared_xacts");
+            rows.next();
+            return rows.getStatement().execute(decision + " PREPARED '" + rows.getString(1) + "'");
+        }, null));
+    }
+
+    /** Returns once the pool has closed, or waits for something. */
+    private Void startPoolClose() throws Exception {
+        poolCloser = new Thread(agroalPool::close);
+        poolCloser.start();
+        waitUntil("the close ends or waits", () -> !poolCloser.isAlive() || Stream.of(poolCloser.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("closePool")));
+        return null;
+    }
+
+    private boolean terminateOtherConnections() throws SQLException {
+        try (Connection operator = source.getConnection()) {
+            return operator.createStatement().execute("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+                    + " WHERE pid <> pg_backend_pid() AND application_name = '" + source.getApplicationName() + "'");
         }
+    }
+
+    private void printCompletionStatus() {
+        new TransactionSynchronizationRegistryImple().registerInterposedSynchronization(new Synchronization() {
+            @Override
+            public void beforeCompletion() {
+            }
+
+            @Override
+            public void afterCompletion(int status) {
+                System.out.println("result " + status);
+            }
+        });
     }
 
     private static XAResource createProxy(XAResource target) {

@@ -57,6 +57,13 @@ class DefaultSettingsTest extends ApplicationFixture {
         assertFalse(Files.exists(directory.resolve("jvm/s3:")));
     }
 
+    @ParameterizedTest
+    @CsvSource({"36,ok", "37,has 37 bytes"})
+    void nodeIdentifierMustFitInAnXid(int byteCount, String expectedText) throws Exception {
+        Map<String, String> properties = Manager.NARAYANA.getRequiredProperties("n".repeat(byteCount));
+        assertContains(expectedText, runCommands(startJvm(Manager.NARAYANA, "jvm", properties), "register init"));
+    }
+
     @Test
     void atomikosNameThatCanBeAPrefixIsRefusedBesideOtherResources() throws Exception {
         ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", Manager.ATOMIKOS.getRequiredProperties("booking-1"));

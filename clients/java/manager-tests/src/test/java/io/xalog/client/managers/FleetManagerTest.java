@@ -87,8 +87,7 @@ class FleetManagerTest extends FleetProcessFixture {
         assertFinalCount(1);
         proxies.get(0).disconnectAtVote(Fault.LOSE_RESPONSE);
         proxies.get(1).disconnectAtVote(hasEveryVote ? Fault.LOSE_RESPONSE : Fault.LOSE_REQUEST);
-        // The manual warns of this status.
-        assertEquals("HeuristicMixedException attempts=1 status=" + Status.STATUS_COMMITTED,
+        assertEquals("HeuristicMixedException attempts=1 status=" + Status.STATUS_UNKNOWN,
                 runCommand(jvm, "record-status increment"));
         if (hasEveryVote) {
             startOtherFleet();

@@ -111,6 +111,11 @@ enum Manager {
     /** Atomikos recovers a transaction only after this timeout, which also limits a healthy one. */
     private static final String ATOMIKOS_TIMEOUT_MILLIS = "10000";
 
+    static {
+        System.setProperty("xalog.trustedResources",
+                HookResource.class.getName() + "," + ScriptedDatabase.class.getName());
+    }
+
     /** The system properties without which the client refuses to start. */
     abstract Map<String, String> getRequiredProperties(String name);
 

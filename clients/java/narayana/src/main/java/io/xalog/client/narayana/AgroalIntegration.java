@@ -1,11 +1,8 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.coordinator.BasicAction;
-import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.jta.common.JTAEnvironmentBean;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
-import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
-import io.agroal.api.transaction.TransactionAware;
+import io.agroal.api.AgroalDataSource;
 import io.agroal.api.transaction.TransactionIntegration;
 import io.agroal.narayana.NarayanaTransactionIntegration;
 import io.xalog.client.jdbc.UnsupportedResources;
@@ -13,53 +10,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleDescriptor.Version;
-import java.sql.SQLException;
-import java.util.Optional;
 import java.util.Properties;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.concurrent.locks.Lock;
-import java.util.stream.Stream;
-import javax.transaction.xa.XAResource;
-import org.jboss.tm.XAResourceRecovery;
-import org.jboss.tm.XAResourceRecoveryRegistry;
+import javax.sql.DataSource;
 
-/** Connects an Agroal pool to Narayana. Requires io.agroal:agroal-narayana on the class path. */
+/** Connects an Agroal pool to Narayana. Requires io.agroal:agroal-pool and agroal-narayana on the class path. */
 public final class AgroalIntegration {
+    /** How refusals name this integration. */
+    public static final String SUPPORTED_POOL = EnlistmentCheck.SUPPORTED_POOL;
     private static final Version MIN_VERSION = Version.parse("3.2");
     /** Unlike the manifest, this file survives in a shaded JAR. */
     private static final String VERSION_FILE = "/META-INF/maven/io.agroal/agroal-narayana/pom.properties";
-
-    /** Agroal removes its recovery when the pool closes. Removing the helper instead would wait for a running scan. */
-    private record PoolRecovery(Set<XAResourceRecovery> recoveries)
-            implements XAResourceRecoveryRegistry, XAResourceRecoveryHelper {
-        @Override
-        public void addXAResourceRecovery(XAResourceRecovery recovery) {
-            recoveries.add(recovery);
-        }
-
-        @Override
-        public void removeXAResourceRecovery(XAResourceRecovery recovery) {
-            recoveries.remove(recovery);
-        }
-
-        @Override
-        public boolean initialise(String parameter) {
-            return true;
-        }
-
-        @Override
-        public XAResource[] getXAResources() {
-            return recoveries.stream().map(XAResourceRecovery::getXAResources).flatMap(Stream::of)
-                    .toArray(XAResource[]::new);
-        }
-    }
 
     private AgroalIntegration() {
     }
 
     /**
      * Returns the transactionIntegration of one pool, which enlists its connections and recovers its database.
+     * The pool's close then waits for its running commits and its first recovery scan.
      *
      * @throws IllegalStateException before {@link NarayanaRecoveryHelper#registerClients}, or with an older Agroal
      */
@@ -69,24 +36,14 @@ public final class AgroalIntegration {
                     + " NarayanaRecoveryHelper.registerClients or, in Spring, add a XalogNodes parameter to its bean");
         }
         checkVersion();
-        NarayanaFields fields = new NarayanaFields();
-        PoolRecovery recovery = new PoolRecovery(new CopyOnWriteArraySet<>());
-        NarayanaRecoveryHelper.findRecoveryModule(RecoveryManager.manager()).addXAResourceRecoveryHelper(recovery);
         JTAEnvironmentBean settings = jtaPropertyManager.getJTAEnvironmentBean();
-        return new NarayanaTransactionIntegration(settings.getTransactionManager(),
-                settings.getTransactionSynchronizationRegistry(), null, false, recovery) {
-            /** If the status changed between its steps, Agroal would lend the connection to two transactions. */
-            @Override
-            public void associate(TransactionAware connection, XAResource resource) throws SQLException {
-                Optional<Lock> lock = Optional.ofNullable(BasicAction.Current()).map(fields::getStatusLock);
-                lock.ifPresent(Lock::lock);
-                try {
-                    super.associate(connection, resource);
-                } finally {
-                    lock.ifPresent(Lock::unlock);
-                }
-            }
-        };
+        return new PoolIntegration(settings.getTransactionManager(), settings.getTransactionSynchronizationRegistry());
+    }
+
+    /** Whether source is a pool with such an integration, whose connections are checked when they enlist. */
+    public static boolean isIntegratedPool(DataSource source) {
+        return source instanceof AgroalDataSource pool && pool.getConfiguration().connectionPoolConfiguration()
+                .transactionIntegration() instanceof PoolIntegration;
     }
 
     private static void checkVersion() {

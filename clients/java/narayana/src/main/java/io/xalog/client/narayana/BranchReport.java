@@ -34,7 +34,12 @@ enum BranchReport {
      * place of the prepare, and its driver still votes to commit. To a later commit, it would answer alike either way.
      */
     static boolean wasRolledBackBeforeCommit(XAResourceRecord record) {
-        return findReport(record) == ROLLED_BACK || findLatestFailure(record) instanceof XAException failure
+        return findReport(record) == ROLLED_BACK || isMissingInPostgres(record);
+    }
+
+    /** PostgreSQL gives the same answer after a rollback and after an operator's COMMIT PREPARED. */
+    static boolean isMissingInPostgres(XAResourceRecord record) {
+        return findLatestFailure(record) instanceof XAException failure
                 && failure.getCause() instanceof SQLException cause && UNDEFINED_OBJECT.equals(cause.getSQLState());
     }
 

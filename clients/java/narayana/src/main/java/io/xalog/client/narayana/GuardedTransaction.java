@@ -5,9 +5,14 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.coordinator.ReaperWorkerThread;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.SystemException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -18,6 +23,10 @@ final class GuardedTransaction extends TransactionImple {
     private static final ThreadLocal<Uid> NEW_TRANSACTION = new ThreadLocal<>();
 
     private final BasicAction action;
+    /** Unlike getResources, it includes those that have joined another's branch. */
+    private final List<XAResource> checkedResources = new CopyOnWriteArrayList<>();
+    /** Those of databases other than PostgreSQL, which their XAResource does not reveal. */
+    private final List<Connection> pooledConnections = new CopyOnWriteArrayList<>();
 
     private GuardedTransaction(BasicAction action) {
         super(action);
@@ -46,9 +55,34 @@ final class GuardedTransaction extends TransactionImple {
 
     @Override
     public boolean enlistResource(XAResource resource, Object[] parameters) throws RollbackException, SystemException {
-        EnlistmentCheck.checkEnlistment(resource, parameters);
-        EnlistmentCheck.checkAgroalIntegration(resource, action);
+        checkResource(resource, parameters);
+        if (resource != null) {
+            checkedResources.add(resource);
+        }
         return super.enlistResource(resource, parameters);
+    }
+
+    /** Throws IllegalStateException, after which the transaction cannot commit without the refused resource. */
+    void checkResource(XAResource resource, Object[] parameters) {
+        try {
+            EnlistmentCheck.checkEnlistment(resource, parameters);
+            EnlistmentCheck.checkAgroalIntegration(resource, action);
+            List<XAResource> resources = new ArrayList<>(checkedResources);
+            resources.add(resource);
+            SupportedResources.checkTransaction(resources, EnlistmentCheck.SUPPORTED_POOL);
+        } catch (IllegalStateException refusal) {
+            action.preventCommit();
+            throw refusal;
+        }
+    }
+
+    void addPooledConnection(Connection connection) {
+        pooledConnections.add(connection);
+    }
+
+    @Override
+    public int getStatus() throws SystemException {
+        return CompletionStatus.correctStatus(action, super.getStatus());
     }
 
     /** Precedes the branch's rollback. At a timeout, the application's thread may still be using the connection. */
@@ -57,6 +91,10 @@ final class GuardedTransaction extends TransactionImple {
         if (Thread.currentThread() instanceof ReaperWorkerThread) {
             try {
                 PostgresBranches.abortConnection(resource);
+                for (Connection connection : pooledConnections) {
+                    pooledConnections.remove(connection);
+                    connection.abort(Runnable::run);
+                }
             } catch (SQLException exception) {
                 throw (XAException) new XAException(XAException.XAER_RMFAIL).initCause(exception);
             }

@@ -5,10 +5,15 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.Synchronization;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import javax.transaction.xa.XAResource;
 
 /**
  * Runs after one transaction's other synchronizations, before Narayana prepares any resource. It rolls the transaction
@@ -21,6 +26,7 @@ final class HistorySynchronization implements Synchronization {
     private final ProcessHistory history;
     private final TwoPhaseCoordinator coordinator;
     private final TransactionImple transaction;
+    private final long factoryCloseCount = HibernateFactories.countClosedFactories();
     /** The latest registration behind the other synchronizations, or null. */
     private SynchronizationImple lastRecord;
 
@@ -65,12 +71,8 @@ final class HistorySynchronization implements Synchronization {
         if (mayBeFollowed && tryRegisterLast()) {
             return;
         }
-        transaction.getResources().forEach((resource, info) -> {
-            if (!(transaction instanceof GuardedTransaction)) {
-                EnlistmentCheck.checkEnlistment(resource, null);
-            }
-            PostgresBranches.checkNotAborted(resource);
-        });
+        checkResources();
+        CompletionStatus.wrapSynchronizations(coordinator);
         try {
             // A single resource commits in one phase, and must not depend on the log.
             if (transaction.getResources().size() > 1 || mayBeFollowed) {
@@ -79,6 +81,20 @@ final class HistorySynchronization implements Synchronization {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
         }
+    }
+
+    /** A connection can become read-only or aborted after its enlistment. */
+    private void checkResources() {
+        List<XAResource> resources = new ArrayList<>();
+        // Unlike an iterator, forEach locks the table against an enlistment on another thread.
+        transaction.getResources().forEach((resource, info) -> resources.add(resource));
+        if (!(transaction instanceof GuardedTransaction)) {
+            resources.forEach(resource -> EnlistmentCheck.checkEnlistment(resource, null));
+            SupportedResources.checkImportedTransaction(resources);
+        }
+        SupportedResources.checkTransaction(resources, EnlistmentCheck.SUPPORTED_POOL);
+        resources.forEach(PostgresBranches::checkNotAborted);
+        HibernateFactories.checkNoneClosed(factoryCloseCount, resources);
     }
 
     /** Whether a synchronization other than the client's may follow, which can enlist or use a resource. */

@@ -3,12 +3,17 @@ package io.xalog.client.narayana;
 import com.arjuna.ats.arjuna.StateManager;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.RecordList;
+import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeManager;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeMap;
+import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
+import jakarta.transaction.Synchronization;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 
 /** The private state of Narayana that the client needs. The constructor fails if a release has changed it. */
 final class NarayanaFields {
@@ -17,6 +22,8 @@ final class NarayanaFields {
     private final VarHandle heuristicDecision = findField(BasicAction.class, "heuristicDecision");
     private final VarHandle recordTypes = findField(RecordTypeManager.class, "_map");
     private final VarHandle statusLock = findField(StateManager.class, "synchronizationLock");
+    private final VarHandle synchronizationRecords = findField(TwoPhaseCoordinator.class, "_synchs");
+    private final VarHandle synchronization = findField(SynchronizationImple.class, "_theSynch");
 
     private static VarHandle findField(Class<?> owner, String name) {
         try {
@@ -40,6 +47,20 @@ final class NarayanaFields {
 
     RecordList getHeuristicList(BasicAction action) {
         return (RecordList) heuristicList.get(action);
+    }
+
+    /** Must run in a beforeCompletion of coordinator, during which Narayana locks the records. */
+    void replaceSynchronizations(TwoPhaseCoordinator coordinator, UnaryOperator<Synchronization> decorator) {
+        for (Object record : (Set<?>) synchronizationRecords.get(coordinator)) {
+            if (record instanceof SynchronizationImple holder) {
+                synchronization.set(holder, decorator.apply((Synchronization) synchronization.get(holder)));
+            }
+        }
+    }
+
+    /** Returns a TwoPhaseOutcome. */
+    int getHeuristicDecision(BasicAction action) {
+        return (int) heuristicDecision.get(action);
     }
 
     /** outcome is a TwoPhaseOutcome, and selects the exception of the caller's commit. */

@@ -19,6 +19,7 @@ import com.arjuna.ats.jta.common.JTAEnvironmentBean;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
 import io.xalog.client.log.DecisionLog;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
 final class NarayanaSettings {
     static final String JOURNAL_STORE_TYPE = HornetqObjectStoreAdaptor.class.getName();
     private static final String DEFAULT_NODE_IDENTIFIER = "1";
+    /** A global transaction ID has up to 64 bytes, of which Narayana's Uid takes 28. */
+    private static final int MAX_NODE_IDENTIFIER_BYTES = 36;
     private static final String DEFAULT_STORE_TYPE = ShadowNoFileLockStore.class.getName();
     private static final String XALOG_STORE_TYPE = XalogObjectStore.class.getName();
 
@@ -44,6 +47,7 @@ final class NarayanaSettings {
         } else {
             settings.checkNames();
         }
+        settings.checkIdentifierLength();
         settings.checkProtocol();
         settings.checkRecovery();
         settings.checkStoreType();
@@ -57,7 +61,7 @@ final class NarayanaSettings {
 
     private void throwProblems() {
         if (!problems.isEmpty()) {
-            throw new IllegalStateException("unsafe Narayana settings:\n" + String.join("\n", problems));
+            throw new IllegalStateException("unsafe Narayana settings: " + String.join("\n", problems));
         }
     }
 
@@ -71,6 +75,15 @@ final class NarayanaSettings {
         if (recoveryNodes.size() != 1 || !recoveryNodes.get(0).equals(identifier)) {
             problems.add("JTAEnvironmentBean.xaRecoveryNodes is " + recoveryNodes + ", so recovery would roll back"
                     + " other JVMs' branches or omit its own; set it to the nodeIdentifier alone");
+        }
+    }
+
+    private void checkIdentifierLength() {
+        String identifier = arjPropertyManager.getCoreEnvironmentBean().getNodeIdentifier();
+        int byteCount = identifier == null ? 0 : identifier.getBytes(StandardCharsets.UTF_8).length;
+        if (byteCount > MAX_NODE_IDENTIFIER_BYTES) {
+            problems.add("CoreEnvironmentBean.nodeIdentifier is " + identifier + ", which has " + byteCount + " bytes,"
+                    + " so no XID would be valid; set a name of at most " + MAX_NODE_IDENTIFIER_BYTES + " bytes");
         }
     }
 

@@ -89,7 +89,7 @@ final class SecondPhase {
     private int commitBranch(XAResourceRecord branch, List<XAResourceRecord> reversibleBranches) {
         int outcome = branch.topLevelCommit();
         if (reversibleBranches != null && BranchReport.wasRolledBackBeforeCommit(branch) && tryRemoveDecision()) {
-            return reverseCommit(reversibleBranches.subList(1, reversibleBranches.size()));
+            return reverseCommit(reversibleBranches);
         }
         int correctedOutcome = ReplayedXAResourceRecord.correctOutcome(branch, outcome);
         if (correctedOutcome != outcome) {
@@ -111,11 +111,13 @@ final class SecondPhase {
         }
     }
 
-    /** Narayana's own reversal reports a rollback even if one of otherBranches has committed. */
-    private int reverseCommit(List<XAResourceRecord> otherBranches) {
+    /** Narayana's own reversal reports a rollback even if one of branches has committed. The first has ended. */
+    private int reverseCommit(List<XAResourceRecord> branches) {
         removeRecords(fields.getPreparedList(action));
+        boolean isRolledBack = rollBackBranches(branches.subList(1, branches.size()))
+                && branches.stream().noneMatch(BranchReport::isMissingInPostgres);
         // NOT_PREPARED reports a hazard and, unlike a heuristic outcome, makes Narayana write no record.
-        return rollBackBranches(otherBranches) ? TwoPhaseOutcome.HEURISTIC_ROLLBACK : TwoPhaseOutcome.NOT_PREPARED;
+        return isRolledBack ? TwoPhaseOutcome.HEURISTIC_ROLLBACK : TwoPhaseOutcome.NOT_PREPARED;
     }
 
     /**

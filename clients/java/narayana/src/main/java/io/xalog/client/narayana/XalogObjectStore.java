@@ -22,7 +22,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Narayana's object store, kept in a {@link DecisionLog} in ObjectStoreEnvironmentBean.objectStoreDir.
@@ -94,6 +96,12 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     static String buildKey(Uid uid, String type) {
         return buildTypePrefix(type) + uid.stringForm();
+    }
+
+    /** The keys of the decisions that have not reached all their branches. */
+    static Set<String> listTransactionKeys(DecisionLog log) {
+        String prefix = buildTypePrefix(TRANSACTION_TYPE);
+        return log.listRecords(prefix).keySet().stream().map(prefix::concat).collect(Collectors.toSet());
     }
 
     /** Narayana spells a type both with and without its leading slash. */

@@ -1,0 +1,170 @@
+package io.xalog.client.managers;
+
+import static io.xalog.client.managers.ApplicationFixture.assertContains;
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import jakarta.transaction.Status;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Beside xalog, a resource is known to be safe, or the transaction fails before any vote. */
+class ResourceSafetyTest extends DatabaseFixture {
+    private static final String REFUSAL = "xalog does not support ";
+
+    private void assertNothingRemains() throws Exception {
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals(0, queryCount("pg_prepared_xacts"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NARAYANA,begin write-node enlist-opaque-wrapper insert catch-sql-error commit,ForwardingResource",
+        "NARAYANA,begin enlist-opaque-wrapper insert catch-sql-error write-node commit,ForwardingResource",
+        "ATOMIKOS,begin write-node enlist-opaque-wrapper insert catch-sql-error commit,ForwardingResource",
+        "NARAYANA,use-other-driver create-agroal-pool begin write-node borrow-from-agroal insert commit,OtherConn",
+        "NARAYANA,use-other-driver create-agroal-pool begin borrow-from-agroal insert write-node commit,OtherConn",
+        "ATOMIKOS,use-other-driver begin write-node borrow-from-atomikos insert commit,OtherConn",
+        "NARAYANA,use-plain-driver create-agroal-pool begin write-node borrow-from-agroal insert commit,LocalXAR",
+        "NARAYANA,add-pool-listener begin write-node enlist-database insert commit,jdk.proxy",
+        "ATOMIKOS,add-pool-listener begin write-node enlist-database insert commit,jdk.proxy"})
+    void unknownResourceIsRefused(Manager manager, String steps, String className) throws Exception {
+        String result = runSteps(manager, steps, "");
+        assertNothingRemains();
+        assertContains(REFUSAL, result);
+        assertContains(className, result);
+        assertContains("xalog.trustedResources", result);
+    }
+
+    @Test
+    void caughtRefusalRollsBackAndLeavesThePoolUsable() throws Exception {
+        assertEquals("ok", runSteps("use-other-driver create-agroal-pool begin write-node catch-borrow-error"
+                + " catch-borrow-error catch-rollback begin borrow-from-agroal insert commit"));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NARAYANA,begin write-node enlist-wrapped-database insert commit,1",
+        "ATOMIKOS,begin write-node enlist-wrapped-database insert commit,1",
+        "NARAYANA,begin enlist-opaque-wrapper insert commit,0",
+        "ATOMIKOS,begin enlist-opaque-wrapper insert commit,0",
+        "NARAYANA,trust-classes begin write-node enlist-opaque-wrapper insert commit,1",
+        "NARAYANA,trust-classes use-other-driver create-agroal-pool begin write-node borrow-from-agroal insert"
+                + " commit,1",
+        "ATOMIKOS,trust-classes use-other-driver begin write-node borrow-from-atomikos insert commit,1"})
+    void readableTrustedOrSeparateResourceCommits(Manager manager, String steps, long nodeCounter) throws Exception {
+        assertEquals("ok", runSteps(manager, steps, ""));
+        assertEquals(List.of(nodeCounter, 1L), readCounters());
+    }
+
+    @Test
+    void timeoutClosesThePooledConnectionOfAnotherDatabase() throws Exception {
+        assertEquals("ok", runSteps("trust-classes use-other-driver create-agroal-pool set-short-timeout begin"
+                + " write-node borrow-from-agroal insert bypass-pool wait-for-rollback catch-insert-error"));
+        assertNothingRemains();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NARAYANA,create-agroal-pool begin write-node borrow-from-agroal insert commit",
+        "NARAYANA,begin enlist-database insert write-node commit",
+        "ATOMIKOS,begin write-node borrow-from-atomikos insert commit",
+        "ATOMIKOS,begin enlist-database insert write-node commit"})
+    void readOnlyConnectionIsRefused(Manager manager, String steps) throws Exception {
+        String result = runSteps(manager, steps, "&readOnly=true&readOnlyMode=ignore");
+        assertNothingRemains();
+        assertContains(REFUSAL + "a read-only PostgreSQL connection", result);
+    }
+
+    @Test
+    void poolWithoutRecoveryIsRefused() throws Exception {
+        assertContains(REFUSAL + "a pool with recoveryEnable(false)",
+                runSteps("disable-recovery create-agroal-pool begin write-node borrow-from-agroal insert commit"));
+        assertNothingRemains();
+    }
+
+    @Test
+    void databaseBesideXalogInAnImportedTransactionIsRefused() throws Exception {
+        assertContains(ROLLBACK, runSteps("import write-node borrow-from-driver insert commit-imported"));
+        assertContains(REFUSAL + "JDBC in an imported", Files.readString(directory.resolve("manager.log")));
+        assertNothingRemains();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void transactionRollsBackIfAFactoryOfHibernateClosesDuringIt(Manager manager) throws Exception {
+        String result = runSteps(manager, "open-factory begin write-node close-factory commit", "");
+        assertNothingRemains();
+        assertContains("an EntityManagerFactory of Hibernate has closed", result);
+        assertEquals("ok", runSteps(manager, "open-factory close-factory begin write-node commit", ""));
+    }
+
+    @Test
+    void branchCompletesOnItsOwnConnectionAfterAFailedJoinWithoutALookup() throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS,
+                "begin write-node fail-direct-join rollback assert-no-open-branch", ""));
+        assertNothingRemains();
+    }
+
+    @Test
+    void importedBranchCommitsOnItsOwnConnectionAfterAFailedJoin() throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS,
+                "import-into-atomikos fail-join commit-imported assert-no-open-branch", ""));
+        assertEquals(List.of(0L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"commit-by-hand,1", "roll-back-by-hand,0"})
+    void firstBranchThatAnOperatorHasDecidedIsNotReportedAsRolledBack(String step, long rowCount) throws Exception {
+        String result = runSteps("begin print-completion enlist-database insert " + step + " write-node commit");
+        assertEquals(Integer.toString(Status.STATUS_UNKNOWN), result);
+        assertContains("[jakarta.transaction.HeuristicMixedException", jvm.readUntil("result "));
+        assertEquals(List.of(0L, rowCount), readCounters());
+    }
+
+    @Test
+    void poolClosesOnlyAfterItsRunningCommit() throws Exception {
+        assertEquals("ok", runSteps("create-agroal-pool begin write-node close-pool-in-commit borrow-from-agroal"
+                + " insert commit wait-for-pool-close"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void commitThatStartsAfterThePoolsCloseRollsBack() throws Exception {
+        assertContains("pool is closing",
+                runSteps("create-agroal-pool begin write-node borrow-from-agroal insert close-pool commit"));
+        assertNothingRemains();
+    }
+
+    @Test
+    void poolClosesOnlyAfterItsFirstRecoveryScan() throws Exception {
+        crashBetweenCommits();
+        assertEquals("ok", runSteps("create-agroal-pool close-pool"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void recoveryNeedsNoConnectionOfThePool() throws Exception {
+        crashBetweenCommits();
+        runSteps("use-one-connection create-agroal-pool borrow-from-agroal begin report-status-and-wait");
+        waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
+    }
+
+    @Test
+    void recoverySurvivesTheLossOfAllConnections() throws Exception {
+        runSteps("create-agroal-pool fill-pool begin write-node disconnect-in-commit borrow-from-agroal insert"
+                + " commit-with-any-hazard report-status-and-wait");
+        waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
+    }
+
+    private void crashBetweenCommits() throws Exception {
+        assertEquals("crashed",
+                runSteps("create-agroal-pool begin write-node crash-in-commit borrow-from-agroal insert commit"));
+        assertEquals(1, queryCount("pg_prepared_xacts"));
+    }
+}

@@ -1,0 +1,110 @@
+package io.xalog.client.narayana;
+
+import java.sql.SQLException;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/**
+ * A database's resource for Narayana's recovery, which opens a connection for each call. A pooled one may be dead, and
+ * all of a pool's may be waiting for the locks of the branch that recovery has to decide.
+ */
+final class RecoveryResource implements XAResource {
+    interface Connector {
+        XAConnection openConnection() throws SQLException;
+    }
+
+    private interface ResourceCall<T> {
+        T callResource(XAResource resource) throws XAException;
+    }
+
+    private final Connector connector;
+
+    RecoveryResource(Connector connector) {
+        this.connector = connector;
+    }
+
+    private <T> T callDatabase(ResourceCall<T> call) throws XAException {
+        try {
+            XAConnection connection = connector.openConnection();
+            try {
+                return call.callResource(connection.getXAResource());
+            } finally {
+                closeConnection(connection);
+            }
+        } catch (SQLException exception) {
+            throw (XAException) new XAException(XAException.XAER_RMFAIL).initCause(exception);
+        }
+    }
+
+    private static void closeConnection(XAConnection connection) {
+        try {
+            connection.close();
+        } catch (SQLException ignored) {
+            // It must not replace the call's result.
+        }
+    }
+
+    @Override
+    public Xid[] recover(int flags) throws XAException {
+        if ((flags & TMSTARTRSCAN) == 0) {
+            return new Xid[0];
+        }
+        return callDatabase(resource -> resource.recover(TMSTARTRSCAN));
+    }
+
+    @Override
+    public void commit(Xid xid, boolean onePhase) throws XAException {
+        callDatabase(resource -> {
+            resource.commit(xid, onePhase);
+            return null;
+        });
+    }
+
+    @Override
+    public void rollback(Xid xid) throws XAException {
+        callDatabase(resource -> {
+            resource.rollback(xid);
+            return null;
+        });
+    }
+
+    @Override
+    public void forget(Xid xid) throws XAException {
+        callDatabase(resource -> {
+            resource.forget(xid);
+            return null;
+        });
+    }
+
+    @Override
+    public void start(Xid xid, int flags) throws XAException {
+        throw new XAException(XAException.XAER_PROTO);
+    }
+
+    @Override
+    public void end(Xid xid, int flags) throws XAException {
+        throw new XAException(XAException.XAER_PROTO);
+    }
+
+    @Override
+    public int prepare(Xid xid) throws XAException {
+        throw new XAException(XAException.XAER_PROTO);
+    }
+
+    @Override
+    public boolean isSameRM(XAResource other) {
+        return other == this;
+    }
+
+    @Override
+    public int getTransactionTimeout() {
+        return 0;
+    }
+
+    @Override
+    public boolean setTransactionTimeout(int seconds) {
+        return false;
+    }
+}

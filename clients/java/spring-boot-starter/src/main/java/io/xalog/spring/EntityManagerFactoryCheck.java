@@ -72,7 +72,7 @@ final class EntityManagerFactoryCheck implements DestructionAwareBeanPostProcess
         destroyedBeanNames.add(beanName);
     }
 
-    private record BeforeCompletion(Runnable action) implements Synchronization {
+    record BeforeCompletion(Runnable action) implements Synchronization {
         @Override
         public void beforeCompletion() {
             action.run();

@@ -28,6 +28,9 @@ final class RetryInterceptor implements MethodInterceptor {
         if (status != Status.STATUS_NO_TRANSACTION && status != Status.STATUS_COMMITTED) {
             return invocation.proceed();
         }
+        if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities()) {
+            return invocation.proceed();
+        }
         // An invocation passes each interceptor once, so only a clone begins a new transaction.
         return Retries.callTransaction(properties.obtain().retryTimeout(),
                 () -> ((ProxyMethodInvocation) invocation).invocableClone().proceed());

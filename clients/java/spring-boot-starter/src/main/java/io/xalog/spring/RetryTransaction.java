@@ -8,7 +8,8 @@ import java.lang.annotation.Target;
 
 /**
  * Repeats a {@code @Transactional} method with {@link io.xalog.client.Retries}, for up to xalog.retry-timeout.
- * The method must have no effects outside its transaction. A call from within a transaction is not repeated.
+ * The method must have no effects outside its transaction. A call from within a transaction is not repeated,
+ * nor is one whose caller has loaded JPA entities under open-in-view, because a rollback detaches those.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

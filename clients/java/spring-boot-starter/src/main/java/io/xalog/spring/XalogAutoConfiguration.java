@@ -44,27 +44,38 @@ public class XalogAutoConfiguration {
 
     @Bean("transactionManager")
     @ConditionalOnMissingBean
-    JtaTransactionManager createTransactionManager(XalogProperties properties) throws CoreEnvironmentBeanException {
+    JtaTransactionManager createTransactionManager(XalogProperties properties, ApplicationContext context)
+            throws CoreEnvironmentBeanException {
         if (!properties.diskless()) {
             NarayanaSetup.applySettings(properties.narayana());
         }
-        return new JtaTransactionManager(UserTransaction.userTransaction(), TransactionManager.transactionManager());
+        JtaTransactionManager manager =
+                new JtaTransactionManager(UserTransaction.userTransaction(), TransactionManager.transactionManager());
+        ManagerSettings.applySettings(manager, context);
+        return manager;
     }
 
     /** Never lazy: recovery has to start even if no request arrives. */
     @Bean("xalogNodes")
     @Lazy(false)
     XalogNodes createNodes(XalogProperties properties, Environment environment, JtaTransactionManager manager,
-            EntityManagerFactoryCheck factoryCheck) {
+            TransactionChecks checks) {
         Assert.notEmpty(properties.nodes(), "xalog.nodes is empty; set xalog.nodes.NAME.endpoint and store-id");
-        Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
-                "the JtaTransactionManager must use Narayana");
+        NarayanaSetup.addTrustedResources(properties.trustedResources());
         if (properties.diskless()) {
             NarayanaSetup.applyDisklessSettings(properties);
         }
         String applicationName = StringUtils.hasText(properties.applicationName()) ? properties.applicationName()
                 : environment.getProperty("spring.application.name");
-        return new XalogNodes(properties.nodes(), applicationName, manager, factoryCheck);
+        return new XalogNodes(properties.nodes(), applicationName, manager, checks);
+    }
+
+    @Bean("xalogTransactionChecks")
+    TransactionChecks createTransactionChecks(
+            XalogProperties properties, JtaTransactionManager manager, EntityManagerFactoryCheck factoryCheck) {
+        Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
+                "the JtaTransactionManager must use Narayana");
+        return new TransactionChecks(manager, factoryCheck, properties.nonTransactionalDataSources());
     }
 
     @Bean("xalogEntityManagerFactoryCheck")
@@ -75,9 +86,8 @@ public class XalogAutoConfiguration {
     /** Runs after xalogNodes is created, because the first transaction opens Narayana's store. */
     @Bean("xalogDataSourceCheck")
     @Lazy(false)
-    SmartInitializingSingleton createDataSourceCheck(
-            XalogProperties properties, ListableBeanFactory beans, JtaTransactionManager manager) {
-        return () -> new DataSourceCheck(manager, properties.nonTransactionalDataSources()).checkBeans(beans);
+    SmartInitializingSingleton createDataSourceCheck(TransactionChecks checks, ListableBeanFactory beans) {
+        return () -> checks.checkBeans(beans);
     }
 
     @Bean("xalogRetryAdvisor")

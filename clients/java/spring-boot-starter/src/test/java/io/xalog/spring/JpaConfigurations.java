@@ -21,6 +21,12 @@ final class JpaConfigurations {
     static class BookingRow {
         @Id
         private String id = "booking";
+        private String status;
+
+        Void markBooked() {
+            status = "booked";
+            return null;
+        }
     }
 
     static class SpringFactory {

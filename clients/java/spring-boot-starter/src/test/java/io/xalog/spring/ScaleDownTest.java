@@ -9,12 +9,15 @@ import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +102,18 @@ class ScaleDownTest {
             assertTrue(readBookingCount() >= reportedCount);
             survivor.checkIsAlive();
         }
+    }
+
+    @Test
+    void applicationNeedsNoOptionalDependency() throws Exception {
+        List<String> command = new ArrayList<>(
+                ChildProcess.buildJavaCommand(List.of("-XX:TieredStopAtLevel=1"), MinimalApplication.class, arguments));
+        int classPathIndex = command.indexOf("-cp") + 1;
+        command.set(classPathIndex, Stream.of(command.get(classPathIndex).split(File.pathSeparator))
+                .filter(entry -> !entry.matches(".*(spring-jdbc|spring-orm|hibernate|persistence|agroal)[^/]*jar"))
+                .collect(Collectors.joining(File.pathSeparator)));
+        ChildProcess.runCommand(command, directory.resolve("jvm/stderr"));
+        assertEquals(1, readBookingCount());
     }
 
     @Test

@@ -14,17 +14,13 @@ import io.agroal.api.AgroalDataSource;
 import io.agroal.api.configuration.supplier.AgroalDataSourceConfigurationSupplier;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
-import io.xalog.client.Retries;
-import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.narayana.AgroalIntegration;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
-import io.xalog.testing.XalogNode;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionManager;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,10 +36,7 @@ import javax.sql.DataSource;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
 import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,8 +64,7 @@ import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class XalogAutoConfigurationTest {
+class XalogAutoConfigurationTest extends StarterFixture {
     static class OwnManager {
         @Bean
         JtaTransactionManager createOwnManager() {
@@ -165,67 +157,6 @@ class XalogAutoConfigurationTest {
         DataSource createDataSource() {
             return new PGSimpleDataSource();
         }
-    }
-
-    private final List<XalogNode> servers = new ArrayList<>();
-    private final List<XalogClient> observers = new ArrayList<>();
-    private final Map<String, String> properties = new HashMap<>();
-    private ConfigurableApplicationContext context;
-    private BookingApplication application;
-
-    @BeforeAll
-    void startApplication(@TempDir Path directory) throws Exception {
-        for (String name : List.of("inventory", "billing")) {
-            XalogNode server = new XalogNode(directory.resolve(name));
-            XalogClient observer = XalogClient.newBuilder(server.getEndpoint()).build();
-            servers.add(server);
-            observers.add(observer);
-            properties.put("xalog.nodes." + name + ".endpoint", server.getEndpoint());
-            properties.put("xalog.nodes." + name + ".store-id", observer.getStoreId());
-        }
-        properties.put("xalog.narayana.node-identifier", "test");
-        properties.put("xalog.narayana.log-directory", directory.resolve("log").toString());
-        properties.put("xalog.retry-timeout", "1m");
-        context = SpringApplication.run(BookingApplication.class, buildArguments(Map.of()));
-        application = context.getBean(BookingApplication.class);
-    }
-
-    @AfterAll
-    void stopApplication() {
-        context.close();
-        observers.forEach(XalogClient::close);
-        servers.forEach(XalogNode::close);
-    }
-
-    private String[] buildArguments(Map<String, String> overrides) {
-        Map<String, String> merged = new HashMap<>(properties);
-        merged.putAll(overrides);
-        return merged.entrySet().stream().map(property -> "--" + property).toArray(String[]::new);
-    }
-
-    private ConfigurableApplicationContext startContextWith(Class<?> beanClass, Map<String, String> overrides) {
-        return SpringApplication.run(new Class<?>[] {BookingApplication.class, beanClass}, buildArguments(overrides));
-    }
-
-    private void createSailing(String sailing, long slotCount) {
-        Retries.runTransaction(Duration.ofMinutes(1), () -> {
-            try (LocalTransaction transaction = observers.get(0).beginTransaction()) {
-                transaction.increment(sailing.getBytes(UTF_8), slotCount);
-                transaction.commit();
-            }
-        });
-    }
-
-    private void assertCounters(String sailing, long expectedFreeSlots, long expectedAmountDue) {
-        assertEquals(List.of(expectedFreeSlots, expectedAmountDue), readCounters(sailing));
-    }
-
-    /** Waits for locks, for less time than Narayana's periodic recovery needs. */
-    private List<Long> readCounters(String sailing) {
-        return Retries.callTransaction(Duration.ofSeconds(100), () -> observers.stream()
-                .map(observer -> observer.get(sailing.getBytes(UTF_8)))
-                .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
-                .toList());
     }
 
     @Test
@@ -484,7 +415,7 @@ class XalogAutoConfigurationTest {
 
     private static void createTable(DataSource pool) throws SQLException {
         try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
-            statement.execute("CREATE TABLE bookings (id text)");
+            statement.execute("CREATE TABLE bookings (id text, status text)");
         }
     }
 
@@ -598,10 +529,9 @@ class XalogAutoConfigurationTest {
         assertEquals(List.of(1L, 1L), runJpaBooking(JpaConfigurations.SpringFactory.class, false, directory));
     }
 
-    /** A documented defect of Hibernate. The starter sees only the factories that are beans. */
     @Test
-    void hibernateSkipsItsFlushOnceAPrivateFactoryIsClosed(@TempDir Path directory) throws Exception {
-        assertEquals(List.of(1L, 0L), runJpaBooking(JpaConfigurations.PrivateFactory.class, true, directory));
+    void bookingRollsBackOnceAPrivateFactoryIsClosed(@TempDir Path directory) throws Exception {
+        assertEquals(List.of(0L, 0L), runJpaBooking(JpaConfigurations.PrivateFactory.class, true, directory));
     }
 
     /** Destroys a bean before the commit, as the context's close does. Returns the counts of bookings and rows. */
@@ -630,7 +560,8 @@ class XalogAutoConfigurationTest {
                 });
             } catch (UnexpectedRollbackException exception) {
                 String message = exception.getMostSpecificCause().getMessage();
-                assertTrue(message.contains("EntityManagerFactory " + beanName), message);
+                String factoryName = isPrivate ? "of Hibernate" : beanName;
+                assertTrue(message.contains("EntityManagerFactory " + factoryName), message);
                 // The lookup recreates the bean, after which bookings commit again.
                 other.getBean(beanName);
                 createSailing(sailing + "-later", 1);

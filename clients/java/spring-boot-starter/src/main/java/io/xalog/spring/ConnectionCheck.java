@@ -1,0 +1,68 @@
+package io.xalog.spring;
+
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.jdbc.PostgresBranches;
+import jakarta.transaction.Status;
+import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+import javax.transaction.xa.XAResource;
+import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.jdbc.datasource.DataSourceUtils;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * Rolls a transaction back if Spring has given it a connection that is not enlisted, from a source that
+ * {@link DataSourceCheck} cannot see. Requires spring-jdbc.
+ */
+record ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry)
+        implements TransactionSynchronization {
+    /** The other synchronizations release the connections. */
+    @Override
+    public int getOrder() {
+        return HIGHEST_PRECEDENCE;
+    }
+
+    /** Spring only logs an exception from here, so a JTA synchronization throws it. */
+    @Override
+    public void beforeCompletion() {
+        Map<Object, Object> holders = TransactionSynchronizationManager.getResourceMap();
+        if (holders.isEmpty() || registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
+            return;
+        }
+        try {
+            for (Map.Entry<Object, Object> entry : List.copyOf(holders.entrySet())) {
+                if (entry.getKey() instanceof DataSource source && entry.getValue() instanceof ConnectionHolder holder
+                        && !isEnlisted(source, holder) && !verdicts.allowsOtherConnections(source)) {
+                    throw new IllegalStateException("a connection of the DataSource " + source.getClass().getName()
+                            + " is outside this transaction; make it a bean, and " + DataSourceCheck.ADVICE);
+                }
+            }
+        } catch (SQLException | RuntimeException failure) {
+            registry.registerInterposedSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
+                throw new IllegalStateException(failure.getMessage(), failure);
+            }));
+        }
+    }
+
+    private boolean isEnlisted(DataSource source, ConnectionHolder holder) throws SQLException {
+        if (SourceVerdicts.isIntegratedPool(source)) {
+            return true;
+        }
+        if (holder.getConnectionHandle() == null || holder.getConnection().isClosed()) {
+            return verdicts.findVerdict(source).isPresent();
+        }
+        // A lazy proxy enlists in this call.
+        Connection connection = DataSourceUtils.getTargetConnection(holder.getConnection());
+        for (XAResource resource : List.copyOf(TransactionImple.getTransaction().getResources().keySet())) {
+            if (PostgresBranches.isConnectionOf(resource, connection)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

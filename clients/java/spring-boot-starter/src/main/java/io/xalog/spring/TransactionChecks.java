@@ -1,0 +1,102 @@
+package io.xalog.spring;
+
+import com.arjuna.ats.jta.common.jtaPropertyManager;
+import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.springframework.beans.factory.DisposableBean;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Keeps the database work that Spring manages inside each JTA transaction of one manager. */
+final class TransactionChecks implements DisposableBean {
+    private final JtaTransactionManager manager;
+    private final EntityManagerFactoryCheck factoryCheck;
+    private final SourceVerdicts verdicts = new SourceVerdicts();
+    private final DataSourceCheck sourceCheck;
+    /** Null without JPA. */
+    private final PersistenceUnitCheck unitCheck = OptionalLibraries.HAS_JPA ? new PersistenceUnitCheck() : null;
+    private final TransactionSynchronizationRegistry registry =
+            jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
+    /** Not a bean, which Spring Boot would add to every manager. */
+    private final TransactionExecutionListener listener = new BeginListener();
+    /** Until then, it is unknown which sources the application has listed. */
+    private volatile boolean hasCheckedBeans;
+
+    private final class BeginListener implements TransactionExecutionListener {
+        @Override
+        public void beforeBegin(TransactionExecution transaction) {
+            if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC) {
+                sourceCheck.checkNewTargets();
+            }
+        }
+
+        /** An exception from here would leave the transaction open, so the commit throws it. */
+        @Override
+        public void afterBegin(TransactionExecution transaction, Throwable beginFailure) {
+            if (beginFailure != null || unitCheck == null
+                    || !TransactionSynchronizationManager.isSynchronizationActive()) {
+                return;
+            }
+            try {
+                joinEntityManagers();
+            } catch (RuntimeException failure) {
+                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                    @Override
+                    public void beforeCommit(boolean isReadOnly) {
+                        throw failure;
+                    }
+                });
+            }
+        }
+    }
+
+    TransactionChecks(JtaTransactionManager manager, EntityManagerFactoryCheck factoryCheck, Set<String> skippedNames) {
+        this.manager = manager;
+        this.factoryCheck = factoryCheck;
+        sourceCheck = new DataSourceCheck(manager, skippedNames, verdicts);
+        // The application's collection may be immutable, or in use by another context's transactions.
+        List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
+        listeners.add(listener);
+        manager.setTransactionExecutionListeners(listeners);
+    }
+
+    void checkBeans(ListableBeanFactory beans) {
+        sourceCheck.checkBeans(beans);
+        if (unitCheck != null) {
+            unitCheck.checkBeans(beans, sourceCheck);
+        }
+        hasCheckedBeans = true;
+    }
+
+    /** Must run when the thread's transaction enlists xalog. JTA may have begun it without Spring's listeners. */
+    void registerChecks() {
+        factoryCheck.registerCheck(registry);
+        if (unitCheck != null && registry.getResource(this) == null) {
+            joinEntityManagers();
+        }
+        if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
+                && TransactionSynchronizationManager.isSynchronizationActive()) {
+            TransactionSynchronizationManager.registerSynchronization(new ConnectionCheck(verdicts, registry));
+        }
+    }
+
+    /** Runs once in a transaction, because a later EntityManager may be unsynchronized on purpose. */
+    private void joinEntityManagers() {
+        BoundEntityManagers.joinTransaction(unitCheck);
+        registry.putResource(this, true);
+    }
+
+    /** The manager may belong to a parent context, which stays open. */
+    @Override
+    public void destroy() {
+        List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
+        listeners.remove(listener);
+        manager.setTransactionExecutionListeners(listeners);
+    }
+}

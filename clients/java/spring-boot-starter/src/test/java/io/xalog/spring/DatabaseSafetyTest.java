@@ -1,0 +1,326 @@
+package io.xalog.spring;
+
+import static io.xalog.spring.BookingApplication.NO_HOOK;
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.spring.JpaConfigurations.BookingRow;
+import io.xalog.spring.JpaConfigurations.SpringFactory;
+import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import io.xalog.testing.PostgresServer;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
+import jakarta.transaction.Status;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.opentest4j.AssertionFailedError;
+import org.springframework.boot.SpringApplication;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.core.env.Environment;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.core.namedparam.NamedParameterJdbcTemplate;
+import org.springframework.jdbc.core.simple.JdbcClient;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Spring's ordinary ways to reach a database either join a booking or are refused. */
+class DatabaseSafetyTest extends StarterFixture {
+    private static final String INSERT_SQL = "INSERT INTO bookings VALUES ('booking', 'new')";
+    private static final String SKIP_PROPERTY = "xalog.non-transactional-data-sources";
+
+    static class TemplateBean {
+        @Bean("orders")
+        JdbcTemplate createTemplate(Environment environment) {
+            return new JdbcTemplate(new DriverManagerDataSource(environment.getProperty("url")));
+        }
+    }
+
+    static class NamedTemplateBean {
+        @Bean("orders")
+        NamedParameterJdbcTemplate createTemplate(Environment environment) {
+            return new NamedParameterJdbcTemplate(new TemplateBean().createTemplate(environment));
+        }
+    }
+
+    static class ClientBean {
+        @Bean("orders")
+        JdbcClient createClient(Environment environment) {
+            return JdbcClient.create(new TemplateBean().createTemplate(environment));
+        }
+    }
+
+    static class FactoryWithOwnSource {
+        @Bean("orders")
+        LocalContainerEntityManagerFactoryBean createFactoryBean(Environment environment) {
+            return new SpringFactory().createFactoryBean(new DriverManagerDataSource(environment.getProperty("url")));
+        }
+    }
+
+    static class ResourceLocalFactory extends ManagedPool {
+        @Bean("orders")
+        LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
+            LocalContainerEntityManagerFactoryBean bean = new SpringFactory().createFactoryBean(null);
+            bean.setDataSource(source);
+            return bean;
+        }
+    }
+
+    static class TenantRouter extends AbstractRoutingDataSource {
+        @Override
+        protected Object determineCurrentLookupKey() {
+            return "tenant";
+        }
+    }
+
+    static class Tenants {
+        @Bean("database")
+        TenantRouter createRouter(Environment environment, XalogNodes nodes) throws SQLException {
+            TenantRouter router = new TenantRouter();
+            router.setTargetDataSources(Map.of());
+            router.setDefaultTargetDataSource(new ManagedPool().createDataSource(environment, nodes));
+            return router;
+        }
+    }
+
+    static class ListenerBean implements TransactionExecutionListener {
+    }
+
+    private final AtomicInteger sailingCount = new AtomicInteger();
+    private PostgresServer postgres;
+    private JdbcTemplate plainTemplate;
+    private String sailing;
+
+    @BeforeAll
+    void startDatabase(@TempDir Path directory) throws Exception {
+        postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
+        plainTemplate = new JdbcTemplate(new DriverManagerDataSource(postgres.getJdbcUrl()));
+        plainTemplate.execute("CREATE TABLE bookings (id text, status text)");
+    }
+
+    @AfterAll
+    void stopDatabase() {
+        postgres.close();
+    }
+
+    @BeforeEach
+    void resetData() {
+        plainTemplate.execute("DELETE FROM bookings");
+        sailing = "sailing-" + sailingCount.incrementAndGet();
+        createSailing(sailing, 1);
+    }
+
+    private ConfigurableApplicationContext startContext(Map<String, String> overrides, Class<?>... beanClasses) {
+        Map<String, String> merged = new HashMap<>(Map.of("url", postgres.getJdbcUrl(), "xa", "true"));
+        merged.putAll(overrides);
+        SpringApplication springApplication = new SpringApplication(BookingApplication.class);
+        springApplication.addPrimarySources(List.of(beanClasses));
+        return springApplication.run(buildArguments(merged));
+    }
+
+    private void bookSlot(ConfigurableApplicationContext other, Callable<?> hook) throws Exception {
+        other.getBean(BookingApplication.class).bookSlot(sailing, NO_HOOK, hook);
+    }
+
+    private void assertOutcome(long bookingCount, String... statuses) {
+        assertCounters(sailing, 1 - bookingCount, 100 * bookingCount);
+        assertEquals(List.of(statuses), plainTemplate.queryForList("SELECT status FROM bookings", String.class));
+    }
+
+    private static void assertRefused(String expectedText, Executable action) {
+        String message =
+                NestedExceptionUtils.getMostSpecificCause(assertThrows(RuntimeException.class, action)).getMessage();
+        assertTrue(message.contains(expectedText), message);
+    }
+
+    /** Binds an EntityManager as OpenEntityManagerInViewInterceptor does, which needs spring-web. */
+    private void runRequest(ConfigurableApplicationContext other, ThrowingConsumer<EntityManager> controller)
+            throws Throwable {
+        plainTemplate.update(INSERT_SQL);
+        EntityManagerFactory factory = other.getBean(EntityManagerFactory.class);
+        try (EntityManager manager = factory.createEntityManager()) {
+            TransactionSynchronizationManager.bindResource(factory, new EntityManagerHolder(manager));
+            controller.accept(manager);
+        } finally {
+            TransactionSynchronizationManager.unbindResource(factory);
+        }
+    }
+
+    @Test
+    void bookingFlushesAnEntityThatTheRequestHasLoaded() throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            runRequest(other, manager -> bookSlot(other, manager.find(BookingRow.class, "booking")::markBooked));
+        }
+        assertOutcome(1, "booked");
+    }
+
+    @Test
+    void transactionThatJtaBeganFlushesAnEntityThatTheRequestHasLoaded() throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            runRequest(other, manager -> {
+                BookingRow row = manager.find(BookingRow.class, "booking");
+                var jta = other.getBean(JtaTransactionManager.class).getTransactionManager();
+                jta.begin();
+                row.markBooked();
+                other.getBean(XalogNodes.class).getSession("inventory").put(new byte[1], new byte[1]);
+                jta.commit();
+            });
+        }
+        assertOutcome(0, "booked");
+    }
+
+    @Test
+    void innerBookingDoesNotFlushTheEntitiesOfTheOuterTransaction() throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            runRequest(other, manager -> {
+                BookingRow row = manager.find(BookingRow.class, "booking");
+                JtaTransactionManager transactions = other.getBean(JtaTransactionManager.class);
+                var outer = transactions.getTransaction(null);
+                row.markBooked();
+                bookSlot(other, NO_HOOK);
+                transactions.rollback(outer);
+            });
+        }
+        assertOutcome(1, "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingIsRetriedUnlessTheRollbackHasDetachedTheCallersEntities(boolean loadsEarly) throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            runRequest(other, manager -> {
+                BookingRow earlyRow = loadsEarly ? manager.find(BookingRow.class, "booking") : null;
+                AtomicInteger attemptCount = new AtomicInteger();
+                Executable booking = () -> bookSlot(other, () -> {
+                    if (attemptCount.incrementAndGet() == 1) {
+                        servers.get(0).restart();
+                    }
+                    return (loadsEarly ? earlyRow : manager.find(BookingRow.class, "booking")).markBooked();
+                });
+                if (loadsEarly) {
+                    assertThrows(UnexpectedRollbackException.class, booking);
+                } else {
+                    booking.execute();
+                }
+            });
+        }
+        assertOutcome(loadsEarly ? 0 : 1, loadsEarly ? "new" : "booked");
+    }
+
+    @Test
+    void resourceLocalFactoryStopsTheStartup() {
+        assertRefused("the EntityManagerFactory orders does not join JTA transactions",
+                () -> startContext(Map.of(), ResourceLocalFactory.class).close());
+        startContext(Map.of(SKIP_PROPERTY, "orders"), ResourceLocalFactory.class).close();
+        startContext(Map.of(SKIP_PROPERTY, "database"), ResourceLocalFactory.class).close();
+    }
+
+    @Test
+    void readOnlyPoolStopsTheStartup() {
+        assertRefused("the DataSource database: xalog does not support a read-only PostgreSQL connection",
+                () -> startContext(Map.of("url", postgres.getJdbcUrl() + "&readOnly=true"), ManagedPool.class).close());
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {TemplateBean.class, NamedTemplateBean.class, ClientBean.class, FactoryWithOwnSource.class})
+    void plainSourceInsideABeanStopsTheStartup(Class<?> beanClass) {
+        assertRefused("the DataSource orders would commit outside", () -> startContext(Map.of(), beanClass).close());
+        startContext(Map.of(SKIP_PROPERTY, "orders"), beanClass).close();
+    }
+
+    @Test
+    void bookingMayUseAListedSource() throws Exception {
+        try (var other = startContext(Map.of(SKIP_PROPERTY, "orders"), TemplateBean.class)) {
+            bookSlot(other, () -> other.getBean(JdbcTemplate.class).update(INSERT_SQL));
+        }
+        assertOutcome(1, "new");
+    }
+
+    @Test
+    void bookingMayUseThePoolBehindProxies() throws Exception {
+        try (var other = startContext(Map.of(), Tenants.class)) {
+            DataSource router = other.getBean(DataSource.class);
+            bookSlot(other, () -> new JdbcTemplate(new TransactionAwareDataSourceProxy(router)).update(INSERT_SQL)
+                    + new JdbcTemplate(new LazyConnectionDataSourceProxy(router)).update(INSERT_SQL));
+        }
+        assertOutcome(1, "new", "new");
+    }
+
+    @Test
+    void plainTargetThatARouterGetsLaterIsRefusedBeforeItsFirstStatement() throws Exception {
+        try (var other = startContext(Map.of(), Tenants.class)) {
+            TenantRouter router = other.getBean(TenantRouter.class);
+            Callable<?> insert = () -> new JdbcTemplate(router).update(INSERT_SQL);
+            router.setTargetDataSources(Map.of("tenant", plainTemplate.getDataSource()));
+            router.initialize();
+            assertRefused("the DataSource database/tenant would commit outside", () -> bookSlot(other, insert));
+            assertOutcome(0);
+            router.setTargetDataSources(Map.of("tenant",
+                    new ManagedPool().createDataSource(other.getEnvironment(), other.getBean(XalogNodes.class))));
+            router.initialize();
+            bookSlot(other, insert);
+        }
+        assertOutcome(1, "new");
+    }
+
+    @Test
+    void bookingRollsBackAfterItHasUsedASourceThatIsInNoBean() {
+        assertRefused("DriverManagerDataSource is outside this transaction",
+                () -> bookSlot(context, () -> plainTemplate.update(INSERT_SQL)));
+        assertCounters(sailing, 1, 0);
+    }
+
+    @Test
+    void knownBugStatementOnASourceThatIsInNoBeanCommitsAlone() {
+        assertThrows(RuntimeException.class, () -> bookSlot(context, () -> plainTemplate.update(INSERT_SQL)));
+        assertThrows(AssertionFailedError.class, () -> assertOutcome(0),
+                "journal/bugs/hidden-data-source-commits-alone.md appears to be fixed");
+    }
+
+    @Test
+    void managerHasSpringsSettingsAndListeners() throws Exception {
+        try (var other = startContext(Map.of("spring.transaction.default-timeout", "1s"), ListenerBean.class)) {
+            JtaTransactionManager manager = other.getBean(JtaTransactionManager.class);
+            assertEquals(1, manager.getDefaultTimeout());
+            assertSame(other.getBean(ListenerBean.class), manager.getTransactionExecutionListeners().iterator().next());
+            var transaction = manager.getTransaction(null);
+            waitUntil("the transaction times out",
+                    () -> manager.getTransactionManager().getStatus() == Status.STATUS_ROLLEDBACK);
+            assertThrows(UnexpectedRollbackException.class, () -> manager.commit(transaction));
+        }
+    }
+
+    @Test
+    void propertyVouchesForAResource() {
+        startContext(Map.of("xalog.trusted-resources", "example.First,example.Second")).close();
+        assertTrue(List.of(System.getProperty("xalog.trustedResources").split(","))
+                .containsAll(List.of("example.First", "example.Second")));
+    }
+}

@@ -87,5 +87,4 @@ Both ran in a debug build on a busy machine, with the archive in a directory. A 
 
 - The target for the archive's cost is 10% of the peak rate. On a shared disk it was 9 to 33%, and it is not measured with the archive elsewhere.
 - A JVM's branches are imitated by Rust clients in these tests.
-- The plan misses [an operator's commit that was forgotten](bugs/plan-misses-forgotten-heuristic-commit.md) before a sibling's vote.
 - A restore does not fall back to an older base if the newest is damaged.

@@ -295,6 +295,11 @@ impl Archiver<'_> {
             && stores.values().all(|store| store.start.is_some());
         round.stores = stores.into_values().collect();
         record_left_timelines(&mut round, previous, &checked_stores.unwrap_or_default());
+        round.checks.heuristic_round_numbers.clone_from(&previous.checks.heuristic_round_numbers);
+        for source in &mut self.sources {
+            let store_id = source.store_id.filter(|_| std::mem::take(&mut source.has_heuristic_commit));
+            round.checks.heuristic_round_numbers.extend(store_id.map(|store_id| (store_id, number)));
+        }
         round.link_to_previous(previous);
         Ok(Some(round))
     }

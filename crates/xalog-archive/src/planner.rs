@@ -21,9 +21,13 @@ use xalog_engine::records::Outcome;
 use xalog_log::{HistoryPosition, StoreId};
 use xalog_proto::{TransactionBranch, Xid};
 
+pub(crate) use self::events::may_have_heuristic_commit;
 use self::events::{Action, ArchiveEvents, Event, EventSource};
 pub use self::evidence::is_vote_missing;
-use crate::{Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, layout::get_round_path};
+use crate::{
+    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, error::catch_damage,
+    layout::get_round_path,
+};
 
 /// Each holds a few chunks in memory.
 const CONCURRENT_STORE_COUNT: usize = 4;
@@ -72,9 +76,9 @@ impl StoreState<'_> {
                     Vote { branch: event.to_branch(), evidence_round_number: event.previous_complete_number };
                 self.votes.insert(event.xid, vote);
             }
-            Action::Finish(outcome) => {
+            Action::Finish(_) => {
                 self.votes.remove(&event.xid);
-                self.heuristic_commits.extend((outcome == Outcome::HeuristicCommit).then_some(event));
+                self.heuristic_commits.extend(Some(event).filter(Event::is_heuristic_commit));
             }
         }
     }
@@ -103,6 +107,37 @@ impl<'a, S: EventSource> Planner<'a, S> {
             events.into_iter().for_each(&mut visit_event);
         }
         Ok(())
+    }
+
+    /// Returns the operators' commits in the store's retained rounds before `end_number`, the forgotten ones too.
+    async fn list_earlier_heuristic_commits(
+        &self,
+        store: &StoreEntry,
+        end_number: u64,
+    ) -> Result<Vec<Event>> {
+        let (mut commits, mut end_number) = (Vec::new(), end_number.min(self.round.number + 1));
+        let read_rounds = async {
+            while end_number > store.chain_round_number {
+                let checks = self.archive.read_round(end_number - 1).await?.checks;
+                let number = checks.heuristic_round_numbers.get(&store.store_id).copied();
+                let Some(number) =
+                    number.filter(|number| (store.chain_round_number..end_number).contains(number))
+                else {
+                    break;
+                };
+                let round = self.archive.read_round(number).await?;
+                let Some(entry) = round.find_store(store.store_id) else { break };
+                for index in 0..entry.chunk_count {
+                    let events = self.source.read_events(&round, entry, index).await?;
+                    commits.extend(events.into_iter().filter(Event::is_heuristic_commit));
+                }
+                end_number = number;
+            }
+            Ok(())
+        };
+        // The list ends at a pruned round. Damage since the base fails the restore itself.
+        let _ = catch_damage(read_rounds.await)?;
+        Ok(commits)
     }
 
     /// Returns the store at its start. Reads back only as far as its oldest branch in doubt.
@@ -135,6 +170,7 @@ impl<'a, S: EventSource> Planner<'a, S> {
             }
         }
         let first_number = first_number.unwrap_or(base.round_number + 1);
+        store.heuristic_commits = self.list_earlier_heuristic_commits(entry, first_number).await?;
         self.scan_events(base, first_number, |event| store.apply_event(event)).await?;
         Ok(store)
     }

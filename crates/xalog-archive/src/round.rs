@@ -3,7 +3,10 @@
 //! A round reads every store's position twice, linearizably: all *starts*, and then all *horizons*. Its chunks end at
 //! the horizons. Whatever happened before a record within one start is therefore within the horizons.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -75,6 +78,9 @@ pub struct RoundChecks {
     pub has_passed_fleet_check: bool,
     /// The timelines that a store's current one has replaced.
     pub left_timelines: BTreeSet<(StoreId, u64)>,
+    /// The last round, up to this one, in which the store's chunks have an operator's commit. The round before that
+    /// names the previous one.
+    pub heuristic_round_numbers: BTreeMap<StoreId, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

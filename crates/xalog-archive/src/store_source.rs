@@ -9,7 +9,7 @@ use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatche
 
 use crate::{
     Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, admission::Takeover,
-    error::catch_damage,
+    error::catch_damage, planner::may_have_heuristic_commit,
 };
 
 /// How long a round waits for a store's position. It covers a failover.
@@ -28,6 +28,8 @@ pub(crate) struct StoreSource {
     /// The last timeline on which this process has seen the store with its archived position.
     pub proven_timeline_id: Option<u64>,
     pub takeover: Option<Takeover>,
+    /// In the chunks of the round that is being built.
+    pub has_heuristic_commit: bool,
     options: ClientOptions,
     /// With the address of the leader that it calls.
     admin_client: Option<(String, AdminClient)>,
@@ -66,6 +68,7 @@ impl StoreSource {
             new_base: None,
             proven_timeline_id: None,
             takeover: None,
+            has_heuristic_commit: false,
             options: options.clone(),
             admin_client: None,
         })
@@ -189,6 +192,7 @@ impl StoreSource {
             }
             self.new_base.take_if(|base| is_discontinued(base));
             store.log_bytes += chunk.get_length();
+            self.has_heuristic_commit |= may_have_heuristic_commit(chunk).await;
             count_bytes(response.batches.len() as u64);
             ((store.position, store.next_batch), store.chunk_count) = (cursor, store.chunk_count + 1);
         }

@@ -227,8 +227,10 @@ async fn a_directory_marker_is_no_round() {
 async fn a_round_has_its_checks_after_the_fields_that_release_0_3_0_reads() {
     let (archive, left_timelines) = (create_archive(), [(StoreId([1; 16]), 7)].into());
     let old_round = Round { number: 1, ..Round::default() };
-    let round =
-        Round { checks: RoundChecks { has_passed_fleet_check: true, left_timelines }, ..old_round.clone() };
+    let round = Round {
+        checks: RoundChecks { has_passed_fleet_check: true, left_timelines, ..RoundChecks::default() },
+        ..old_round.clone()
+    };
     archive.create_round(&round).await.unwrap();
     assert_eq!(archive.read_round(1).await.unwrap(), round);
     assert_eq!(

@@ -40,6 +40,10 @@ pub struct Event {
 }
 
 impl Event {
+    pub fn is_heuristic_commit(&self) -> bool {
+        matches!(self.action, Action::Finish(Outcome::HeuristicCommit))
+    }
+
     /// The branch's state after the event.
     pub fn to_branch(&self) -> TransactionBranch {
         let xid = Some(self.xid.clone());
@@ -110,6 +114,15 @@ fn decode_events(
         }
     }
     Ok(events)
+}
+
+/// Also true if a record cannot be decoded, so that a plan reads the chunk and reports that.
+pub async fn may_have_heuristic_commit(chunk: Chunk) -> bool {
+    let search_chunk = move || {
+        let events = decode_events(&chunk, 0, (0, 0)).ok();
+        events.is_none_or(|events| events.iter().any(Event::is_heuristic_commit))
+    };
+    spawn_blocking(search_chunk).await.expect("the job is not cancelled")
 }
 
 fn query_directory(

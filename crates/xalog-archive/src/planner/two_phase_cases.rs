@@ -165,14 +165,3 @@ async fn a_plan_decides_each_shared_case() {
     }
     assert!(case_count > 25 && failures.is_empty(), "{failures:#?}");
 }
-
-/// `journal/bugs/plan-misses-forgotten-heuristic-commit.md` describes this open bug.
-#[tokio::test]
-#[should_panic(expected = "the plan misses the operator's commit")]
-async fn a_plan_finds_an_operators_commit_that_was_forgotten_before_the_vote() {
-    // The record of a `Forget` repeats the decision, and ends its part in `oldest_vote_sequence`.
-    let mut fleet = Fleet::run_events("b1:vote b1:heuristic_commit b1:heuristic_commit expire a1:vote", true);
-    let store = &mut fleet.rounds.last_mut().unwrap().stores[1];
-    store.start.as_mut().unwrap().oldest_vote_sequence = store.position.sequence + 1;
-    assert_eq!(fleet.describe_decision().await, "unknown", "the plan misses the operator's commit");
-}

@@ -4,9 +4,9 @@ use std::{fs, process::Stdio, time::Duration};
 
 use xalog_client::{
     Branch,
-    operation::{increment, put},
+    operation::{get, increment, put},
 };
-use xalog_proto::{CommitRequest, ReleaseOutcomesRequest, Xid};
+use xalog_proto::{BranchState, CommitRequest, ReleaseOutcomesRequest, Xid};
 
 use super::fixture::*;
 use crate::support::*;
@@ -75,21 +75,38 @@ async fn start_archived_nodes() -> ([TestNode; 2], TestArchive, ChildProcess) {
 
 #[tokio::test]
 async fn an_operators_commit_long_before_a_vote_needs_a_flag() {
-    for (has_later_base, is_forgotten) in [(false, false), (false, true), (true, false)] {
+    for steps in [
+        "commit vote",
+        "commit forget other vote",
+        "commit new-archive vote",
+        "commit new-archive vote forget",
+    ] {
         let (nodes, mut archive, mut archiver) = start_archived_nodes().await;
-        prepare_branch(&nodes[0].create_client(), "booking", vec![put("booking", "")]).await;
-        nodes[0].run_command(&["commit", "1:booking:", "--reason=the manager hangs"]).assert_success();
-        if has_later_base {
-            drop(archiver);
-            archive = TestArchive::create();
-            archiver = archive.start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
-        }
-        for _ in 0..2 {
-            archive.wait_for_restore_point().await;
-        }
-        prepare_branch(&nodes[1].create_client(), "booking", vec![put("booking", "")]).await;
-        if is_forgotten {
-            nodes[0].run_command(&["forget", "1:booking:"]).assert_success();
+        let commit_branch = async |name: &str| {
+            prepare_branch(&nodes[0].create_client(), name, vec![put(name, "")]).await;
+            nodes[0]
+                .run_command(&["commit", &format!("1:{name}:"), "--reason=the manager hangs"])
+                .assert_success();
+        };
+        for step in steps.split(' ') {
+            match step {
+                "commit" => commit_branch("booking").await,
+                "other" => commit_branch("other").await,
+                "forget" => _ = nodes[0].run_command(&["forget", "1:booking:"]).assert_success(),
+                "vote" => {
+                    prepare_branch(&nodes[1].create_client(), "booking", vec![put("booking", "")]).await
+                }
+                _ => {
+                    drop(archiver);
+                    archive = TestArchive::create();
+                    archiver = archive
+                        .start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
+                }
+            }
+            // The next step is over a round later.
+            for _ in 0..2 {
+                archive.wait_for_restore_point().await;
+            }
         }
         archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
         let data_directory = archive.directory.path().join("restored");
@@ -117,7 +134,8 @@ async fn a_commit_flag_is_refused_only_if_the_whole_log_lacks_a_participants_vot
     let xids =
         ["read", "unvoted"].map(|name| Xid { format_id: xalog_coordinator::FORMAT_ID, ..create_xid(name) });
     let mut reader = Branch::new(&nodes[0].create_client(), xids[0].clone());
-    reader.execute_and_prepare(Vec::new(), context.clone()).await.unwrap();
+    reader.execute(vec![get("tariff")]).await.unwrap();
+    assert_eq!(reader.prepare(context.clone()).await.unwrap(), BranchState::ReadOnly);
     for _ in 0..2 {
         archive.wait_for_restore_point().await;
     }

@@ -1,5 +1,7 @@
 # A leader's commit path
 
+Commits without the leader's own sync were [removed again](bugs/last-leaders-disk-lacks-commits.md), so a leader now behaves like "Paced" below.
+
 ## Problem
 
 Under Narayana, four groups with TLS held a p99 of 10 ms only at 3,000 bookings/s. A reply needed the leader's own sync, and no batch

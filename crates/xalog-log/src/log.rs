@@ -306,8 +306,8 @@ impl Log {
         self.0.durable.get_sequence()
     }
 
-    /// The last record that a write quorum has synced, which need not include this directory. Clients may know of
-    /// every record up to it.
+    /// The last record that a write quorum has synced, including this directory. Clients may know of every record up
+    /// to it.
     pub fn get_committed_sequence(&self) -> u64 {
         self.0.committed.get_sequence()
     }

@@ -179,16 +179,13 @@ impl Log {
         self.0.replication.get_or_init(|| Replication { replicator, sent_sequence });
     }
 
-    /// Reports that the followers which have every batch up to `tip` are a write quorum together with this directory, and
-    /// that those at `follower_quorum_tip` are one without it.
-    pub fn confirm_batches(&self, tip: LogTip, follower_quorum_tip: Option<LogTip>) {
+    /// Reports that the followers which have every batch up to `tip` are a write quorum together with this directory.
+    /// `LEADER_SYNC`: no batch is committed before its local sync, so the last leader's disk has every commit.
+    pub fn confirm_batches(&self, tip: LogTip) {
         let shared = &*self.0;
         let durable_sequence = shared.state.lock().unconfirmed.remove_through(tip);
         if let Some(sequence) = durable_sequence {
             shared.advance_durable_sequence(sequence);
-        }
-        if let Some(tip) = follower_quorum_tip {
-            shared.committed.advance_to(tip.sequence);
         }
         let state = shared.state.lock();
         if shared.can_send_ahead(&state) {

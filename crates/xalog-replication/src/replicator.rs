@@ -176,19 +176,12 @@ impl LeaderReplicator {
 
     /// Runs on the thread of the sessions, so a confirmation wakes only the threads of its requests.
     async fn report_confirmations(self: Arc<Self>) {
-        let (mut reported_tip, mut follower_quorum_tip) = (None, None);
+        let mut reported_tip = None;
         loop {
-            let has_news = move |state: &ReplicatorState| {
-                state.get_confirmed_tip() > reported_tip
-                    || state.get_follower_quorum_tip() > follower_quorum_tip
-            };
-            self.state.wait_until(has_news).await;
-            (reported_tip, follower_quorum_tip) = {
-                let mut state = self.state.lock();
-                (state.advance_durable_tip(), state.get_follower_quorum_tip())
-            };
+            self.state.wait_until(move |state| state.get_confirmed_tip() > reported_tip).await;
+            reported_tip = self.state.lock().advance_durable_tip();
             if let Some(tip) = reported_tip {
-                self.engine.get_log().confirm_batches(tip, follower_quorum_tip);
+                self.engine.get_log().confirm_batches(tip);
             }
         }
     }

@@ -78,7 +78,7 @@ async fn batches_are_sent_before_earlier_ones_are_confirmed_and_become_durable_i
         assert_eq!(tips.iter().map(|tip| tip.sequence).collect::<Vec<_>>(), [1, 2, 3]);
         assert_eq!((log.get_tip(), log.get_durable_sequence()), (tips[2], 0));
         for (index, expected_sequence) in [(1, 2), (0, 2), (2, 3)] {
-            log.confirm_batches(tips[index], None);
+            log.confirm_batches(tips[index]);
             assert_eq!(log.get_durable_sequence(), expected_sequence);
         }
     }
@@ -89,7 +89,7 @@ async fn a_confirmed_batch_is_not_durable_before_its_local_sync() {
     let (log, replicator, scheduler) = start_log(false);
     let hold = scheduler.hold_point("log.before_sync");
     append_and_settle(&log, 100).await;
-    log.confirm_batches(replicator.list_tips()[0], None);
+    log.confirm_batches(replicator.list_tips()[0]);
     assert_eq!(log.get_durable_sequence(), 0);
     drop(hold);
     timeout(SETTLING_TIME, log.wait_until_durable(1)).await.unwrap().unwrap();
@@ -103,7 +103,7 @@ async fn the_writer_stops_at_the_limit_of_unconfirmed_batches_until_one_is_confi
             append_and_settle(&log, 100).await;
         }
         assert_eq!(replicator.list_tips().len(), MAX_UNCONFIRMED_BATCH_COUNT);
-        log.confirm_batches(replicator.list_tips()[0], None);
+        log.confirm_batches(replicator.list_tips()[0]);
         sleep(SETTLING_TIME).await;
         assert_eq!(replicator.list_tips().len(), MAX_UNCONFIRMED_BATCH_COUNT + 1);
 
@@ -127,7 +127,7 @@ async fn a_marker_follows_only_confirmed_batches() {
     let (log, replicator, _) = start_log(false);
     append_and_settle(&log, 100).await;
     assert_eq!(replicator.list_tips().len(), 1);
-    log.confirm_batches(replicator.list_tips()[0], None);
+    log.confirm_batches(replicator.list_tips()[0]);
     sleep(SETTLING_TIME).await;
     assert_eq!(replicator.list_tips().len(), 2);
 
@@ -145,7 +145,7 @@ async fn no_batch_follows_the_tip_at_which_writing_stopped() {
         append_and_settle(&log, 100).await;
         hold.release();
     });
-    log.confirm_batches(tip, None);
+    log.confirm_batches(tip);
     append_and_settle(&log, 100).await;
     log.close().await;
     assert_eq!((replicator.list_tips(), log.get_tip(), log.get_durable_sequence()), (vec![tip], tip, 1));

@@ -130,18 +130,6 @@ impl ReplicatorState {
         self.find_confirmed_value(Some(self.sent_tip), |follower| follower.confirmed_tip)?
     }
 
-    /// `LEADER_SYNC`: no batch up to the returned tip has to wait for the leader's own sync either.
-    pub(super) fn get_follower_quorum_tip(&self) -> Option<LogTip> {
-        let followers = self.followers.values().filter(|follower| follower.can_confirm());
-        let is_confirmed = |tip: &LogTip| {
-            let has_confirmed = |id| {
-                followers.clone().any(|follower| follower.id == id && follower.confirmed_tip >= Some(*tip))
-            };
-            !self.plan.needs_second_voter && self.plan.membership.is_write_quorum(has_confirmed)
-        };
-        followers.clone().filter_map(|follower| follower.confirmed_tip).filter(is_confirmed).max()
-    }
-
     /// Nobody waits for the result.
     pub(super) fn advance_durable_tip(&mut self) -> Option<LogTip> {
         self.durable_tip = self.durable_tip.max(self.get_confirmed_tip());

@@ -1,12 +1,4 @@
-//! Commits that the leader has not synced itself.
-
-use std::path::Path;
-
-use futures::FutureExt;
-use xalog_backup::StoreBackup;
-use xalog_platform::simulated_scheduler::Delays;
-use xalog_proto::GetStoreInfoRequest;
-use xalog_replication::TransferProgress;
+//! Batches that a quorum of followers has confirmed, and that the leader has not synced itself.
 
 use super::*;
 
@@ -36,32 +28,22 @@ impl Fixture {
         }
         self.processes[LEADER_INDEX].host.scheduler.hold_point("log.before_sync")
     }
-
-    async fn commit_without_leader_sync(&self, name: &str) {
-        timeout(STALL_DURATION, commit_value(&self.leader_engine, name, 1)).await.unwrap();
-        let log = self.leader_engine.get_log();
-        assert!(log.get_tip().sequence < log.get_committed_sequence());
-    }
 }
 
+/// `LEADER_SYNC`: the runbook relies on the last leader's disk if no other remains.
 #[test]
-fn commits_of_the_followers_alone_are_readable_and_survive_the_leader() {
-    run_without_sync_interval(async |mut fixture| {
-        let _stall = fixture.stall_leader_syncs().await;
-        for name in ["first", "second"] {
-            fixture.commit_without_leader_sync(name).await;
-            assert_row_exists(&fixture.leader_engine, name).await;
-        }
-        let known_point = Some(old_disks::get_history_point(&fixture.leader_engine));
-        let request =
-            xalog_proto::Request::GetStoreInfo(GetStoreInfoRequest { known_point, ..Default::default() });
-        let response = fixture.leader_engine.handle_durably(request, &"client".into()).await;
-        assert!(matches!(response, Ok(Response::GetStoreInfo(_))), "{response:?}");
-
-        fixture.processes[LEADER_INDEX].host.disk.lose_power();
-        fixture.restart_process(LEADER_INDEX);
-        let successor = fixture.later_leaderships.select_next_some().await;
-        assert_row_exists(&successor.engine, "second").await;
+fn followers_commit_nothing_before_the_sync_of_the_leader() {
+    run_without_sync_interval(async |fixture| {
+        let stall = fixture.stall_leader_syncs().await;
+        let (log, mut commit) =
+            (fixture.leader_engine.get_log(), std::pin::pin!(commit_value(&fixture.leader_engine, "row", 1)));
+        let result = timeout(STALL_DURATION, &mut commit).await;
+        assert!(result.is_err(), "violation in seed {}: the leader's disk lacks a commit", fixture.seed);
+        let synced_sequence = log.get_tip().sequence;
+        assert!((1..MEMBER_COUNT).all(|index| fixture.get_report(index).last_sequence > synced_sequence));
+        assert_eq!(log.get_committed_sequence(), synced_sequence);
+        drop(stall);
+        commit.await;
     });
 }
 
@@ -71,31 +53,5 @@ fn one_follower_commits_nothing_without_the_leader() {
         let _stall = fixture.stall_leader_syncs().await;
         fixture.isolate_member(REMOVED_INDEX);
         timeout(STALL_DURATION, commit_value(&fixture.leader_engine, "row", 1)).await.unwrap_err();
-    });
-}
-
-#[test]
-fn backup_and_its_cut_have_the_commits_that_the_leader_has_not_synced() {
-    run_without_sync_interval(async |fixture| {
-        let host = Host::start("backup", &SimulatedDisk::new(fixture.seed), fixture.seed, Delays::default());
-        let (transport, address) = (fixture.network.create_transport(&host), format_address(LEADER_INDEX));
-        let (call_timeout, log) = (10 * STALL_DURATION, fixture.leader_engine.get_log());
-        let mut backup =
-            StoreBackup::new(&host.environment, &*transport, &address, call_timeout, Path::new("/backup"))
-                .unwrap();
-
-        let stall = fixture.stall_leader_syncs().await;
-        fixture.commit_without_leader_sync("first").await;
-        let expected_sequence = log.get_committed_sequence();
-        let (summary, ()) = tokio::join!(backup.open_file_set(), sleep(STALL_DURATION).map(|()| drop(stall)));
-        assert!(summary.unwrap().last_sequence >= expected_sequence);
-
-        let stall = fixture.stall_leader_syncs().await;
-        fixture.commit_without_leader_sync("second").await;
-        let expected_sequence = log.get_committed_sequence();
-        backup.hold_commits(call_timeout).await.unwrap();
-        tokio::join!(backup.take_cut(), sleep(STALL_DURATION).map(|()| drop(stall))).0.unwrap();
-        let report = backup.copy_file_set(&TransferProgress::default()).await.unwrap();
-        assert!(report.summary.last_sequence >= expected_sequence);
     });
 }

@@ -159,7 +159,9 @@ impl ReplicatorState {
                 && other.confirmed_tip >= follower.highest_tip
                 && other.confirmed_round >= epoch_round
         };
-        !follower.is_counting
+        // A voter that has restarted does not count yet, but its copy is as necessary as before.
+        !self.plan.membership.is_voter(follower.id)
+            || (!follower.is_counting && follower.highest_tip.is_none())
             || follower.highest_tip < self.durable_tip
             || follower.lacks_cleaned_batches(manifest)
             || self.is_write_quorum(supersedes_follower)

@@ -107,6 +107,34 @@ fn the_only_follower_keeps_its_copy_when_another_process_fills_its_volume() {
     });
 }
 
+/// The restarted follower is not admitted before it has the pending batch, for which it has no space.
+#[test]
+fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
+    build_runtime().block_on(async {
+        let setup = start_fragmented_store(1).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.follower_disks[0].delete_file(Path::new(DATA_DIRECTORY).join("reserve"));
+        setup.follower_disks[0].take_free_space();
+        let engine = setup.get_engine().clone();
+        tokio::spawn(async move { engine.clean_log().await });
+        sleep(Duration::from_secs(10)).await;
+        setup.stop_follower(0);
+        let xid = Xid { global_transaction_id: "pending".into(), ..Xid::default() };
+        let request = build_execute(xid, vec![build_delete(&[0xff; 8])], Completion::Commit);
+        for _ in 0..100 {
+            setup.get_engine().handle_request(request.clone(), &"client".into()).await;
+            setup.get_engine().request_batch();
+            sleep(Duration::from_millis(10)).await;
+        }
+        setup.start_follower(0);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(setup.count_discards(), 0);
+        setup.audit_follower().await;
+        setup.follower_disks[0].set_capacity(2 * CAPACITY);
+        setup.wait_for_follower().await;
+    });
+}
+
 #[test]
 fn an_outdated_follower_is_complete_or_marked_incomplete_after_each_power_loss() {
     build_runtime().block_on(async {

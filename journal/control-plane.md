@@ -50,7 +50,7 @@ There is one control message. At every tick, and at once after a change, each me
 11. The leader stores each membership before it uses or sends it, and begins only changes that keep it a voter. To leave, it first transfers the leadership.
 12. A change that leaves the voter set and w alone is one step. Any other goes through a joint membership (`JOINT_MEMBERSHIP`), and is never abandoned. A new leader inherits and finishes it. The next change may begin at once.
 13. `RETAINED_LOG`. The leader reads its sent tip once the joint rule governs acknowledgements. The change ends when admitted write quorums of both sides show the joint version and that tip. The leader counts by its synced tip.
-14. **Demotion.** A voter that has been silent for 3 s, or at whose address another directory answers, leaves the voter set if every answering voter finds it silent too. w stays the majority of the intended voters, so a pair is never reduced.
+14. **Demotion.** A voter that has [lost its admission](demotion.md#only-with-evidence) and has been silent for 3 s, or at whose address another directory answers, leaves the voter set if every answering voter finds it silent too. w stays the majority of the intended voters, so a pair is never reduced.
 15. **Promotion.** A demoted directory is a voter again as soon as it has stored the current version, admitted or not. A new ID is listed as a learner, at an address whose previous ID is in no voter set, and is promoted once it is admitted. A replacement swaps both in one joint change.
 16. A leader lists only a directory that has no membership, or one with an ID in common with its own. An accepted loss gives a directory a new ID and no other members, so epochs of different timelines are never compared. A directory on another timeline is not listed either, because batches do not carry timelines. Nor is one that advertises another member's address, because [its name is outdated](bugs/outdated-name-reaches-other-member.md).
 
@@ -62,6 +62,11 @@ There is one control message. At every tick, and at once after a change, each me
     - Its quorum is n - w + 1 voters of each side (`FORCED_QUORUM`): itself, and others that are admitted (`FORCED_ADMISSION`). Outside a change, it is that quorum alone.
     - It confirms the votes, adopts their latest log (`FORCED_ADOPTION`) and renews the version, as any winner does, but serves nothing.
     - Once that quorum shows the renewed version (`FORCED_RENEWAL`), every other candidate needs its vote. It then stores a new ID as the sole voter.
+
+### Processes
+
+20. `SINGLE_PROCESS`. Only a process that has answered at a member's address is that member, and [a claim](single-process.md) ends the admission of any other.
+21. `STOP_NOTICE`. An admitted follower gives up its admission before it exits, and shows the version that it had. While the leader has that version, outside a change, it [needs fewer witnesses](demotion.md#stop-notices) for one readmission of that member.
 
 ### Format 3
 

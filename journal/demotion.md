@@ -55,4 +55,39 @@ A later run used idle groups of e8805506, on six cores of the same machine at a 
 
 The window without failover begins 3 s into a pause or partition, and ends 0.1 to 0.4 s after it. It is thus as long as the outage, and not only as long as the promotion. Format 3 could not serve during the outage either once A had died, but it recovered when C returned. Now the store waits for A, or for a forced removal.
 
-The gain covers any restart during any outage of more than 3.25 s. The cost needs an outage without a restart of C, and the lasting loss of another member within it. Restarts are far more common than lost machines, so demotion stays.
+The gain covers any restart during any outage of more than 3.25 s. The cost needs an outage without a restart of C, and the lasting loss of another member within it. Restarts are far more common than lost machines, so demotion stayed.
+
+## Only with evidence
+
+That cost broke the promise that three voters survive one failure, and [was a bug](bugs/pause-then-loss-stops-group.md). A silent voter cannot have both properties. A leads, and has demoted the silent C.
+
+- **One.** C's machine is dead. B crashes and restarts. A and B are to serve.
+- **Two.** C was paused. A is cut off, and B and C commit. C is cut off, and B restarts on an image from the time of the demotion.
+
+A's memory and B's disk are the same in both, and Two has only one old disk. So whatever serves in One loses commits in Two. Spin agrees: a variant of `group.pml` in which an admitted survivor and the demoted voter may elect passes without a loss, in 3,424 states, and acknowledges two histories with one old disk.
+
+The leader now demotes only a voter that could not stand in anyway, because it has lost its admission: its host has refused a connection, or its last heartbeat was not admitted, or another directory or an unusable binary has answered. A closed connection is no evidence, because a proxy closes one for either cause.
+
+## Stop notices
+
+That alone would stop the store whenever a survivor is restarted beside a dead machine. Demoting the silent voter just before a planned stop needs no new rule, but brings the bug back if the stopped member never returns. So a follower gives up its admission at SIGTERM, and tells its leader, which a stopping leader does after its handover.
+
+No process of that member is admitted then. Its next one can be admitted only with a witness, or elect only with the larger quorum, and with three voters both need the leader. So the leader admits the next process once the other voters that are no witnesses are too few for that quorum, and stays leader meanwhile.
+
+| Voter sets | Epochs; with a second batch | Losses | States |
+|---|---|---|---|
+| (3,2) | 3; 1 | Any | 2,960,811 |
+| (3,2), with an empty disk | 2; 1 | Any | 332,810 |
+| (4,3) | 2; 1 | 1 | 2,885,647 |
+| (5,3) | 2; 0 | 1 | 5,932,997 |
+| (3,2) (2,2) (3,2), with an empty disk | 2; 0 | 1 | 14,038,657 |
+| (3,2), one replaced; not in `check` | 2; 0 | 1 | 38,730,954 |
+
+None has a violation. Spin refutes a notice of an unadmitted process, and one that is used twice. It did not refute one witness fewer: (4,3) passes, and (5,3) with three epochs had not finished after 15 minutes.
+
+| Beside a silent machine | 0.3.0 | Now |
+|---|---|---|
+| It returns, and another member is lost or stopped | Stops | Serves |
+| The survivors restart in turn with SIGTERM | Serves | Serves |
+| A survivor crashes, or both stop at once | Serves | Waits for that machine or `admit-member` |
+| A survivor is lost too | A forced removal loses nothing | `accept-data-loss` |

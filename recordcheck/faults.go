@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -278,7 +277,7 @@ func applyFault(name string, target *Member) bool {
 		}
 		setPartition(0)
 	case "split":
-		// It ends about when the larger side demotes the other.
+		// It ends about when the larger side demotes a member of the other that has restarted.
 		splitMembers()
 		sleepRandom(2800, 4200)
 		setPartition(0)
@@ -298,12 +297,7 @@ func applyFault(name string, target *Member) bool {
 		sleepRandom(0, 2000)
 		target.startProcess()
 	case "reset-peers":
-		peerConnections.Range(func(connection, _ any) bool {
-			if sampleChance(0.6) {
-				connection.(net.Conn).Close()
-			}
-			return true
-		})
+		resetPeerConnections(0.6)
 	case "reset-clients":
 		allStreams.Range(func(stream, _ any) bool {
 			if sampleChance(0.6) {
@@ -437,6 +431,8 @@ func applyFault(name string, target *Member) bool {
 		injectDamageOfOnlyCopy(target)
 	case "damage-every-copy":
 		damageEveryCopy(activeMembers)
+	case "run-copy":
+		return runCopyBesideOriginal(target)
 	case "force-removal":
 		return forceRemoval(target)
 	case "none":

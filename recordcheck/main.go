@@ -31,7 +31,7 @@ const (
 var (
 	binaryPath           = flag.String("binary", "xalog", "the xalog executable")
 	outputDirectory      = flag.String("output-directory", "", "new directory for logs and data")
-	basePort             = flag.Int("base-port", 23000, "first of 20 ports; below the ephemeral range, so that no connection takes one during a restart")
+	basePort             = flag.Int("base-port", 23000, "first of 21 ports; below the ephemeral range, so that no connection takes one during a restart")
 	voterCount           = flag.Int("voters", 1, "voters at the start, 1 to 5")
 	learnerCount         = flag.Int("learners", 0, "learners at the start, 0 to 3")
 	duration             = flag.Duration("duration", time.Minute, "length of the load")
@@ -76,6 +76,7 @@ func failHarness(format string, arguments ...any) {
 
 func exitWithCleanup(exitCode int) {
 	cleanupMutex.Lock()
+	stopCopy()
 	for _, member := range members {
 		if member.volume != "" {
 			runCommand("fsfreeze", "--unfreeze", member.volume)
@@ -150,9 +151,6 @@ func createMembers() {
 	}
 	for _, member := range members {
 		if len(members) > 1 {
-			listener, err := net.Listen("tcp", member.proxyAddress)
-			requireSuccess(err)
-			go member.runProxy(listener)
 			pendingWork.Go(func() { runMemberReader(member.index) })
 		}
 	}

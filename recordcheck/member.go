@@ -24,6 +24,7 @@ type Member struct {
 	processID                                atomic.Int64
 	exited                                   chan struct{}
 	isExitExpected                           atomic.Bool
+	substitute                               atomic.Pointer[Member] // If set, the proxy forwards to it.
 	// Only the goroutine that injects faults uses these.
 	role        Role
 	directoryID uint64 // Stands for xalog's own ID, which an emptied directory loses.
@@ -98,11 +99,13 @@ func (member *Member) startProcess() {
 	command, exited := exec.Command(*binaryPath, arguments...), make(chan struct{})
 	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Setsid: true}
 	member.isExitExpected.Store(false)
+	stopProxy := member.startProxy()
 	requireSuccess(command.Start())
 	member.command, member.exited = command, exited
 	member.processID.Store(int64(command.Process.Pid))
 	go func() {
 		command.Wait()
+		stopProxy()
 		if !member.isExitExpected.Load() {
 			text, _ := os.ReadFile(logPath)
 			reportAnomaly("UnexpectedExit", "member %d: %v: %s", member.index, command.ProcessState, text[max(len(text)-900, 0):])

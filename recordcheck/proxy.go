@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,13 +29,40 @@ func findSourceMember(connection net.Conn) int {
 	return -1
 }
 
+// startProxy returns the function that stops it. Without a process, the proxy refuses connections as the member's host would.
+func (member *Member) startProxy() func() {
+	if len(members) == 1 {
+		return func() {}
+	}
+	listener, err := net.Listen("tcp", member.proxyAddress)
+	requireSuccess(err)
+	go member.runProxy(listener)
+	return func() { listener.Close() }
+}
+
+func resetPeerConnections(probability float64) {
+	peerConnections.Range(func(connection, _ any) bool {
+		if sampleChance(probability) {
+			connection.(net.Conn).Close()
+		}
+		return true
+	})
+}
+
 func (member *Member) runProxy(listener net.Listener) {
 	for {
 		downstream, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		requireSuccess(err)
 		go func() {
 			defer downstream.Close()
-			upstream, err := net.Dial("tcp", member.address)
+			address := member.address
+			if substitute := member.substitute.Load(); substitute != nil {
+				address = substitute.address
+			}
+			upstream, err := net.Dial("tcp", address)
 			if err != nil {
 				return
 			}

@@ -124,7 +124,11 @@ impl HostCache {
         let uri = format!("http://{address}").parse().map_err(io::Error::other)?;
         match connector.oneshot(uri).await {
             Ok(socket) => Ok(socket.into_inner()),
-            Err(error) => Err(io::Error::other(describe_status(&Status::from_error(error.into())))),
+            Err(error) => {
+                let cause = std::error::Error::source(&error).and_then(|cause| cause.downcast_ref());
+                let kind = cause.map_or(io::ErrorKind::Other, io::Error::kind);
+                Err(io::Error::new(kind, describe_status(&Status::from_error(error.into()))))
+            }
         }
     }
 }

@@ -40,6 +40,10 @@
 #ifndef HAS_INTACT_RESTARTS
 #define HAS_INTACT_RESTARTS 0
 #endif
+/* 1: any admitted follower may give its leader a stop notice, and restart. */
+#ifndef HAS_STOP_NOTICES
+#define HAS_STOP_NOTICES 0
+#endif
 /* Old or damaged disks. A member's further losses before its readmission do not count. -1 is unlimited. */
 #ifndef MAX_LOSS_COUNT
 #define MAX_LOSS_COUNT -1
@@ -69,6 +73,7 @@ mtype = {
   WRITE_QUORUM, LEADER_SYNC, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
+  STOP_NOTICE_ADMISSION, STOP_NOTICE_SINGLE_USE,
   JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, JOINT_LEADER_SYNC, RETAINED_LOG,
   SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE,
   FORCED_NECESSITY, FORCED_QUORUM, FORCED_ADMISSION, FORCED_ADOPTION, FORCED_RENEWAL
@@ -107,7 +112,9 @@ typedef Member {
   /* The leader's sent log at the start of this member's readmission. */
   byte required_log;
   /* What leaders remember of this member, with a bit for each epoch. It outlives the member's restart. */
-  byte confirmed_log, confirmed_change, confirmed_read
+  byte confirmed_log, confirmed_change, confirmed_read;
+  /* The version of this member's stop notice, while the leader of that version remembers it. */
+  byte stop_version
 }
 Member member[MEMBER_COUNT];
 
@@ -189,6 +196,11 @@ hidden byte name[MEMBER_COUNT];
 
 #define IS_WITNESS(m) (member[m].supported & PEER.nonce)
 #define HAS_WITNESSES_IN(set) (COUNT_VOTERS(set, IS_WITNESS) + OMITS(READMISSION_WITNESS) > SIZE(set) - QUORUM(set))
+/* STOP_NOTICE: no process of PEER is admitted, so the voters that are no witnesses need the larger election quorum. */
+#define HAS_STOP_NOTICE (PEER.stop_version == SELF.version && !IS_JOINT)
+#define RIVAL_COUNT (SIZE(NEW_SET) - COUNT_VOTERS(NEW_SET, IS_WITNESS))
+#define EXCLUDES_RIVALS (HAS_STOP_NOTICE && IS_VOTER(peer) && \
+  RIVAL_COUNT < QUORUM(NEW_SET) + (SIZE(NEW_SET) + 1 == 2 * QUORUM(NEW_SET)))
 
 /* ---- Roles and nonces ---- */
 
@@ -425,8 +437,9 @@ inline advance_readmission() {
   fi;
   FOR_EACH_MEMBER(i) { SET_BITS(member[i].supported, (i != peer && IS_CURRENT(i) -> PEER.nonce : 0)) }
   if
-  :: HAS_WITNESSES_IN(OLD_SET) && HAS_WITNESSES_IN(NEW_SET) && PEER.log > 0 &&
+  :: (HAS_WITNESSES_IN(OLD_SET) && HAS_WITNESSES_IN(NEW_SET) || EXCLUDES_RIVALS) && PEER.log > 0 &&
      (CONTAINS(PEER.log, PEER.required_log) || OMITS(READMISSION_CATCH_UP)) ->
+     PEER.stop_version = (HAS_STOP_NOTICE && !OMITS(STOP_NOTICE_SINGLE_USE) -> 0 : PEER.stop_version);
      admit_member(peer); printf("%c admits %c\n", name[self], name[peer])
   :: else
   fi
@@ -465,10 +478,12 @@ inline answer_clients() {
   fi
 }
 
-/* Replies only enable further steps, so a leader that gets each at once can do all that a slower one can. */
+/* Replies only enable further steps, so a leader that gets each at once can do all that a slower one can. The exception
+ * is a readmission that uses up a stop notice, which is a step of its own. */
+#define AWAITS_READMISSION (!PEER.is_admitted && IS_CURRENT(peer))
 inline receive_replies() {
   FOR_EACH_MEMBER(peer) {
-    if :: !PEER.is_admitted && IS_CURRENT(peer) -> advance_readmission() :: else fi;
+    if :: AWAITS_READMISSION && !HAS_STOP_NOTICE -> advance_readmission() :: else fi;
     if :: FOLLOWS(peer, SELF.promise) -> receive_confirmations() :: else fi
   }
   if :: MAY_SERVE -> answer_clients() :: else fi
@@ -484,6 +499,15 @@ inline restart_member() {
   printf("%c restarts\n", name[self]);
   if :: OMITS(READMISSION_NONCE) && SELF.required_log > 0 :: else -> store_promise(self, SELF.promise) fi;
   SELF.is_admitted = SELF.is_admitted && OMITS(VOLATILE_ADMISSION)
+}
+
+#define MAY_GIVE_STOP_NOTICE (HAS_STOP_NOTICES && SELF.role == FOLLOWER && !SELF.is_discarded && \
+  (SELF.is_admitted || OMITS(STOP_NOTICE_ADMISSION)) && FOLLOWS(self, EPOCH_OF(SELF.version)))
+
+inline give_stop_notice() {
+  printf("%c gives a stop notice\n", name[self]);
+  SELF.stop_version = SELF.version;
+  restart_member()
 }
 
 /* Sets one field on the disk to an earlier value. A series of these steps gives any old image, or a log without a tip. */
@@ -522,7 +546,7 @@ inline empty_disk() {
   empty_disk_count++;
   store_promise(self, 1);
   SELF.is_admitted = 0; SELF.version = 1; SELF.log = 1;
-  SELF.confirmed_log = 0; SELF.confirmed_change = 0; SELF.confirmed_read = 0;
+  SELF.confirmed_log = 0; SELF.confirmed_change = 0; SELF.confirmed_read = 0; SELF.stop_version = 0;
   SELF.voter_sets = (OMITS(NEW_DIRECTORY_ID) -> SELF.voter_sets : 0)
 }
 
@@ -591,6 +615,10 @@ active proctype run_group() {
           select(chosen_members : 1 .. BIT(MEMBER_COUNT) - 1);
           TRY_STEP(IS_PLANNED_CHANGE, start_change())
        :: STEP(MAY_END_CHANGE, end_change())
+       :: STEP(MAY_GIVE_STOP_NOTICE, give_stop_notice())
+       :: HAS_STOP_NOTICES && SELF.role == LEADER ->
+          select(peer : 0 .. MEMBER_COUNT - 1);
+          TRY_STEP(AWAITS_READMISSION && HAS_STOP_NOTICE, advance_readmission())
        :: STEP(HAS_INTACT_RESTARTS, restart_member())
        :: STEP(MAY_LOSE_DATA && HAS_UNUSED_PROMISE, roll_back_promise())
        :: STEP(MAY_LOSE_DATA && SELF.version > 1, roll_back_version())

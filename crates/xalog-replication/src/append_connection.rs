@@ -191,8 +191,14 @@ pub(crate) async fn open_stream(
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
     HOST_CACHE.wait_for_first_lookup(address).await;
     let socket = timeout(options.connect_timeout, connect_socket(kind, address, options)).await;
-    let frames =
-        create_frames(kind, socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
+    let socket =
+        socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| match (kind, error.kind()) {
+            (ConnectionKind::Election, io::ErrorKind::ConnectionRefused) => {
+                ReplicationError::NotListening(convert_error(error).to_string())
+            }
+            _ => convert_error(error),
+        })?;
+    let frames = create_frames(kind, socket);
     let sender =
         Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
     let receiver = sender.clone();

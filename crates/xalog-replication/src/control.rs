@@ -17,12 +17,14 @@ mod leader_health;
 mod membership;
 mod messages;
 mod peers;
+mod process_claims;
 mod report;
+mod stop_notice;
 #[cfg(test)]
 mod tests;
 mod upgrade;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use xalog_log::format::MIN_ACTIVE_FORMAT;
 
@@ -43,6 +45,7 @@ use self::{
     forced_removal::ForcedRemoval,
     leader::Leadership,
     leader_health::LeaderTimeouts,
+    messages::ProcessClaim,
     peers::Peers,
 };
 use crate::tuning::STORE_RETRY_TICKS;
@@ -131,6 +134,8 @@ pub enum Event {
         address: String,
         serial_number: u64,
         reply: Result<Heartbeat, String>,
+        /// The host at `address` has refused the connection, so no process listens there.
+        is_refused: bool,
         round_trip: Duration,
     },
     /// At the start, and after each leadership. `has_synced_tip` says that the log has lost nothing of the last one.
@@ -175,6 +180,8 @@ pub enum Event {
         successor_id: u64,
     },
     Command(Command),
+    /// The process is about to exit.
+    Stopping,
 }
 
 /// At most one of `StoreState`, `AdoptLog` and `OpenEngine` is in progress.
@@ -230,6 +237,12 @@ pub struct Machine {
     announced_tip: Option<Tip>,
     /// `VOLATILE_ADMISSION`: this process is known to lack no promise or confirmation of its predecessors.
     is_admitted: bool,
+    /// The latest for each member ID.
+    process_claims: BTreeMap<u64, ProcessClaim>,
+    /// It has given up its admission for good.
+    is_stopping: bool,
+    /// See [`Heartbeat::stop_version`].
+    stop_version: Option<Version>,
     /// Counts the steps, and so orders heartbeats and observations.
     serial_number: u64,
     peers: Peers,
@@ -256,6 +269,9 @@ impl Machine {
             log_serial_number: 0,
             announced_tip: None,
             is_admitted: false,
+            process_claims: BTreeMap::new(),
+            is_stopping: false,
+            stop_version: None,
             serial_number: 0,
             peers: Peers::default(),
             timers: ElectionTimers::default(),
@@ -299,12 +315,14 @@ impl Machine {
                     self.record_leader_call(&latest);
                 }
             }
-            Event::HeartbeatAnswered { address, serial_number, reply, round_trip } => {
+            Event::HeartbeatAnswered { address, serial_number, reply, is_refused, round_trip } => {
                 self.health.delays.record_round_trip(&address, round_trip, reply.is_ok());
-                // A binary that lacks the store's format counts as silent, and so is demoted.
-                let format = self.get_required_format();
+                // A process that is starting, or whose binary lacks the store's format, counts as silent.
+                let (format, has_host_answered) = (self.get_required_format(), is_refused || reply.is_ok());
                 let reply = reply.and_then(|peer| peer.find_format_objection(format).map_or(Ok(peer), Err));
-                if let Some(latest) = self.peers.record_reply(&address, serial_number, reply) {
+                if let Some(latest) =
+                    self.peers.record_reply(&address, serial_number, reply, has_host_answered)
+                {
                     self.obey_heartbeat(&latest);
                 }
             }
@@ -315,6 +333,7 @@ impl Machine {
             Event::EngineOpenedAlone { stored, log } => {
                 self.is_admitted = true;
                 self.open_directory(Phase::Leader(Box::default()), stored, log);
+                self.claim_process(self.stored.id, self.config.process_id, self.stored.promised_epoch);
             }
             Event::LogObserved { serial_number, log } if serial_number >= self.log_serial_number => {
                 self.set_log(log)
@@ -341,6 +360,7 @@ impl Machine {
                 let error = self.run_command(command).err();
                 self.actions.extend(error.map(Action::RejectCommand));
             }
+            Event::Stopping => self.give_stop_notice(),
             Event::LogObserved { .. } | Event::StateStored { .. } | Event::StoreFailed(_) => {}
         }
     }
@@ -367,6 +387,7 @@ impl Machine {
             self.timers.leaderless_tick_count = 0;
         }
         self.keep_admission_if(stored.membership.contains_id(stored.id));
+        self.process_claims.retain(|id, _| stored.membership.contains_id(*id));
         (self.stored, self.pending_state) = (stored, None);
     }
 
@@ -394,7 +415,7 @@ impl Machine {
 
     /// A change of this value is sent without waiting for the next tick.
     fn get_urgent_state(&self) -> impl Eq + use<> {
-        (self.get_role(), self.stored.get_view(), self.is_admitted, self.grants_pre_vote())
+        (self.get_role(), self.stored.get_view(), self.is_admitted, self.grants_pre_vote(), self.is_stopping)
     }
 
     /// A directory that is no longer a member still asks the members for their leader.
@@ -438,6 +459,8 @@ impl Machine {
             grants_pre_vote: self.grants_pre_vote(),
             requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),
             admissions: self.list_admissions(),
+            process_claims: self.process_claims.values().copied().collect(),
+            stop_version: self.stop_version,
             has_caught_up: self.has_caught_up(),
             silent_ids: silent_members.map(|member| member.id).collect(),
             leader_id: self.timers.leader_id,

@@ -6,6 +6,9 @@ pub enum ReplicationError {
     /// The request may or may not have taken effect.
     #[error("{0}")]
     Unreachable(String),
+    /// The host has refused the connection for a heartbeat, so no process listens at that address.
+    #[error("{0}")]
+    NotListening(String),
     /// A leader with a later epoch has taken over.
     #[error("{0}")]
     Superseded(String),

@@ -78,7 +78,7 @@ impl From<&ArchiveError> for ExitStatus {
 impl From<&ReplicationError> for ExitStatus {
     fn from(error: &ReplicationError) -> Self {
         match error {
-            ReplicationError::Unreachable(_) => Self::Unreachable,
+            ReplicationError::Unreachable(_) | ReplicationError::NotListening(_) => Self::Unreachable,
             ReplicationError::Refused(_)
             | ReplicationError::FileSetNeeded(_)
             | ReplicationError::HandshakeNeeded

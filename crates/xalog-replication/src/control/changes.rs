@@ -157,11 +157,13 @@ impl Machine {
         }
     }
 
-    /// One cut link must not remove failover, so every other voter that answers must find `member` silent too.
+    /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
+    /// failed voter either, and every other voter that answers must find it silent too.
     fn should_demote(&self, member: &Member) -> bool {
         let mut voters =
             self.list_responsive_peers().filter(|peer| self.stored.membership.is_voter(peer.stored.id));
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
+            && self.peers.has_lost_admission(member)
             && voters.all(|peer| peer.silent_ids.contains(&member.id))
     }
 

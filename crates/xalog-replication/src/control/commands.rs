@@ -125,13 +125,18 @@ impl Machine {
         directory: &Heartbeat,
     ) -> Result<Membership, CommandError> {
         let membership = &self.stored.membership;
+        let new_member = membership.find_by_address(new_address);
         let kind = match membership.find_by_address(&old_address) {
             Some(Member { replaced_address: Some(address), .. }) => {
                 reject!(Refused, "{old_address} is still replacing {address}; replace that member instead")
             }
             Some(old) if old.kind() == MemberKind::Learner => MemberKind::Learner,
             Some(old) if old.kind() != MemberKind::Leaving => MemberKind::Joining,
-            _ if membership.find_by_address(new_address).is_some() => return Ok(membership.clone()),
+            Some(_) if new_member.is_some() => return Ok(membership.clone()),
+            // A repeated command finds the replacement finished. A learner does not stand in for an unknown member.
+            None if new_member.is_some_and(|new| new.kind() == MemberKind::Voter) => {
+                return Ok(membership.clone());
+            }
             _ => reject!(Refused, "{old_address:?} is not a member of this group; see `xalog members`"),
         };
         let member = Member::new(new_address, directory.stored.id, kind);
@@ -160,8 +165,8 @@ impl Machine {
     }
 
     pub(super) fn require_intact_follower(&self) -> Result<(), CommandError> {
-        if !matches!(self.phase, Phase::Follower) || !self.can_store_state() {
-            reject!(Unavailable, "this member leads, is starting, or is storing a promise");
+        if !matches!(self.phase, Phase::Follower) || self.is_stopping || !self.can_store_state() {
+            reject!(Unavailable, "this member leads, is starting or stopping, or is storing a promise");
         }
         if !self.stored.membership.contains_id(self.stored.id) {
             reject!(Refused, "this directory has not joined a group, or was removed from it");
@@ -173,6 +178,9 @@ impl Machine {
     }
 
     fn force_admission(&mut self) -> Result<(), CommandError> {
-        self.require_intact_follower().map(|()| self.is_admitted = true)
+        self.require_intact_follower()?;
+        self.claim_own_process();
+        self.is_admitted = true;
+        Ok(())
     }
 }

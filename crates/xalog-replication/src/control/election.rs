@@ -13,6 +13,8 @@ use crate::tuning::{
     VOTE_TIMEOUT_TICKS, extend_timeout,
 };
 
+const COPY_OBJECTION: &str = "it has this member's ID, so one of the two directories is a copy of the other; start that one on an empty directory";
+
 #[derive(Default)]
 pub(super) struct ElectionTimers {
     /// The sender of the last heartbeat of a leader.
@@ -110,11 +112,12 @@ impl Machine {
         let is_listed = self.stored.membership.contains_id(peer.stored.id);
         let objection = self
             .find_name_objection(address, peer)
+            .or((peer.stored.id == self.stored.id).then(|| COPY_OBJECTION.into()))
             .or(self.find_foreign_history(peer).filter(|_| !is_listed));
         // A removed member may have a batch that this one has sent but not synced. Only its version shows an old disk.
         let is_of_group = is_listed || peer.stored.membership.contains_id(self.stored.id);
         let is_later = peer.stored.membership.version > self.stored.membership.version
-            || (!is_of_group && peer.tip > self.log.tip);
+            || (!is_of_group && (peer.tip > self.log.tip || peer.role() == MemberRole::Leader));
         objection.or_else(|| {
             is_later.then(|| "it has a later state than the sole voter, whose disk may be old".into())
         })
@@ -128,7 +131,9 @@ impl Machine {
 
     fn may_campaign(&self) -> bool {
         let StoredState { id, membership, .. } = &self.stored;
-        if self.list_awaited_peers().iter().any(|address| self.find_peer_objection(address).is_some()) {
+        if self.is_stopping
+            || self.list_awaited_peers().iter().any(|address| self.find_peer_objection(address).is_some())
+        {
             return false;
         }
         if membership.is_sole_voter(*id) {
@@ -261,9 +266,11 @@ impl Machine {
     fn start_adoption(&mut self, serial_number: u64) {
         let (epoch, voters) = (self.stored.promised_epoch, self.list_voters(serial_number));
         let latest_tip = voters.clone().filter_map(|(_, peer)| peer.tip).max();
+        let processes = voters.clone().map(|(_, peer)| (peer.stored.id, peer.process_id)).collect();
         let sources =
             voters.filter(|(_, peer)| peer.tip == latest_tip).map(|(address, _)| address.clone()).collect();
         self.phase = Phase::Elected;
+        self.claim_voters(processes);
         self.leader_timeouts.start_leadership();
         match latest_tip.filter(|tip| Some(*tip) > self.log.tip) {
             Some(tip) => self.actions.push(Action::AdoptLog { epoch, tip, sources }),

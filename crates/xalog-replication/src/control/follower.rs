@@ -62,9 +62,11 @@ impl Membership {
 
 impl Machine {
     pub(super) fn obey_heartbeat(&mut self, peer: &Heartbeat) {
-        if self.stored.is_of_other_store(&peer.stored) {
+        // A copy of this directory is no member, and may have elected itself.
+        if self.stored.is_of_other_store(&peer.stored) || peer.stored.id == self.stored.id {
             return;
         }
+        self.merge_process_claims(peer);
         if self.timers.leader_id == Some(peer.stored.id) && peer.role() != MemberRole::Leader {
             (self.timers.leader_id, self.timers.successor_id) = (None, peer.successor_id);
             self.timers.leaderless_tick_count = ELECTION_TIMEOUT_TICKS;
@@ -72,13 +74,20 @@ impl Machine {
         match self.phase {
             Phase::Closed => {}
             Phase::Elected | Phase::Leader(_) => {
-                if self.stored.membership.contains_id(peer.stored.id) && !self.can_be_followed_by(peer) {
+                if self.peers.is_from_member(peer, &self.stored.membership) && !self.can_be_followed_by(peer)
+                {
                     self.step_down("another member has promised a later epoch");
                 }
             }
             Phase::Follower | Phase::Candidate(_) => {
                 self.accept_admission(peer);
                 if let Some(state) = self.plan_promise(peer).filter(|_| self.can_store_state()) {
+                    if peer.requests_votes
+                        && !peer.is_admitted
+                        && state.promised_epoch == peer.stored.promised_epoch
+                    {
+                        self.claim_process(peer.stored.id, peer.process_id, state.promised_epoch);
+                    }
                     self.abandon_election();
                     self.store_state(state);
                 }
@@ -109,8 +118,12 @@ impl Machine {
         if membership.required_format > self.config.max_format {
             return None;
         }
+        // `SINGLE_PROCESS`. A mirror of format 3 knows no address until its first vote.
+        let is_from_member =
+            own.membership.voters.ids.is_empty() || self.peers.is_from_member(peer, &own.membership);
         // `SINGLE_VOTE`
         let grants_vote = peer.requests_votes
+            && is_from_member
             && membership.is_voter(own.id)
             && get_epoch_counter(peer.stored.promised_epoch) > promised_counter;
         // `MEMBERSHIP_GOSSIP`
@@ -131,14 +144,21 @@ impl Machine {
     fn accept_admission(&mut self, leader: &Heartbeat) {
         let mut admissions =
             leader.admissions.iter().filter(|admission| admission.process_id == self.config.process_id);
-        self.is_admitted |= leader.stored.get_view() == self.stored.get_view()
+        let is_offered = leader.stored.get_view() == self.stored.get_view()
+            && !self.is_stopping
             && admissions.any(|admission| {
                 self.log.tip.is_some_and(|tip| tip.epoch == admission.tip.epoch && tip >= admission.tip)
             });
+        // A leader of release 0.3.0 makes no claim.
+        if is_offered && leader.process_claims.is_empty() {
+            self.claim_own_process();
+        }
+        self.is_admitted |= is_offered && !self.is_process_replaced(self.stored.id, self.config.process_id);
     }
 
     pub(super) fn is_current_leader(&self, peer: &Heartbeat) -> bool {
         peer.role() == MemberRole::Leader
+            && peer.stored.id != self.stored.id
             && self.stored.membership.contains_id(peer.stored.id)
             && get_epoch_counter(peer.stored.promised_epoch) >= get_epoch_counter(self.stored.promised_epoch)
     }

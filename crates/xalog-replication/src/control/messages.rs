@@ -112,6 +112,20 @@ pub struct Admission {
     pub tip: Tip,
 }
 
+/// `SINGLE_PROCESS`: names the only process that may be admitted under `member_id`. The later claim is the greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct ProcessClaim {
+    #[prost(uint64, tag = 1)]
+    pub epoch_counter: u64,
+    /// Exceeds that of every claim for `member_id` of which its author knew.
+    #[prost(uint64, tag = 2)]
+    pub claim_count: u64,
+    #[prost(fixed64, tag = 3)]
+    pub process_id: u64,
+    #[prost(fixed64, tag = 4)]
+    pub member_id: u64,
+}
+
 /// What each member sends to the others at every tick, and what they answer. It describes the sender, so it may be
 /// lost, repeated or late.
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -183,6 +197,12 @@ pub struct Heartbeat {
     /// See [`super::Config::own_address`].
     #[prost(string, tag = 33)]
     pub own_address: String,
+    /// Always empty from release 0.3.0.
+    #[prost(message, repeated, tag = 60)]
+    pub process_claims: Vec<ProcessClaim>,
+    /// `STOP_NOTICE`: the sender was an admitted follower with this version until it gave up its admission for good.
+    #[prost(message, optional, tag = 61)]
+    pub stop_version: Option<Version>,
 }
 
 impl Heartbeat {

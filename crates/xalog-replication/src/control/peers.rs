@@ -7,6 +7,7 @@ use crate::tuning::ELECTION_TIMEOUT_TICKS;
 
 #[derive(Default)]
 struct Peer {
+    /// Of the process that has last answered at this address.
     heartbeat: Option<Heartbeat>,
     /// `heartbeat` is later than this member's step with this number, because its process has answered a heartbeat of
     /// that step.
@@ -15,6 +16,8 @@ struct Peer {
     silent_tick_count: u32,
     /// Of the last call that has ended.
     call_result: Option<Result<(), String>>,
+    /// Since the last usable reply, the host has refused a connection, or an unusable process has answered.
+    has_process_ended: bool,
 }
 
 impl Peer {
@@ -59,10 +62,12 @@ impl Peers {
         let Some(peer) = member.and_then(|member| self.0.get_mut(&member.address)) else {
             return Some(heartbeat);
         };
-        // A copy of a member's directory has its ID too. The member is the process that answers at its address.
-        let is_copy =
-            peer.get_responsive_heartbeat().is_some_and(|known| known.process_id != heartbeat.process_id);
-        (!is_copy).then(|| peer.record_heartbeat(heartbeat))
+        // A copy of a member's directory has its ID too. The member is the process that answers at its address, so a
+        // request alone is no evidence. It may still be from the member's next process, and carry news of the group.
+        if peer.heartbeat.as_ref().is_some_and(|known| known.process_id == heartbeat.process_id) {
+            return Some(peer.record_heartbeat(heartbeat));
+        }
+        peer.get_responsive_heartbeat().is_none().then_some(heartbeat)
     }
 
     /// Returns the sender's latest heartbeat. A process that has not opened its directory counts as silent.
@@ -71,11 +76,13 @@ impl Peers {
         address: &str,
         serial_number: u64,
         reply: Result<Heartbeat, String>,
+        has_host_answered: bool,
     ) -> Option<Heartbeat> {
         let peer = self.0.get_mut(address).filter(|peer| serial_number > peer.answered_serial_number)?;
         let reply = reply
             .and_then(|reply| if reply.stored.id == 0 { Err("it is starting".into()) } else { Ok(reply) });
         peer.call_result = Some(reply.as_ref().map(drop).map_err(String::clone));
+        peer.has_process_ended = reply.is_err() && (has_host_answered || peer.has_process_ended);
         let latest = peer.record_heartbeat(reply.ok()?);
         (peer.answered_serial_number, peer.silent_tick_count) = (serial_number, 0);
         Some(latest)
@@ -104,6 +111,22 @@ impl Peers {
     /// The latest heartbeat of `member`, however old.
     pub fn find_latest(&self, member: &Member) -> Option<&Heartbeat> {
         self.find_later_than(member, 0)
+    }
+
+    /// Whether the sender of `heartbeat` is the process that has last answered at the address of its member.
+    pub fn is_from_member(&self, heartbeat: &Heartbeat, membership: &Membership) -> bool {
+        let latest = membership.find_by_id(heartbeat.stored.id).and_then(|member| self.find_latest(member));
+        latest.is_some_and(|latest| latest.process_id == heartbeat.process_id)
+    }
+
+    /// Whether there is evidence that no admitted process of `member` runs. Silence is none.
+    pub fn has_lost_admission(&self, member: &Member) -> bool {
+        let is_unadmitted = |heartbeat: &Heartbeat| {
+            heartbeat.stored.id != member.id || (!heartbeat.is_admitted && heartbeat.discarded_tip.is_none())
+        };
+        self.0
+            .get(&member.address)
+            .is_some_and(|peer| peer.has_process_ended || peer.heartbeat.as_ref().is_some_and(is_unadmitted))
     }
 
     /// Also true if another directory answers at the address of `member`.

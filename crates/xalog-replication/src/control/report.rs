@@ -226,7 +226,10 @@ impl Machine {
             None
         } else if peer.stored.membership.distrusts_sole_voter(membership) {
             Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
-        } else if !peer.is_admitted && !membership.is_blocking_quorum(is_witness) {
+        } else if !peer.is_admitted
+            && !membership.is_blocking_quorum(is_witness)
+            && !self.excludes_rivals(member.id, is_witness)
+        {
             Some("it is admitted only after more voters confirm this leader".into())
         } else if let count @ 1.. = peer.damage.segment_count {
             Some(format!(

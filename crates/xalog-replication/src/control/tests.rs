@@ -1,7 +1,9 @@
 mod cluster;
+mod copies;
 mod degradation;
 mod forced_removal;
 mod random_faults;
+mod silent_members;
 mod upgrade;
 
 use self::cluster::{Cluster, Disk};
@@ -28,7 +30,7 @@ fn count_elections(cluster: &Cluster) -> u64 {
 }
 
 fn kill_and_demote(cluster: &mut Cluster, index: usize) {
-    cluster.nodes[index].process = None;
+    cluster.kill_process(index);
     cluster.run_ticks(DEMOTION_TIMEOUT_TICKS + FAILOVER_TICKS);
     assert_eq!(list_roles(cluster)[index], VotingRole::Demoted);
 }
@@ -445,5 +447,17 @@ fn a_discarded_copy_elects_only_a_candidate_that_has_its_records() {
             cluster.restart_node(0);
         }
         cluster.wait_for_commit(FAILOVER_TICKS);
+    }
+}
+
+#[test]
+fn a_learner_does_not_replace_an_address_that_is_not_listed() {
+    let mut cluster = Cluster::new(1, 1, 3);
+    cluster.run_command(cluster.create_addition(1, true)).unwrap();
+    cluster.wait_until_healthy();
+    assert!(matches!(cluster.run_command(cluster.create_replacement(2, 1)), Err(CommandError::Refused(_))));
+    for _ in 0..2 {
+        cluster.run_command(cluster.create_replacement(0, 1)).unwrap();
+        cluster.wait_until(100, |cluster| cluster.is_healthy() && list_addresses(cluster) == ["1"]);
     }
 }

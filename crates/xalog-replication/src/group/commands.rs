@@ -11,7 +11,7 @@ use crate::{
     error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Replacement},
     replicator::LeaderReplicator,
-    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, SUCCESSOR_POLL_INTERVAL},
+    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT, SUCCESSOR_POLL_INTERVAL},
 };
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
@@ -57,10 +57,14 @@ impl GroupMember {
                 })
             }
             ControlRequest::ReplaceMember(Replacement { old_address, new_address }) => {
+                self.refuse_alias(&old_address).await?;
                 let directory = self.inspect_directory(&new_address).await?;
                 Event::Command(Command::ReplaceMember { old_address, new_address, directory })
             }
-            ControlRequest::RemoveMember(address) => Event::Command(Command::RemoveMember { address }),
+            ControlRequest::RemoveMember(address) => {
+                self.refuse_alias(&address).await?;
+                Event::Command(Command::RemoveMember { address })
+            }
             ControlRequest::ForceRemoval(address) => Event::Command(Command::ForceRemoval {
                 address,
                 new_id: self.environment.scheduler.generate_random(),
@@ -70,6 +74,24 @@ impl GroupMember {
         };
         self.machine.modify(|machine| self.run_step(machine, event))?;
         Ok(self.list_members())
+    }
+
+    /// A command for an address that is not listed succeeds, because it may be a repetition. This refuses it if a member
+    /// answers there.
+    async fn refuse_alias(&self, address: &str) -> Result<()> {
+        let membership = self.machine.lock().create_heartbeat().stored.membership;
+        if membership.find_by_address(address).is_none()
+            && let Ok(peer) =
+                exchange_heartbeats(self.transport.connect_for_election(address), Box::default()).await
+            && let Some(member) = membership.find_by_id(peer.stored.id)
+        {
+            fail!(
+                Refused,
+                "{address:?} is not a member of this group, but the member {:?} answers there; use that address",
+                member.address
+            );
+        }
+        Ok(())
     }
 
     async fn inspect_directory(&self, address: &str) -> Result<Heartbeat> {
@@ -133,6 +155,19 @@ impl GroupMember {
         {
             tracing::warn!(%error, "stopping without a successor");
         }
+        self.give_stop_notice().await;
+    }
+
+    /// Without the notice, the next process waits for a witness, as after a crash.
+    async fn give_stop_notice(self: &Arc<Self>) {
+        let readiness = self.machine.wait_until(|machine| !machine.should_delay_stop_notice());
+        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, readiness).await;
+        let serial_number = self.machine.modify(|machine| {
+            self.run_step(machine, Event::Stopping).expect("only a command fails");
+            machine.get_serial_number()
+        });
+        let delivery = self.machine.wait_until(move |machine| !machine.awaits_leader_reply(serial_number));
+        let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, delivery).await;
     }
 
     pub(super) async fn transfer_unless_busy(self: Arc<Self>, address: Option<String>, cause: TransferCause) {

@@ -9,7 +9,7 @@ use super::GroupMember;
 use crate::{
     condition::Watched,
     control::{Event, HealthSample, Heartbeat, Machine},
-    error::{Result, fail},
+    error::{ReplicationError, Result, fail},
     protocol::{Link, Peer},
     tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, RECONNECTION_INTERVAL, TICK_INTERVAL},
 };
@@ -75,11 +75,12 @@ impl GroupMember {
         while let Ok(mut heartbeat) = timeout(MEMBER_HEARTBEAT_TIMEOUT, next_heartbeat.take_value()).await {
             heartbeat.confirmed_record = self.get_confirmed_record();
             let (serial_number, start_time) = (heartbeat.serial_number, Instant::now());
-            let reply = exchange_heartbeats(peer.clone(), heartbeat).await.map_err(|error| error.to_string());
+            let reply = exchange_heartbeats(peer.clone(), heartbeat).await;
             self.report_event(Event::HeartbeatAnswered {
                 address: address.clone(),
                 serial_number,
-                reply,
+                is_refused: matches!(reply, Err(ReplicationError::NotListening(_))),
+                reply: reply.map_err(|error| error.to_string()),
                 round_trip: start_time.elapsed(),
             });
             if connection_time.elapsed() >= RECONNECTION_INTERVAL

@@ -311,7 +311,9 @@ pub(super) fn encode_response(response: Result<Response>) -> Bytes {
             hold_duration_ns: convert_to_nanoseconds(hold_duration),
             ..create_message(ReplyKind::Cut)
         },
-        Err(ReplicationError::Unreachable(text)) => create_error(ReplyKind::Unreachable, text),
+        Err(ReplicationError::Unreachable(text) | ReplicationError::NotListening(text)) => {
+            create_error(ReplyKind::Unreachable, text)
+        }
         Err(ReplicationError::Superseded(text)) => create_error(ReplyKind::Superseded, text),
         Err(ReplicationError::Refused(text)) => create_error(ReplyKind::Refused, text),
         Err(ReplicationError::Store(error)) => create_error(ReplyKind::Refused, error.to_string()),

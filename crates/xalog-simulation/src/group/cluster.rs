@@ -20,13 +20,15 @@ use xalog_replication::{
 
 use super::{
     justification::FaultHistory,
-    machine::{Leadership, MemberProcess},
+    machine::{Leadership, MemberProcess, SHUTDOWN_REASON},
     network::{Host, Network},
 };
 use crate::{
     DATA_DIRECTORY, World, coverage::Coverage, model::Model, plan::UNLIMITED_CAPACITY, workload::choose_one,
     world::has_file,
 };
+
+const COPY_ADDRESS: &str = "copy";
 
 pub struct Machine {
     pub disk: SimulatedDisk,
@@ -64,6 +66,8 @@ pub struct Group {
     /// The clients set it to a record that is durable.
     pub acknowledged_sequence: u64,
     pub machines: Vec<Machine>,
+    /// Runs on a copy of a member's directory, at an address that no member has.
+    pub copy: Option<MemberProcess>,
     pub network: Network,
     /// A sender and a recipient.
     pub cut_links: Vec<(usize, usize)>,
@@ -101,6 +105,7 @@ impl Group {
         let mut group = Self {
             coverage: Coverage::default(),
             machines: Vec::new(),
+            copy: None,
             network: Network::new(random.random()),
             cut_links: Vec::new(),
             stalls: Vec::new(),
@@ -126,6 +131,7 @@ impl Group {
             group.add_machine();
         }
         group.machines[0].disk = world.disk.clone();
+        group.network.0.lock().rejects_cut_links = group.random.random_bool(0.7);
         group
     }
 
@@ -187,6 +193,18 @@ impl Group {
             Some(MemberProcess::start(host, &self.network, member_options, options, leaderships));
     }
 
+    /// `--peer` lists every machine that is in use, including the one with `index`.
+    pub fn start_copy(&mut self, index: usize) {
+        let disk = self.machines[index].disk.fork(self.random.random());
+        disk.crash_process();
+        disk.cancel_faults();
+        let host = self.start_host(COPY_ADDRESS, &disk);
+        let peer_addresses = self.list_indexes().into_iter().map(format_address).collect();
+        let member_options = MemberOptions { peer_addresses, ..Default::default() };
+        let (options, leaderships) = (self.options.clone(), self.leaderships.clone());
+        self.copy = Some(MemberProcess::start(host, &self.network, member_options, options, leaderships));
+    }
+
     pub fn stop_member(&mut self, index: usize) {
         let delay = Duration::from_millis(choose_one(&mut self.random, &[0, 0, 100, 1500]));
         let machine = &mut self.machines[index];
@@ -223,6 +241,7 @@ impl Group {
                 .map(|process| (process.host.is_alive(), process.exit_reason.lock().clone()))
             {
                 Some((true, None)) => {}
+                Some((true, Some(reason))) if reason == SHUTDOWN_REASON => self.stop_member(index),
                 Some((_, reason)) => {
                     ensure!(
                         !machine.disk.take_injected_faults().is_empty()
@@ -240,6 +259,12 @@ impl Group {
                 }
                 None => {}
             }
+        }
+        if let Some(report) = self.copy.as_ref().map(|copy| copy.member.get_report()) {
+            ensure!(
+                !report.is_admitted && report.role != MemberRole::Leader,
+                "a copy of a member's directory is admitted or elected: {report:?}"
+            );
         }
         if let Some(loss) = self.loss
             && let Some(report) = self.get_report(loss.index)
@@ -313,7 +338,7 @@ impl Group {
             (self.machines[index].process, self.machines[index].restart_time) = (None, None);
         }
         self.voter_count = members.iter().filter(|member| member.role() == VotingRole::Voter).count();
-        (self.loss, self.recent_faults) = Default::default();
+        (self.loss, self.recent_faults, self.copy) = Default::default();
         self.record_event(&format!("all of {} voters count", self.voter_count), leader_index);
         if self.voter_count < members.len() {
             self.record_event("a learner follows", leader_index);
@@ -357,6 +382,7 @@ impl Drop for Group {
     fn drop(&mut self) {
         // The listeners refer to the network.
         self.machines.clear();
+        self.copy = None;
         let listeners = std::mem::take(&mut self.network.0.lock().listeners);
         drop(listeners);
     }

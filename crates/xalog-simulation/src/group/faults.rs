@@ -21,7 +21,11 @@ const MAX_MACHINE_COUNT: usize = 7;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Crash,
+    /// A follower gives its leader a stop notice first.
+    Shutdown,
     LosePower,
+    /// A copy of the member's directory runs beside it, until every member counts again. It reaches isolated members too.
+    StartCopy,
     FailDiskOperation,
     SaveImage,
     RestoreImage,
@@ -53,16 +57,16 @@ pub enum Fault {
 }
 
 #[rustfmt::skip]
-const ALL_FAULTS: [Fault; 23] = [
+const ALL_FAULTS: [Fault; 25] = [
     Crash, LosePower, FailDiskOperation, SaveImage, RestoreImage, EmptyDisk, DamageDisk, StallSync, Pause, Resume,
     Isolate, CutOneWay, Reconnect, FlapLink, LoseMessages, DelayMessages, TransferLeadership, Replace,
-    AddVoter, AddLearner, AddAgain, Remove, Remove,
+    AddVoter, AddLearner, AddAgain, Remove, Remove, Shutdown, StartCopy,
 ];
 
 /// Sequences that chance would rarely produce. Each step has its member, of which 0 leads at first, and
 /// the longest delay after it, in milliseconds.
 #[rustfmt::skip]
-const SCRIPTS: [&[(Fault, usize, u64)]; 13] = [
+const SCRIPTS: [&[(Fault, usize, u64)]; 17] = [
     // A deposed leader reaches only a follower that has forgotten the election.
     &[(Isolate, 0, 0), (Pause, 0, 100), (SaveImage, 1, 2000), (Isolate, 2, 0), (RestoreImage, 1, 200),
         (Reconnect, 0, 0), (Resume, 0, 3000)],
@@ -94,6 +98,14 @@ const SCRIPTS: [&[(Fault, usize, u64)]; 13] = [
         (RestoreImage, 2, 200), (Reconnect, 0, 0), (Reconnect, 1, 0), (Resume, 0, 3000)],
     // A voter, which may have been the only one, forgets that the group has grown.
     &[(SaveImage, 0, 0), (AddVoter, 0, 2000), (AddVoter, 0, 2000), (RestoreImage, 0, 2000)],
+    // A copy campaigns while its original is down, or beside a voter that is cut off.
+    &[(StartCopy, 1, 500), (Isolate, 1, 0), (Crash, 0, 3000), (Reconnect, 1, 2000), (Isolate, 2, 3000)],
+    // A member that has given a stop notice returns, takes part in an election, and forgets it.
+    &[(SaveImage, 1, 0), (Shutdown, 1, 2000), (Isolate, 0, 0), (Pause, 0, 2000), (Isolate, 2, 0), (RestoreImage, 1, 200),
+        (Reconnect, 0, 0), (Resume, 0, 3000)],
+    &[(Isolate, 2, 1000), (Shutdown, 1, 3000), (Shutdown, 0, 3000)],
+    // A follower restarts on a full volume, and the leader's disk is lost.
+    &[(SaveImage, 0, 0), (FillVolume, 1, 2000), (Crash, 1, 3000), (RestoreImage, 0, 2000)],
 ];
 
 impl Group {
@@ -133,8 +145,7 @@ impl Group {
     /// Returns the disk with which the member comes back, if it may lose data now.
     fn create_lossy_disk(&mut self, fault: Fault, index: usize) -> Option<SimulatedDisk> {
         let may_be_sole_voter = self.voter_count <= self.recent_faults.removal_count + 1;
-        // A follower with a full volume may discard its copy, which is a loss too.
-        if may_be_sole_voter || self.loss.is_some() || !self.recent_faults.filled_indexes.is_empty() {
+        if may_be_sole_voter || self.loss.is_some() {
             return None;
         }
         let (seed, machine) = (self.random.random(), &mut self.machines[index]);
@@ -160,6 +171,8 @@ impl Group {
         let (address, indexes) = (format_address(index), self.list_indexes());
         match fault {
             Crash => self.stop_member(index),
+            Shutdown => self.machines[index].process.as_ref()?.start_shutdown(),
+            StartCopy => self.start_copy(index),
             LosePower => {
                 self.stop_member(index);
                 self.machines[index].disk.lose_power();
@@ -191,7 +204,7 @@ impl Group {
                 self.recent_faults.damaged_indexes.push(index);
                 damage_batch(&self.machines[index].disk, &disks, &mut self.random)?;
             }
-            FillVolume if self.loss.is_some() => return None,
+            FillVolume if !self.may_lose_tables => return None,
             FillVolume => {
                 fill_volume(&self.machines[index].disk, &mut self.random);
                 self.recent_faults.filled_indexes.push(index);

@@ -31,6 +31,7 @@ use crate::{
 };
 
 const COMMAND_ATTEMPT_COUNT: usize = 5;
+pub const SHUTDOWN_REASON: &str = "it was asked to stop";
 
 /// An engine that has begun to serve.
 #[derive(Clone)]
@@ -187,6 +188,15 @@ impl MemberProcess {
 
     pub fn create_peer(&self) -> Arc<dyn Peer> {
         Arc::new(PausablePeer(self.member.create_peer(), self.transport.pause.clone()))
+    }
+
+    /// Does what SIGTERM does. The supervisor then finds [`SHUTDOWN_REASON`].
+    pub fn start_shutdown(&self) {
+        let (member, exit_reason) = (self.member.clone(), self.exit_reason.clone());
+        self.transport.spawn(Box::pin(async move {
+            member.prepare_shutdown().await;
+            exit_reason.lock().get_or_insert(SHUTDOWN_REASON.into());
+        }));
     }
 
     pub fn pause_tasks(&self) {

@@ -24,7 +24,7 @@ use xalog_platform::{
 };
 use xalog_replication::{
     ReplicationError,
-    protocol::{Call, Peer, Reply, Request, Transport},
+    protocol::{Call, ControlRequest, Peer, Reply, Request, Transport},
 };
 
 const MAX_MESSAGES_IN_TRANSIT: usize = 64;
@@ -66,6 +66,8 @@ pub struct NetworkState {
     pub listeners: BTreeMap<String, (Host, Arc<dyn Peer>)>,
     /// Pairs of a sender's name and an address.
     pub cut_links: BTreeSet<(String, String)>,
+    /// A firewall then refuses the connections over `cut_links`, so that members which still run are demoted.
+    pub rejects_cut_links: bool,
     pub loss_probability: f64,
     /// By address.
     pub max_delays_ms: BTreeMap<String, u64>,
@@ -88,6 +90,7 @@ impl Network {
             random: SmallRng::seed_from_u64(seed),
             listeners: BTreeMap::new(),
             cut_links: BTreeSet::new(),
+            rejects_cut_links: false,
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             is_call_lost: |_, _| false,
@@ -106,7 +109,9 @@ impl Network {
     }
 
     async fn deliver_call(&self, address: &str, call: Call) -> Option<Reply> {
-        let (host, peer) = self.find_listener(address)?;
+        let Some((host, peer)) = self.find_listener(address) else {
+            return refuse_heartbeat(&call).map(Err);
+        };
         tokio::select! {
             biased;
             () = host.wait_for_crash() => None,
@@ -123,6 +128,11 @@ struct Connection {
 }
 
 impl Connection {
+    fn is_rejected(&self) -> bool {
+        let state = self.network.0.lock();
+        state.rejects_cut_links && state.cut_links.contains(&(self.sender.name.clone(), self.address.clone()))
+    }
+
     /// Returns whether the message arrives.
     async fn send_message(&self) -> bool {
         let (delay_ms, is_lost) = {
@@ -170,6 +180,12 @@ impl Connection {
     }
 }
 
+/// The error with which the host of a stopped process answers `call`, if the sender can tell it from a loss.
+pub fn refuse_heartbeat(call: &Call) -> Option<ReplicationError> {
+    matches!(call.request, Request::Control(ControlRequest::Heartbeat(_)))
+        .then(|| ReplicationError::NotListening("connection refused".into()))
+}
+
 async fn report_loss() -> Reply {
     sleep(Duration::from_millis(20)).await;
     Err(ReplicationError::Unreachable("no response".into()))
@@ -185,6 +201,9 @@ impl Peer for Connection {
         }
         let connection = self.clone();
         Box::pin(async move {
+            if let Some(error) = refuse_heartbeat(&call).filter(|_| connection.is_rejected()) {
+                return report_loss().await.or(Err(error));
+            }
             connection.schedule_duplicate(&call);
             if connection.send_message().await
                 && let Some(reply) = connection.network.deliver_call(&connection.address, call).await

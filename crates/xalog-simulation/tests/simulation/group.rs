@@ -30,6 +30,7 @@ fn promises_hold_and_a_group_recovers_when_its_members_fail() {
         "Replace", "AddVoter", "AddLearner", "Remove", "DamageTables", "DamageBatch", "FillVolume", "all of 1 voters count",
         "all of 2 voters count", "all of 3 voters count", "all of 4 voters count", "all of 5 voters count",
         "a learner follows", "polls that find a demoted voter", "a backup is verified", "a backup is interrupted",
+        "Shutdown", "StartCopy",
     ];
     for name in required_events {
         assert!(coverage.get_count("group", name) > 0, "no run has the event {name:?}\n{coverage}");

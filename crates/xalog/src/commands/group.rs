@@ -105,13 +105,28 @@ fn find_member<'a>(list: &'a MemberList, address: Option<&str>) -> Option<&'a Me
     list.members.iter().find(|member| Some(&*member.address) == address)
 }
 
-/// Sends `request`, and waits until `old_address` is not listed and `new_address` keeps up.
+/// Whether the leader lists the member at `address`.
+async fn is_listed(connection: &ConnectionArguments, address: &str) -> Result<bool> {
+    let (_, list) = call_leader(connection, ControlRequest::ListMembers(())).await?;
+    Ok(find_member(&list, Some(address)).is_some())
+}
+
+/// For a command that was repeated, or whose `address` is misspelled.
+fn describe_unlisted_address(address: &str, list: &MemberList) -> String {
+    let addresses = Vec::from_iter(list.members.iter().map(|member| member.address.as_str()));
+    format!(
+        "{address} is not a member, and this command has removed none; the members are {}",
+        addresses.join(", ")
+    )
+}
+
+/// Sends `request`, and waits until `old_address` is not listed and `new_address` keeps up. Returns the members then.
 async fn change_members(
     connection: &ConnectionArguments,
     request: ControlRequest,
     old_address: Option<&str>,
     new_address: Option<&str>,
-) -> Result<()> {
+) -> Result<MemberList> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let (mut failure_timer, mut is_stored) = (FailureTimer::new(connection.timeout), false);
     loop {
@@ -126,13 +141,19 @@ async fn change_members(
             ControlRequest::AddVoter(_) => {
                 new_member.is_some_and(|member| member.role() != VotingRole::Learner)
             }
+            // A learner is listed before it is to replace a voter.
+            ControlRequest::ReplaceMember(_) => new_member.is_some_and(|member| {
+                member.role() != VotingRole::Learner
+                    || old_member
+                        .is_none_or(|old| matches!(old.role(), VotingRole::Learner | VotingRole::Leaving))
+            }),
             _ => new_member.is_some(),
         };
         let is_behind = |member: &MemberSummary| {
             matches!(member.phase(), MemberPhase::Unreachable | MemberPhase::CatchingUp)
         };
         if is_stored && old_member.is_none() && !new_member.is_some_and(is_behind) {
-            return Ok(());
+            return Ok(list);
         }
         if let Some(MemberSummary { address, lag_record_count, last_error, .. }) = new_member.or(old_member) {
             spinner.set_message(format!("waiting for {address}, which is {lag_record_count} records behind"));
@@ -196,7 +217,7 @@ pub async fn run_remove(
     RemoveArguments { address, accept_split_brain_risk, connection }: RemoveArguments,
 ) -> Result<()> {
     let request = ControlRequest::RemoveMember(address.clone());
-    if accept_split_brain_risk {
+    let was_listed = if accept_split_brain_risk {
         let survivor = NodeLink::connect_to(
             &connection,
             require_one_address(&connection, "--accept-split-brain-risk")?,
@@ -211,9 +232,20 @@ pub async fn run_remove(
             }
             survivor.call(ControlRequest::ForceRemoval(address.clone())).await
         };
+        let list = retry_while_unavailable(&connection, async || {
+            survivor.call(ControlRequest::ListMembers(())).await
+        })
+        .await?;
         retry_while_unavailable(&connection, attempt).await?;
+        // A member that is starting lists nobody.
+        list.members.is_empty() || find_member(&list, Some(&address)).is_some()
+    } else {
+        is_listed(&connection, &address).await?
+    };
+    let list = change_members(&connection, request, Some(&address), None).await?;
+    if !was_listed {
+        return Ok(print_line(format_args!("{}", describe_unlisted_address(&address, &list)))?);
     }
-    change_members(&connection, request, Some(&address), None).await?;
     Ok(print_line(format_args!("{address} is not a member"))?)
 }
 
@@ -237,14 +269,26 @@ pub struct ReplaceArguments {
 pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
     let replacement = Replacement { old_address: old_address.clone(), new_address: new_address.clone() };
-    change_members(
+    let was_listed = is_listed(&connection, &old_address).await?;
+    let list = change_members(
         &connection,
         ControlRequest::ReplaceMember(replacement),
         Some(&old_address),
         Some(&new_address),
     )
     .await?;
-    Ok(print_line(format_args!("{new_address} is a member and counts; {old_address} is not a member"))?)
+    let is_learner =
+        find_member(&list, Some(&new_address)).is_some_and(|member| member.role() == VotingRole::Learner);
+    let new_state = if is_learner { "a learner and has caught up" } else { "a member and counts" };
+    let old_state = match (was_listed, is_learner) {
+        (true, _) => format!("{old_address} is not a member"),
+        (false, false) => describe_unlisted_address(&old_address, &list),
+        // A leader of release 0.3.0 does not refuse this.
+        (false, true) => {
+            return Err(ReplicationError::Refused(describe_unlisted_address(&old_address, &list)).into());
+        }
+    };
+    Ok(print_line(format_args!("{new_address} is {new_state}; {old_state}"))?)
 }
 
 /// Let the restarted member at --endpoint count, although another member is gone for good

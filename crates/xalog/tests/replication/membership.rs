@@ -118,6 +118,58 @@ async fn the_survivors_restart_beside_a_demoted_member() {
     check_store(&group.connect_to_leader().await).await;
 }
 
+#[tokio::test]
+async fn a_follower_that_was_paused_stands_in_for_a_lost_leader() {
+    let mut group = TestGroup::start().await;
+    group.members[2].pause().unwrap();
+    fill_store(&group.connect_to_leader().await).await;
+    // Longer than a demotion takes. A slow machine only makes the test weaker.
+    sleep(Duration::from_secs(5)).await;
+    group.lose_disk(0);
+    group.members[2].resume().unwrap();
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_running_single_node_neither_joins_nor_deposes_it() {
+    let mut group = TestGroup::create_with_spares(3, 0);
+    group.members[0].serve_arguments.clear();
+    group.members[0].start().unwrap();
+    let client = group.connect_to_leader().await;
+    try_put(&client, "row", "old").await.unwrap();
+    group.members[0].pause().unwrap();
+    replace_directory(&group.members[0].data_directory, &group.members[1].data_directory);
+    group.members[0].resume().unwrap();
+    try_put(&client, "row", "new").await.unwrap();
+    group.members[1..].iter_mut().for_each(|member| member.start().unwrap());
+    wait_until("the copy names its objection", async || {
+        group.run_command(1, &["members", "--timeout=1s"]).stdout.contains("a copy of the other")
+    })
+    .await;
+    group.change_members(0, &["add-member"], &[1]).assert_failure(4, "or a copy of it");
+    assert_eq!(try_get(&client, "row").await.unwrap().as_deref(), Some("new"));
+}
+
+#[tokio::test]
+async fn a_change_for_an_address_that_is_not_listed_reports_that_it_removes_nothing() {
+    let mut group = TestGroup::create_with_spares(2, 1);
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    group.change_members(0, &["add-member", "--learner"], &[1]).assert_success();
+    let [old_address, new_address] = [0, 1].map(|index| group.members[index].get_endpoint());
+    let (host, port) = old_address.rsplit_once(':').unwrap();
+    let alias = format!("{host}:0{port}");
+    group.run_command(0, &["replace-member", &alias, &new_address]).assert_failure(4, "is not a member");
+    group.change_members(0, &["replace-member"], &[2, 1]).assert_failure(4, "is not a member");
+    let output = group.change_members(0, &["remove-member"], &[2]).assert_success();
+    assert!(output.contains("has removed none") && output.contains(&old_address), "{output}");
+
+    let output = group.change_members(0, &["replace-member"], &[0, 1]).assert_success();
+    assert!(output.contains("is a member and counts") && !output.contains("has removed none"), "{output}");
+    let output = group.change_members(1, &["replace-member"], &[0, 1]).assert_success();
+    assert!(output.contains("has removed none"), "{output}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_survivors_restart_while_an_emptied_member_is_refilled() {
     let mut group = TestGroup::create_with_spares(2, 1);

@@ -63,6 +63,8 @@ pub struct Node {
     pub config: Config,
     /// Its tasks and messages wait, so a leader does not notice that it was replaced.
     pub is_paused: bool,
+    /// While it has no process.
+    pub refuses_connections: bool,
     /// While it is set, the log has stalled in that phase.
     pub log_phase: Option<LogPhase>,
     pub is_checkpoint_overdue: bool,
@@ -91,7 +93,7 @@ pub struct Degradation {
 enum Task {
     Tick,
     Step(Event),
-    Request { sender: (usize, u64), heartbeat: Heartbeat, start_time_ms: u64 },
+    Request { sender: (usize, u64), address: usize, heartbeat: Heartbeat, start_time_ms: u64 },
     Probe,
     OpenFollower,
     Write(StoredState),
@@ -107,6 +109,10 @@ pub struct Cluster {
     pub acknowledged_log: Vec<u64>,
     /// Pairs of a sender and a recipient.
     pub cut_links: Vec<(usize, usize)>,
+    /// A firewall then refuses the connections over `cut_links`, so that members which still run are demoted.
+    pub rejects_cut_links: bool,
+    /// By sender and address: the node that it reaches there, unless that has the address as its index.
+    pub routes: BTreeMap<(usize, usize), usize>,
     /// Of a lost message, a long delay and a failed write.
     pub fault_probability: f64,
     pub recovery_tick_count: u32,
@@ -132,6 +138,8 @@ impl Cluster {
             random: SmallRng::seed_from_u64(seed),
             acknowledged_log: Vec::new(),
             cut_links: Vec::new(),
+            rejects_cut_links: false,
+            routes: BTreeMap::new(),
             fault_probability: 0.0,
             recovery_tick_count: 0,
             is_idle: false,
@@ -156,6 +164,7 @@ impl Cluster {
 
     pub fn restart_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
+        node.refuses_connections = false;
         (node.config.process_id, node.config.own_address) = (self.random.random(), index.to_string());
         // The operator replaces a binary that refuses the disk.
         node.config.max_format = node.config.max_format.max(node.disk.get_format());
@@ -169,6 +178,27 @@ impl Cluster {
         });
         self.schedule_locally(index, Task::Tick);
         self.schedule_locally(index, Task::OpenFollower);
+    }
+
+    /// Its host then refuses connections. Taking the process from a node silences the host too.
+    pub fn kill_process(&mut self, index: usize) {
+        (self.nodes[index].process, self.nodes[index].refuses_connections) = (None, true);
+    }
+
+    fn refuse_connection(&mut self, task: Task) {
+        let Task::Request { sender, address, heartbeat, .. } = task else { return };
+        let event = Event::HeartbeatAnswered {
+            address: address.to_string(),
+            serial_number: heartbeat.serial_number,
+            reply: Err("connection refused".into()),
+            is_refused: true,
+            round_trip: Duration::ZERO,
+        };
+        self.schedule_task(1, sender.0, Some(sender.1), Task::Step(event));
+    }
+
+    fn resolve_address(&self, sender_index: usize, address: usize) -> usize {
+        self.routes.get(&(sender_index, address)).copied().unwrap_or(address)
     }
 
     pub fn replace_binary(&mut self, index: usize, max_format: u32) {
@@ -257,6 +287,8 @@ impl Cluster {
                     disk.get_format() <= config.max_format,
                     "node {index} has stored a format that its binary lacks"
                 );
+            } else if self.nodes[index].refuses_connections {
+                self.refuse_connection(task);
             }
         }
         self.time_ms = end_ms;
@@ -286,13 +318,16 @@ impl Cluster {
         }
     }
 
-    fn send_heartbeat(&mut self, sender: (usize, u64), index: usize, heartbeat: Heartbeat) {
+    fn send_heartbeat(&mut self, sender: (usize, u64), address: usize, heartbeat: Heartbeat) {
+        let index = self.resolve_address(sender.0, address);
         let (link, loss_probability) = ((sender.0, index), self.nodes[sender.0].degradation.loss_probability);
         if self.retransmission_times_ms.get(&link) > Some(&self.time_ms) {
             return;
         }
-        let task = Task::Request { sender, heartbeat, start_time_ms: self.time_ms };
-        if loss_probability > 0.0 && self.random.random_bool(loss_probability) {
+        let task = Task::Request { sender, address, heartbeat, start_time_ms: self.time_ms };
+        if self.rejects_cut_links && self.cut_links.contains(&link) {
+            self.refuse_connection(task);
+        } else if loss_probability > 0.0 && self.random.random_bool(loss_probability) {
             self.retransmission_times_ms.insert(link, self.time_ms + RETRANSMISSION_MS);
             self.schedule_task(RETRANSMISSION_MS, index, None, task);
         } else {
@@ -348,7 +383,11 @@ impl Cluster {
                 Action::StoreState(state) => self.schedule_locally(index, Task::Write(state)),
                 Action::AdoptLog { epoch, tip, sources } => self.schedule_locally(
                     index,
-                    Task::Adopt { epoch, tip, source_index: sources[0].parse().unwrap() },
+                    Task::Adopt {
+                        epoch,
+                        tip,
+                        source_index: self.resolve_address(index, sources[0].parse().unwrap()),
+                    },
                 ),
                 Action::OpenEngine => {
                     process.is_follower_open = false;
@@ -398,13 +437,18 @@ impl Cluster {
                 Event::Tick
             }
             Task::Probe => Event::ProbeDue,
-            Task::Request { sender, heartbeat, start_time_ms } => {
+            Task::Request { sender, address, heartbeat, start_time_ms } => {
                 let serial_number = heartbeat.serial_number;
                 self.step_machine(index, Event::HeartbeatReceived(heartbeat)).unwrap();
                 let reply = Ok(self.get_machine(index).create_heartbeat());
                 let round_trip = Duration::from_millis(self.time_ms - start_time_ms);
-                let event =
-                    Event::HeartbeatAnswered { address: index.to_string(), serial_number, reply, round_trip };
+                let event = Event::HeartbeatAnswered {
+                    address: address.to_string(),
+                    serial_number,
+                    reply,
+                    is_refused: false,
+                    round_trip,
+                };
                 return self.send_message(index, sender.0, Some(sender.1), Task::Step(event));
             }
             Task::OpenFollower => {
@@ -551,7 +595,7 @@ impl Cluster {
         {
             self.send_message(
                 index,
-                address.parse().unwrap(),
+                self.resolve_address(index, address.parse().unwrap()),
                 follower.process_id,
                 Task::Append { leader, log: log.clone(), format },
             );

@@ -4,7 +4,7 @@ use rand::{Rng, seq::IndexedRandom};
 use xalog_log::format::{FORMAT_VERSION, TEST_FORMAT_VERSION};
 
 use super::cluster::{Cluster, Disk};
-use crate::control::{Command, VotingRole};
+use crate::control::{Command, Event, VotingRole};
 
 const NODE_COUNT: usize = 7;
 const FAULT_COUNT: usize = 40;
@@ -17,6 +17,7 @@ struct Schedule {
     lost_index: Option<usize>,
     /// An emptied voter is a dead one, so a further fault may need the operator.
     empties_disks: bool,
+    gives_stop_notices: bool,
 }
 
 impl Schedule {
@@ -57,8 +58,13 @@ impl Schedule {
             images.push(node.disk.clone());
         }
         match cluster.random.random_range(0..16) {
-            0 => cluster.nodes[index].process = None,
+            0 => cluster.kill_process(index),
             1 | 2 => cluster.restart_node(index),
+            12 if cluster.nodes[index].process.is_some() && self.gives_stop_notices => {
+                cluster.step_machine(index, Event::Stopping).unwrap();
+                cluster.run_ticks(1);
+                cluster.nodes[index].process = None;
+            }
             3 => cluster.isolate_node(index),
             4 => cluster.cut_links.push((index, other_index)),
             5 => {
@@ -117,12 +123,18 @@ impl Schedule {
     }
 }
 
-fn run_schedule(seed: u64, has_upgrade: bool) {
+fn run_schedule(seed: u64, has_upgrade: bool, gives_stop_notices: bool) {
     let mut cluster = Cluster::new(seed, 2 + seed as usize % 4, NODE_COUNT);
     cluster.fault_probability = *[0.0, 0.02, 0.2].choose(&mut cluster.random).unwrap();
+    cluster.rejects_cut_links = !seed.is_multiple_of(3);
     let empties_disks = cluster.random.random_bool(0.3);
-    let mut schedule =
-        Schedule { cluster, images: vec![Vec::new(); NODE_COUNT], lost_index: None, empties_disks };
+    let mut schedule = Schedule {
+        cluster,
+        images: vec![Vec::new(); NODE_COUNT],
+        lost_index: None,
+        empties_disks,
+        gives_stop_notices,
+    };
     if has_upgrade {
         schedule.upgrade_binaries();
         schedule.cluster.run_ticks(40);
@@ -150,12 +162,12 @@ fn run_schedule(seed: u64, has_upgrade: bool) {
 }
 
 /// `XALOG_CONTROL_SEEDS=FIRST..END` selects other schedules.
-fn run_schedules(has_upgrade: bool) {
+fn run_schedules(has_upgrade: bool, gives_stop_notices: bool) {
     let seeds = std::env::var("XALOG_CONTROL_SEEDS").unwrap_or("0..100".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("XALOG_CONTROL_SEEDS is FIRST..END");
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
         assert!(
-            std::panic::catch_unwind(|| run_schedule(seed, has_upgrade)).is_ok(),
+            std::panic::catch_unwind(|| run_schedule(seed, has_upgrade, gives_stop_notices)).is_ok(),
             "seed {seed} has failed"
         );
     }
@@ -163,10 +175,15 @@ fn run_schedules(has_upgrade: bool) {
 
 #[test]
 fn random_faults_leave_one_history_and_the_group_recovers() {
-    run_schedules(false);
+    run_schedules(false, false);
 }
 
 #[test]
 fn random_faults_during_an_upgrade_give_no_binary_a_format_that_it_lacks() {
-    run_schedules(true);
+    run_schedules(true, false);
+}
+
+#[test]
+fn random_faults_with_stop_notices_leave_one_history_and_the_group_recovers() {
+    run_schedules(false, true);
 }

@@ -19,6 +19,44 @@ fn either_or_both_survivors_restart_beside_a_dead_member() {
     }
 }
 
+/// The paused process refuses no connection.
+#[test]
+fn paused_voter_stands_in_for_a_member_that_is_lost_during_the_pause() {
+    for lost_index in [0, 1] {
+        run_schedule(async |mut fixture| {
+            fixture.processes[2].pause_tasks();
+            sleep(DEMOTION_TIME).await;
+            fixture.commit_on_leader("before").await;
+            fixture.kill_process(lost_index);
+            fixture.processes[2].resume_tasks();
+            fixture.commit_on_leader("after").await;
+            assert_row_exists(&fixture.leader_engine, "before").await;
+        });
+    }
+}
+
+#[test]
+fn survivors_stop_and_start_in_turn_beside_a_dead_process_or_a_silent_machine() {
+    for is_silent in [false, true] {
+        run_schedule(async |mut fixture| {
+            if is_silent {
+                fixture.isolate_member(2);
+            }
+            fixture.kill_process(2);
+            sleep(DEMOTION_TIME).await;
+            for (round_index, index) in [1, 0, 1, 0].into_iter().enumerate() {
+                fixture.processes[index].member.prepare_shutdown().await;
+                fixture.kill_process(index);
+                sleep(Duration::from_secs(2)).await;
+                fixture.restart_process(index);
+                fixture.commit_on_leader(&format!("row {round_index}")).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert_row_exists(&fixture.leader_engine, "row 0").await;
+        });
+    }
+}
+
 #[test]
 fn survivors_restart_during_a_refill_that_does_not_end() {
     run_schedule(async |mut fixture| {

@@ -32,7 +32,17 @@ fn removed_member_gets_no_vote_for_its_old_membership() {
             "violation in seed {}: the leader and the new member are a quorum, and so is this vote",
             fixture.seed
         );
-        candidate.stored.membership = voter.membership;
+        // A removed member answers at no listed address, which alone would cost it the vote.
+        let current_process = fixture.exchange_heartbeats(NEW_INDEX, Heartbeat::default()).await;
+        (candidate.stored.id, candidate.process_id) = (current_process.stored.id, current_process.process_id);
+        candidate.serial_number = u64::MAX - 1;
+        let voter = request_vote(&candidate).await;
+        assert!(
+            voter.promised_epoch < epoch,
+            "violation in seed {}: an old version gets a vote",
+            fixture.seed
+        );
+        (candidate.stored.membership, candidate.serial_number) = (voter.membership, u64::MAX);
         let voter = request_vote(&candidate).await;
         assert!(voter.promised_epoch >= epoch, "the current membership gets the vote");
     });

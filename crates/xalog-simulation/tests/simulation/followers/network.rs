@@ -10,7 +10,10 @@ use xalog_replication::{
     ReplicationError,
     protocol::{Call, Peer, Reply, Request, Transport},
 };
-use xalog_simulation::group::{machine::MemberProcess, network::Host};
+use xalog_simulation::group::{
+    machine::MemberProcess,
+    network::{Host, refuse_heartbeat},
+};
 
 #[derive(Default)]
 pub struct NetworkState {
@@ -84,6 +87,8 @@ impl Connection {
             if host.is_alive() {
                 return reply;
             }
+        } else if let Some(error) = refuse_heartbeat(&call) {
+            return Err(error);
         }
         Err(ReplicationError::Unreachable("it is stopped".into()))
     }

@@ -8,6 +8,8 @@ usually world-readable. [docs/access-rules.md](../docs/access-rules.md) describe
 
 ## Who may decide a branch
 
+[Owners of branches](branch-owners.md) has since replaced the eviction and the takeover of claims below.
+
 The answer must survive a failover, let another JVM of the application finish a dead one's bookings, and leave no branch locked after a revocation.
 
 | Option | Result |

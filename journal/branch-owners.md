@@ -25,4 +25,4 @@ I first had the node answer "rolled back" for a foreign vote, if the labels prov
 
 ## What has no owner
 
-A vote from before the rules, a revoked subject without labels, and a node without rules match every owner, so their bookings finish as before. A vote that 0.3.0 has logged in a series has the owner of its claim when it is asked about, and names none when it is listed.
+A vote from before the rules, a revoked subject without labels, and a node without rules match every owner, so their bookings finish as before. A vote that 0.3.0 has logged in a series has the owner of its claim when it is asked about, and names none when it is listed. If its claim is replaced and the node then restarts, it goes by its locks.

@@ -33,7 +33,13 @@ pub(crate) struct SessionGate {
 
 fn create_replaced_error(session: &Session, later_epoch: u64) -> Error {
     let (owner_id, epoch) = (hex::encode(&session.owner_id), session.epoch);
-    let message = format!("epoch {epoch} of session owner 0x{owner_id} is replaced by epoch {later_epoch}");
+    let reason = if later_epoch <= epoch {
+        ", because its certificate has no application in the access rules"
+    } else {
+        ""
+    };
+    let message =
+        format!("epoch {epoch} of session owner 0x{owner_id} is replaced by epoch {later_epoch}{reason}");
     create_error(ErrorCode::InvalidState, message)
 }
 
@@ -81,7 +87,7 @@ impl SessionRegistry {
     /// When this returns, no request of an earlier epoch of the same owner can take effect.
     ///
     /// A revoked certificate needs a session only to decide its votes, and chooses its epoch freely. So it fences
-    /// only its own subject's streams, and any other caller's session replaces its session.
+    /// only its own subject's streams, and yields to any other caller's session, whatever the epochs.
     pub fn start_session(&self, gate: &Arc<SessionGate>, session: &Session) -> Result<(), Error> {
         let length = session.owner_id.len();
         if !(1..=MAX_OWNER_ID_LENGTH).contains(&length) {
@@ -99,13 +105,14 @@ impl SessionRegistry {
             if other_session.owner_id != session.owner_id {
                 continue;
             }
+            let is_other_live = other.later_epoch.read().is_none();
             let (is_other_replaced, is_replaced) =
                 match (&revoked_permissions, other.find_revoked_permissions()) {
                     (None, Some(_)) => (true, false),
                     (Some(own), other)
                         if other.as_ref().is_none_or(|other| other.get_subject() != own.get_subject()) =>
                     {
-                        (false, other.is_none() && other_session.epoch > session.epoch)
+                        (false, is_other_live)
                     }
                     _ => (other_session.epoch < session.epoch, other_session.epoch > session.epoch),
                 };

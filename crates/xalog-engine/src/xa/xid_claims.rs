@@ -228,6 +228,12 @@ impl XidClaims {
         if let Some(result) = check_claim(&table) {
             return Ok(result);
         }
+        // The votes that the application's earlier claim covers have no other owner, if release 0.3.0 has logged them.
+        let own_claim = table
+            .claims
+            .get(series)
+            .filter(|claim| permissions.find_ownership(&claim.subject) == Ownership::Own);
+        let earlier_sequence = own_claim.map(|claim| claim.sequence);
         let delete = table.claims.get(series).map(|claim| create_delete(series, claim));
         if delete.is_none() && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some() {
             let message = format!(
@@ -240,7 +246,7 @@ impl XidClaims {
             LockedKey { key: encode_key(series, subject), access: Access::Put { length: 0, replaced: None } };
         let writes = delete.into_iter().chain([put]).collect();
         let sequence = writer.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
-        table.insert_claim(Key::from(series), subject.clone(), sequence, true);
+        table.insert_claim(Key::from(series), subject.clone(), earlier_sequence.unwrap_or(sequence), true);
         Ok(true)
     }
 

@@ -213,13 +213,16 @@ async fn operators_and_removed_applications_keep_their_branches_and_outcomes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn application_decides_the_votes_of_an_operator_in_its_series() {
+async fn operator_uses_an_applications_series_only_if_the_rules_join_them() {
     let fleet = Fleet::<1>::start_nodes();
-    let [[billing], [inventory], [operator]] =
-        ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
-    for (client, sequence) in [(&billing, 0), (&operator, 1), (&billing, 2)] {
-        prepare_xid(client, &create_coordinator_xid(sequence), operation::get("ports/1"), &[]).await;
-    }
+    let [[billing], [inventory], [operator]] = ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
+    prepare_xid(&billing, &create_coordinator_xid(0), operation::get("ports/1"), &[]).await;
+    // Billing may have claimed the operator's series, in order to release its outcomes.
+    assert_denied(operator.execute(ExecuteRequest { xid: Some(create_coordinator_xid(1)), ..Default::default() }).await);
+
+    let rules = RULES.replace(r#"{ CN = "billing" }"#, r#"{ CN = "billing" }, { OU = "xalog-operator" }"#);
+    fleet.deployment.replace_rules(&[&fleet.nodes[0].process], &rules).await;
+    prepare_xid(&operator, &create_coordinator_xid(1), operation::put("inventory/1", ""), &[]).await;
     assert_xid_is_foreign(&inventory, &create_coordinator_xid(1), &[]).await;
     commit_xid(&billing, &create_coordinator_xid(1)).await.unwrap();
 }
@@ -276,18 +279,20 @@ async fn revoked_certificate_fences_only_its_own_sessions() {
     for sequence in 0..2 {
         prepare_xid(&early, &create_coordinator_xid(sequence), operation::get("ports/1"), &[]).await;
     }
-    start_session(&early, u64::MAX).await.unwrap();
+    start_session(&early, 5).await.unwrap();
     let rules = RULES.replace(r#"{ CN = "billing" }, "#, "");
     fleet.deployment.replace_rules(&[&fleet.nodes[0].process], &rules).await;
+    assert_refused(start_session(&first, 4).await, ErrorCode::InvalidState);
+    start_session(&second, u64::MAX).await.unwrap();
+    assert_refused(commit_xid(&early, &create_coordinator_xid(0)).await, ErrorCode::InvalidState);
+    commit_xid(&second, &create_coordinator_xid(0)).await.unwrap();
 
     let successor = connect_client("billing-2");
     start_session(&successor, 1).await.unwrap();
-    assert_refused(commit_xid(&early, &create_coordinator_xid(0)).await, ErrorCode::InvalidState);
-    assert_refused(start_session(&first, 2).await, ErrorCode::InvalidState);
-    start_session(&second, u64::MAX).await.unwrap();
-    commit_xid(&second, &create_coordinator_xid(0)).await.unwrap();
+    assert_refused(commit_xid(&second, &create_coordinator_xid(1)).await, ErrorCode::InvalidState);
+    let error = assert_refused(start_session(&third, u64::MAX).await, ErrorCode::InvalidState);
+    assert!(error.message.contains("has no application"), "{error:?}");
     commit_xid(&successor, &create_coordinator_xid(1)).await.unwrap();
-    start_session(&third, u64::MAX).await.unwrap();
     start_session(&connect_client("operator"), 2).await.unwrap();
     assert_refused(successor.recover_all().await, ErrorCode::InvalidState);
 }
@@ -405,4 +410,16 @@ async fn another_application_cannot_read_an_outcome_outside_a_series() {
     commit_xid(&billing, &xid).await.unwrap();
     let result = inventory.get_branch(GetBranchRequest { xid: Some(xid) }).await;
     assert!(result.is_err(), "another application has read the outcome");
+}
+
+/// An open bug: see `journal/bugs/application-marks-store-stale.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application has stopped the store")]
+async fn invented_history_point_stops_no_other_application() {
+    let fleet = Fleet::<1>::start_nodes();
+    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+    let point = inventory.get_store_info(Default::default()).await.unwrap().point.unwrap();
+    let known_point = Some(HistoryPoint { synced_position: u64::MAX, ..point });
+    drop(inventory.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await);
+    try_put(&billing, "billing/1", "").await.expect("another application has stopped the store");
 }

@@ -1,0 +1,11 @@
+# An application that may write can stop a store with an invented history point
+
+Status: open
+Scripts: access/known-b14-application-marks-store-stale
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Under access rules, an application that may write only `scratch/` sends `GetStoreInfo` with a `synced_position` beyond the log. The store marks itself stale, and refuses every client across restarts, until an operator accepts a loss that has not happened.
+- **Cause:** A store cannot tell an invented point from one that a later copy of it has issued.
+- **Considered, and not built:** Signing the points of `GetStoreInfo` is not enough, because a client advances its point with the `synced_position` of every response. Making the mark a separate grant would let an old disk serve every application without it, which trades this outage for wrong answers.
+- **Left to try:** A code with each response's position, under the store's key, which all three clients keep with their points. An unsigned point, as from a client of 0.3.0, must still mark the store until those clients are gone.
+- **Test:** `invented_history_point_stops_no_other_application` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` is expected to fail.

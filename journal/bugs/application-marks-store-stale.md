@@ -1,6 +1,7 @@
 # An application that may write can stop a store with an invented history point
 
 Status: open
+Rank: 2
 Scripts: access/known-b14-application-marks-store-stale
 
 - **Found by:** a model tester, on real processes.

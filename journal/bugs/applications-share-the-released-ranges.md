@@ -1,6 +1,7 @@
 # One application can use up a store's released ranges
 
 Status: open
+Rank: 3
 Scripts: none
 
 - **Found by:** a model tester, by reading, and the fix of [the early expiry](foreign-releases-expire-ordered-ids.md).

@@ -1,6 +1,7 @@
 # Deleted claims of XIDs count as live until their segment is cleaned
 
 Status: open
+Rank: 4
 Scripts: none
 
 - **Found by:** a model tester, who ran the engine's tests under access rules.

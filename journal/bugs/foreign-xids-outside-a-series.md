@@ -1,6 +1,7 @@
 # The outcome of an XID outside a series has no owner
 
 Status: open
+Rank: 2
 Scripts: access/known-b15-foreign-xids-outside-a-series, access/foreign-sibling-exposes-undecided-write
 
 - **Found by:** a model tester, on real processes.

@@ -1,6 +1,7 @@
 # Another application can take an XID or a series that a store has not seen yet
 
 Status: open
+Rank: 2
 Scripts: access/known-b15-foreign-xids-outside-a-series
 
 - **Found by:** a model tester, on real processes.

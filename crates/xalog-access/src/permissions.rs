@@ -37,6 +37,7 @@ pub struct Permissions {
     subject: Arc<Subject>,
     labeled_subject: Arc<Subject>,
     rules: Arc<RuleSet>,
+    /// With `has_role`, that of an application that shares its series with operators.
     application_index: Option<usize>,
     /// Operators and peers may do everything. They have permissions so that their branches have an owner.
     has_role: bool,
@@ -51,8 +52,8 @@ fn quote_key(key: &[u8]) -> String {
 impl Permissions {
     pub fn new(rules: Arc<RuleSet>, subject: Arc<Subject>) -> Self {
         let has_role = subject.is_role();
-        let application_index = rules.find_application(&subject).filter(|_| !has_role);
-        let labeled_subject = application_index.map_or(subject.clone(), |index| {
+        let application_index = rules.find_application(&subject);
+        let labeled_subject = application_index.filter(|_| !has_role).map_or(subject.clone(), |index| {
             let Application { name, write_checksum, .. } = &rules.applications[index];
             Subject::clone(&subject).with_labels(name, write_checksum.as_deref()).into()
         });
@@ -68,17 +69,13 @@ impl Permissions {
         &self.labeled_subject
     }
 
-    pub fn has_role(&self) -> bool {
-        self.has_role
-    }
-
     /// Whether the caller has neither an application nor a role.
     pub fn is_revoked(&self) -> bool {
         self.application_index.is_none() && !self.has_role
     }
 
     fn get_application(&self) -> Option<&Application> {
-        Some(&self.rules.applications[self.application_index?])
+        Some(&self.rules.applications[self.application_index.filter(|_| !self.has_role)?])
     }
 
     pub fn get_application_name(&self) -> Option<&str> {

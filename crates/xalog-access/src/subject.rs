@@ -44,7 +44,7 @@ impl Subject {
         Self::from_attributes([ROLE_ATTRIBUTE])
     }
 
-    pub fn is_role(&self) -> bool {
+    pub(crate) fn is_role(&self) -> bool {
         matches!(&self.0[..], [(name, value)] if (&name[..], &value[..]) == ROLE_ATTRIBUTE)
     }
 

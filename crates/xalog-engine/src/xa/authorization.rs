@@ -204,10 +204,7 @@ pub(super) fn authorize_branch(
     let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
         return Ok(());
     };
-    // An operator may run an application's coordinator, whose next run must be able to decide those branches.
     let find_ownership = |owner: Option<&Arc<Subject>>, sequence_bound| match owner {
-        Some(owner) if !owner.is_role() => permissions.find_ownership(owner),
-        Some(_) if claims.find_ownership(permissions, id, sequence_bound) == Ownership::Own => Ownership::Own,
         Some(owner) => permissions.find_ownership(owner),
         None => claims.find_ownership(permissions, id, sequence_bound),
     };
@@ -241,7 +238,8 @@ pub(super) fn authorize_branch(
     if is_permitted { Ok(()) } else { Err(deny_foreign_xid(permissions, id)) }
 }
 
-/// Claims the series of a new branch. Only an operator starts a branch in another application's series.
+/// Claims the series of a new branch. Not even `decide_all` or an operator starts a branch in another
+/// application's series, because that application could decide or release it.
 pub(super) fn authorize_start(
     claims: &XidClaims,
     writer: RecordWriter,

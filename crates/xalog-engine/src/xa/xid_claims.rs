@@ -199,7 +199,7 @@ impl XidClaims {
     }
 
     /// Makes the caller the claimant of the series of `id`, if it has one. Returns `false` if that is another
-    /// application's. An operator may use an application's series, and leaves its claim unchanged.
+    /// application's.
     pub(super) fn try_claim_series(
         &self,
         writer: RecordWriter,
@@ -216,7 +216,7 @@ impl XidClaims {
             if !claim.is_used.load(Ordering::Relaxed) {
                 claim.is_used.store(true, Ordering::Relaxed);
             }
-            if claim.subject == *subject || permissions.has_role() {
+            if claim.subject == *subject {
                 return Some(true);
             }
             (permissions.find_ownership(&claim.subject) == Ownership::Foreign).then_some(false)

@@ -215,10 +215,13 @@ async fn operators_and_removed_applications_keep_their_branches_and_outcomes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_uses_an_applications_series_only_if_the_rules_join_them() {
     let fleet = Fleet::<1>::start_nodes();
-    let [[billing], [inventory], [operator]] = ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
+    let [[billing], [inventory], [operator]] =
+        ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
     prepare_xid(&billing, &create_coordinator_xid(0), operation::get("ports/1"), &[]).await;
     // Billing may have claimed the operator's series, in order to release its outcomes.
-    assert_denied(operator.execute(ExecuteRequest { xid: Some(create_coordinator_xid(1)), ..Default::default() }).await);
+    assert_denied(
+        operator.execute(ExecuteRequest { xid: Some(create_coordinator_xid(1)), ..Default::default() }).await,
+    );
 
     let rules = RULES.replace(r#"{ CN = "billing" }"#, r#"{ CN = "billing" }, { OU = "xalog-operator" }"#);
     fleet.deployment.replace_rules(&[&fleet.nodes[0].process], &rules).await;

@@ -100,7 +100,7 @@ The log may be an old copy, and nothing in it can tell. So a missing commit reco
 **Claim: whatever part of the log is lost, recovery never rolls back a branch whose sibling has committed.**
 
 - *The evidence is sound.* A commit needs every participant's durable vote, so one without a vote, or rolled back, excludes it.
-- *The evidence stays.* A committed transaction is released on no participant, not even a read-only one, until all have acknowledged. A released sibling beside a branch in doubt therefore means rollback. An earlier epoch is released only after every store in the log and every endpoint has been scanned in this epoch, and then around the transactions found.
+- *The evidence stays.* A committed transaction is released on no participant, not even a read-only one, until all have acknowledged. A released sibling beside a branch in doubt therefore means rollback. An earlier epoch is released only after every store in the log and every endpoint has been scanned in this epoch, [in an order that holds beside a live original](bugs/copy-releases-after-stale-scan.md), and then around the transactions found.
 - *A sibling that is down* may be the one that committed, so recovery waits. Only that transaction's keys stay locked.
 - *Commits still in flight.* Each stream opens with the coordinator's ID and epoch. The node fences the streams of earlier epochs before it answers, so an answer of "prepared" cannot be overtaken by the previous process's commit.
 - *A crash midway, or two recoveries in a row.* Carrying out a decision only adds evidence for the same decision, and the next recovery reads it.

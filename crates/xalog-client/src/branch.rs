@@ -96,7 +96,8 @@ impl Branch {
         self.send_execute(operations, Completion::Commit, Vec::new()).await
     }
 
-    /// Returns the vote: `Prepared` or `ReadOnly`.
+    /// Returns the vote: `Prepared` or `ReadOnly`. The second releases the locks, so if another branch of the
+    /// transaction writes, a reader calls `execute_and_prepare` instead.
     pub async fn prepare(&self, coordinator_context: Vec<u8>) -> Result<BranchState, ClientError> {
         self.check_not_rollback_only()?;
         let (xid, branch_token) = (Some(self.xid.clone()), self.branch_token.clone());

@@ -52,6 +52,7 @@ pub struct Client {
     owner: Arc<ConnectionOwner>,
     request_timeout: Duration,
     wait_for_ready: bool,
+    stream_number: Option<u64>,
 }
 
 macro_rules! define_calls {
@@ -72,7 +73,7 @@ impl Client {
     pub fn new(endpoint: &str, options: ClientOptions) -> Result<Self, ClientError> {
         let (request_timeout, wait_for_ready) = (options.request_timeout, options.wait_for_ready);
         let owner = Arc::new(ConnectionOwner(Arc::new(Connection::new(endpoint, options)?)));
-        Ok(Self { owner, request_timeout, wait_for_ready })
+        Ok(Self { owner, request_timeout, wait_for_ready, stream_number: None })
     }
 
     /// Like [`Self::new`] for the same endpoint, but the first stream uses this client's connection, if
@@ -87,6 +88,17 @@ impl Client {
     /// A handle to the same stream whose requests have another timeout.
     pub fn with_request_timeout(&self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self.clone() }
+    }
+
+    /// The number of the present stream, or of the next one. It changes whenever a stream ends.
+    pub fn get_stream_number(&self) -> u64 {
+        self.owner.0.state.lock().stream_number
+    }
+
+    /// A handle whose requests fail with `NotSent` instead of using a later stream than `stream_number`, for those that
+    /// rely on the stream's session.
+    pub fn bind_to_stream(&self, stream_number: u64) -> Self {
+        Self { stream_number: Some(stream_number), ..self.clone() }
     }
 
     pub(crate) fn get_request_timeout(&self) -> Duration {
@@ -270,7 +282,7 @@ impl Client {
                 format!("request size {message_size} exceeds the limit of {MAX_REQUEST_SIZE} bytes");
             return pending.fail_request(ClientError::InvalidArgument(message));
         }
-        self.owner.0.enqueue_request(request, request_size, pending, self.wait_for_ready);
+        self.owner.0.enqueue_request(request, request_size, pending, self.wait_for_ready, self.stream_number);
     }
 
     fn enqueue_request<T>(&self, request: Request, extract: fn(Response) -> Option<T>) -> ResponseFuture<T> {

@@ -43,6 +43,7 @@ use crate::{
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
 const OLD_RELEASE_REASON: &str =
     "its protocol_version is older than this client's; upgrade nodes before clients and coordinators";
+const ENDED_STREAM_REASON: &str = "the stream that the request requires has ended";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
 
 pub(crate) enum Phase {
@@ -62,7 +63,9 @@ pub(crate) struct State {
     /// Every `Client` handle has been dropped.
     pub is_closed: bool,
     /// Incremented when a stream is abandoned, which ends its `RequestStream`.
-    stream_number: u64,
+    pub stream_number: u64,
+    /// The last request that only the present stream may send, or 0.
+    last_bound_request_id: u64,
     pub requests: RequestTable,
     /// Set while the stream sends nothing.
     stream_waker: Option<Waker>,
@@ -81,6 +84,7 @@ impl State {
         self.stream_number += 1;
         self.pacer = SendPacer::default();
         self.requests.fail_sent(reason);
+        self.requests.fail_unsent_through(self.last_bound_request_id, ENDED_STREAM_REASON);
         self.wake_stream();
     }
 
@@ -111,6 +115,7 @@ impl Connection {
             response_count: 0,
             is_closed: false,
             stream_number: 0,
+            last_bound_request_id: 0,
             requests: RequestTable::new(members.endpoint.clone()),
             stream_waker: None,
             is_stream_paced: false,
@@ -134,8 +139,12 @@ impl Connection {
         request_size: usize,
         pending: PendingRequest,
         wait_for_ready: bool,
+        stream_number: Option<u64>,
     ) {
         let mut state = self.state.lock();
+        if stream_number.is_some_and(|number| number != state.stream_number) {
+            return pending.fail_request(self.create_not_sent_error(ENDED_STREAM_REASON));
+        }
         let is_idle = matches!(state.phase, Phase::Idle);
         match &state.phase {
             Phase::Down(error) if !wait_for_ready => return pending.fail_request(error.clone()),
@@ -143,6 +152,9 @@ impl Connection {
             _ => {}
         }
         let is_earliest = state.requests.insert_request(request, request_size, pending);
+        if stream_number.is_some() {
+            state.last_bound_request_id = state.requests.get_last_request_id();
+        }
         let should_wake = !state.is_stream_paced || state.requests.unsent.has_full_chunk();
         let waker = state.stream_waker.take_if(|_| should_wake);
         drop(state);

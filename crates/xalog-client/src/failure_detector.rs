@@ -65,7 +65,7 @@ impl Connection {
             (Request::GetStoreInfo(GetStoreInfoRequest::default()), ResponseSet::default());
         let deadline = Instant::now() + STREAM_PROBE_TIMEOUT;
         let pending = PendingRequest { inbox: responses.add_request(), tag: 0, deadline };
-        self.enqueue_request(&request, request.encoded_len(), pending, false);
+        self.enqueue_request(&request, request.encoded_len(), pending, false, None);
         responses
     }
 

@@ -116,6 +116,16 @@ impl RequestTable {
         self.fail_matching(|is_sent, _| (!is_sent).then(|| error.clone()));
     }
 
+    /// Fails every unsent request, unless all of them follow `request_id`.
+    pub fn fail_unsent_through(&mut self, request_id: u64, reason: &str) {
+        if self.unsent.get_first_request_id().is_some_and(|first_id| first_id <= request_id) {
+            self.fail_unsent(&ClientError::NotSent {
+                endpoint: self.endpoint.clone(),
+                reason: reason.into(),
+            });
+        }
+    }
+
     /// `connection_error` explains why an unsent request was not sent.
     pub fn fail_expired(&mut self, now: Instant, connection_error: Option<&ClientError>) {
         let (endpoint, reason): (_, Arc<str>) = (self.endpoint.clone(), "the request timed out".into());

@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    ops::Range,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
@@ -21,6 +20,7 @@ use crate::{
     decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
     messages::send_probe,
+    recovery::{release::ReleasableRanges, scan_order::ScanTimes},
     scheduling::{latency::StoreLatency, slow_start::SlowStart, window::Window},
 };
 
@@ -41,7 +41,8 @@ pub(crate) struct Store {
     streams: OnceLock<Box<[Stream]>>,
     /// Transactions that need a request to this store. Their table entries say which.
     queue: Mutex<Vec<TransactionId>>,
-    pub releasable_ranges: Mutex<Option<Vec<Range<TransactionId>>>>,
+    pub releasable_ranges: Mutex<Option<ReleasableRanges>>,
+    pub scan_times: Mutex<Option<ScanTimes>>,
     scan_request_count: AtomicU64,
     /// The value of `scan_request_count` at the start of the latest complete scan.
     pub served_scan_count: AtomicU64,
@@ -73,6 +74,7 @@ impl Store {
             streams: OnceLock::new(),
             queue: Mutex::default(),
             releasable_ranges: Mutex::default(),
+            scan_times: Mutex::default(),
             scan_request_count: AtomicU64::new(1),
             served_scan_count: AtomicU64::new(0),
             last_error: Mutex::default(),

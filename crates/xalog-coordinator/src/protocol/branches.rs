@@ -73,6 +73,14 @@ fn has_empty_result(operation: &Operation) -> bool {
     matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Check(_)))
 }
 
+fn is_write(operation: &Operation) -> bool {
+    matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_)))
+}
+
+pub(crate) fn contains_write(branches: &[Branch]) -> bool {
+    branches.iter().flat_map(|branch| &branch.operations).any(is_write)
+}
+
 type PendingRequests = SmallVec<[PendingRequest; 4]>;
 
 /// Owns a transaction's table entry and its branches. Dropping it before a decision rolls it back.
@@ -84,6 +92,9 @@ pub(crate) struct BranchSet {
     pub keeps_entry: bool,
     /// The transaction is committed once every vote is durable. Cleared when that has become impossible.
     pub is_marked: bool,
+    /// Then no branch votes read-only, which would release its locks before the decision. A snapshot or a restore
+    /// could have a later transaction that overwrites what was read, and lack this one.
+    pub has_writes: bool,
     pub vote_request_count: usize,
     /// The transaction has proved committed, but this node's response with its results is lost.
     pub resultless_node_index: Option<usize>,
@@ -248,6 +259,7 @@ impl BranchSet {
         options: ExecuteOptions,
     ) -> Result<BranchResults, TransactionError> {
         let is_first_call = self.handles.is_empty();
+        self.has_writes |= contains_write(&branches);
         let handle_indexes = self.add_participants(&branches).await?;
         self.admission.check_nodes(self.coordinator.get_shared(), &self.handles)?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
@@ -346,6 +358,13 @@ impl BranchSet {
     }
 
     pub async fn prepare_branches(&mut self) -> Result<(), TransactionError> {
+        if self.has_writes {
+            let (policy, options) = ((false, Duration::ZERO), ExecuteOptions::default());
+            return self
+                .send_branches(Vec::new(), &[], Completion::Prepare, true, policy, options)
+                .await
+                .map(drop);
+        }
         let handle_count = self.handles.len();
         let send_prepare = |handle_index: usize| {
             let request = PrepareRequest {

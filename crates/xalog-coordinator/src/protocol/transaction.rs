@@ -13,13 +13,10 @@ use crate::{
     id::TransactionId,
     messages::{Acknowledgement, build_decision_request},
     protocol::{
-        branches::{BranchSet, ExecuteOptions},
+        branches::{BranchSet, ExecuteOptions, contains_write},
         decision::roll_back_branches,
     },
-    scheduling::{
-        admission::{Admission, FailurePolicy},
-        key_queue::get_locked_key,
-    },
+    scheduling::admission::{Admission, FailurePolicy},
     tuning::OUTCOME_QUERY_INTERVAL,
 };
 
@@ -50,6 +47,7 @@ impl Transaction {
             handles: Default::default(),
             keeps_entry: false,
             is_marked: false,
+            has_writes: false,
             vote_request_count: 0,
             resultless_node_index: None,
             commit_record: Some(CommitRecord::begin()),
@@ -118,7 +116,7 @@ impl Transaction {
         Ok(results)
     }
 
-    /// Collects every vote. A branch without writes votes read-only and skips phase two.
+    /// Collects every vote. A transaction without writes votes read-only and skips phase two.
     pub async fn prepare(mut self) -> Result<PreparedTransaction, TransactionError> {
         let mut branch_set = self.take_branch_set()?;
         branch_set.prepare_branches().await?;
@@ -140,8 +138,8 @@ impl Transaction {
 
     /// Sends each branch with its prepare in one request. Branches started earlier are prepared too.
     ///
-    /// If at least half of a first call's branches only read, the default policy sends the prepares
-    /// in a second round trip. Those branches then vote read-only, and hold their locks across no sync.
+    /// If a first call only reads, the default policy sends the prepares in a second round trip. The branches
+    /// then vote read-only, and hold their locks across no sync.
     pub async fn execute_and_prepare(
         mut self,
         branches: Vec<Branch>,
@@ -157,7 +155,7 @@ impl Transaction {
         branches: Vec<Branch>,
     ) -> Result<BranchResults, TransactionError> {
         let is_default_first_call = self.options.lock_policy.is_none() && branch_set.handles.is_empty();
-        let is_deferred = is_default_first_call && is_mostly_read_only(&branches);
+        let is_deferred = is_default_first_call && !contains_write(&branches);
         let completion = if is_deferred { Completion::Unspecified } else { Completion::Prepare };
         let results = branch_set.execute_branches(branches, completion, self.options).await?;
         if is_deferred {
@@ -167,8 +165,7 @@ impl Transaction {
     }
 
     /// Sends `branches` with their prepares, and returns at the commit point: after one sync, when every vote
-    /// is durable. The commits are sent by then, and a later read waits for them. Only if `branches` is empty
-    /// can a branch of an earlier call vote read-only.
+    /// is durable. The commits are sent by then, and a later read waits for them.
     ///
     /// If the future is dropped, the transaction either commits or rolls back, as a whole.
     pub async fn execute_and_decide(
@@ -245,12 +242,6 @@ impl Transaction {
         branch_set.commit_record = commit_record;
         Err(error)
     }
-}
-
-fn is_mostly_read_only(branches: &[Branch]) -> bool {
-    let is_read = |operation| get_locked_key(operation).is_some_and(|(_, is_shared)| is_shared);
-    let read_only_count = branches.iter().filter(|branch| branch.operations.iter().all(is_read)).count();
-    2 * read_only_count >= branches.len()
 }
 
 /// Any other refusal may be the answer to one of two copies of the request, and the other copy may

@@ -10,6 +10,7 @@ pub(crate) mod report;
 pub(crate) mod resolution;
 pub mod resolver;
 pub(crate) mod results;
+pub(crate) mod scan_order;
 
 use std::{collections::hash_map, sync::atomic::Ordering};
 
@@ -109,7 +110,7 @@ impl<'a> RecoveryWorker<'a> {
 
     async fn run_round(&mut self) -> Result<(), ClientError> {
         if let Some(scan_count) = self.store.get_unserved_scan_count() {
-            self.scan_branches().await?;
+            self.store.record_scan(self.scan_branches()).await?;
             std::mem::take(&mut self.conflicting_ids).into_iter().for_each(|id| self.enqueue_here(id));
             self.store.served_scan_count.store(scan_count, Ordering::SeqCst);
             self.last_scan_time = Instant::now();

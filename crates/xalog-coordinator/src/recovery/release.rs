@@ -2,7 +2,7 @@
 //!
 //! A transaction is released on a participant only when it is finished: rolled back, or committed
 //! and acknowledged by *every* participant. A branch in doubt whose sibling's outcome is released
-//! therefore was not committed. That takes a scan of every participant, so the outcomes of an epoch that the
+//! therefore was not committed. That takes [scans](super::scan_order) of every participant, so the outcomes of an epoch that the
 //! log lacks are never released, and those of an epoch with an unanswered endpoint only after its answer.
 
 use std::{
@@ -21,10 +21,14 @@ use crate::{
     StoreKey,
     epochs::get_epoch_range,
     id::TransactionId,
+    recovery::scan_order::ScanOrder,
     shared::Shared,
     store::Store,
     table::Phase,
-    tuning::{MAX_EAGER_RANGE_COUNT, MAX_SKIPPED_INTERVAL_COUNT, MIN_RANGE_LENGTH, SETTLING_INTERVAL_COUNT},
+    tuning::{
+        MAX_EAGER_RANGE_COUNT, MAX_SKIPPED_INTERVAL_COUNT, MIN_RANGE_LENGTH, RECOVERY_POLL_INTERVAL,
+        SETTLING_INTERVAL_COUNT,
+    },
 };
 
 /// The maximal parts of `range` that contain none of the sorted `excluded_ids`.
@@ -41,15 +45,25 @@ fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> V
     ranges
 }
 
+/// What one store may release.
+pub(crate) struct ReleasableRanges {
+    ranges: Vec<Range<TransactionId>>,
+    /// The only stream that may send them. Set if they include earlier epochs.
+    stream_number: Option<u64>,
+}
+
 impl Store {
     fn send_release(
         &self,
         shared: &Shared,
         range: &Range<TransactionId>,
+        stream_number: Option<u64>,
     ) -> ResponseFuture<ReleaseOutcomesResponse> {
+        let client = &self.get_streams()[0].client;
+        let client = stream_number.map_or_else(|| client.clone(), |number| client.bind_to_stream(number));
         let (owner, previous_epoch) = (shared.id, shared.epochs.find_epoch_before_gap(range));
         let encode_gap_start = |epoch| owner.encode_global_id(get_epoch_range(epoch).end);
-        self.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
+        client.release_outcomes(ReleaseOutcomesRequest {
             format_id: range.start.get_format_id(),
             start_id: owner.encode_global_id(range.start),
             end_id: owner.encode_global_id(range.end),
@@ -60,27 +74,16 @@ impl Store {
     }
 }
 
-/// Whether every unfinished transaction of an earlier epoch is in the table. The log alone cannot
-/// tell, because it may be an old copy: each store must have listed its branches in this epoch.
-fn are_earlier_epochs_known(shared: &Shared) -> bool {
-    shared.nodes.iter().all(|node| node.store.get().is_some())
-        && shared
-            .stores
-            .stores
-            .read()
-            .values()
-            .all(|store| store.served_scan_count.load(Ordering::SeqCst) > 0)
-}
-
 /// For each store, the ranges of recorded epochs below `end` that contain none of its unfinished transactions.
 /// `filter_ranges` may remove some.
 fn list_releasable_ranges(
     shared: &Shared,
     end: TransactionId,
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
-) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
+) -> Vec<(Arc<Store>, ReleasableRanges)> {
     let pins = shared.pins.lock().clone();
-    let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
+    let scan_order = ScanOrder::from_stores(shared);
+    let first_epoch = if scan_order.is_some() { 0 } else { shared.table.epoch };
     let start = TransactionId { epoch: first_epoch, sequence: 0 };
     let mut running_ids = Vec::new();
     let mut ids_by_store: HashMap<StoreKey, Vec<TransactionId>> = HashMap::default();
@@ -100,14 +103,26 @@ fn list_releasable_ranges(
             common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
         filter_ranges(&mut ranges);
         let recorded_ranges = ranges.into_iter().flat_map(|range| shared.epochs.list_recorded_ranges(range));
-        (store, recorded_ranges.filter(|range| !pins.may_lack_participant(range.start.epoch)).collect())
+        let stream_number = scan_order.as_ref().and_then(|order| order.find_stream_number(&store));
+        let is_proven = |epoch| {
+            (epoch == shared.table.epoch || stream_number.is_some()) && !pins.may_lack_participant(epoch)
+        };
+        let ranges = recorded_ranges.filter(|range| is_proven(range.start.epoch)).collect();
+        (store, ReleasableRanges { ranges, stream_number })
     };
     shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
+}
+
+fn request_missing_scans(shared: &Shared) -> bool {
+    ScanOrder::from_stores(shared).is_some_and(|order| order.request_missing_scans())
 }
 
 /// Does not wait for the timer. This also ends the active branches that earlier processes left.
 pub(crate) async fn release_earlier_epochs(shared: &Shared) {
     let end = TransactionId { epoch: shared.table.epoch, sequence: 0 };
+    while request_missing_scans(shared) || shared.stores.queued_count.load(Ordering::SeqCst) > 0 {
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+    }
     let releases =
         list_releasable_ranges(shared, end, |_| {}).into_iter().map(|(store, ranges)| async move {
             if let Err(error) = ReleasedRanges::default().release_outcomes(shared, &store, ranges).await {
@@ -124,6 +139,7 @@ pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
     loop {
         let end = shared.table.get_next_id();
         tokio::time::sleep(interval).await;
+        request_missing_scans(&shared);
         recent_ends.push_back(end);
         let has_settled = recent_ends.len() > SETTLING_INTERVAL_COUNT;
         let settled_end = recent_ends.pop_front_if(|_| has_settled);
@@ -169,11 +185,13 @@ impl ReleasedRanges {
         &mut self,
         shared: &Shared,
         store: &Store,
-        ranges: Vec<Range<TransactionId>>,
+        ReleasableRanges { ranges, stream_number }: ReleasableRanges,
     ) -> Result<(), ClientError> {
         let responses: Vec<_> = ranges
             .iter()
-            .map(|range| (!self.contains_range(range)).then(|| store.send_release(shared, range)))
+            .map(|range| {
+                (!self.contains_range(range)).then(|| store.send_release(shared, range, stream_number))
+            })
             .collect();
         let mut released_ranges = Vec::with_capacity(ranges.len());
         for (range, response) in ranges.into_iter().zip(responses) {

@@ -140,7 +140,7 @@ async fn reader_and_writer_of_one_coordinator_wait_for_each_other_before_any_nod
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_shot_read_only_branch_keeps_its_locks_until_its_siblings_have_theirs_and_no_longer() {
+async fn reader_keeps_its_locks_until_the_decision_if_its_transaction_writes() {
     let cluster = Cluster::start(2).await;
     let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
     let coordinator = cluster.open_with(options).await;
@@ -152,13 +152,23 @@ async fn one_shot_read_only_branch_keeps_its_locks_until_its_siblings_have_their
     let xid = transaction.get_xid();
     let branches = [vec![build_reads(0, "k")], build_puts([1], "k")].concat();
     let preparation = tokio::spawn(transaction.execute_and_prepare(branches));
-    cluster.wait_for_states(&xid, &[Active, Active]).await;
+    cluster.wait_for_states(&xid, &[Prepared, Active]).await;
     blocker.rollback().await.unwrap();
     let (prepared, _) = preparation.await.unwrap().unwrap();
-    assert_eq!(cluster.list_states(&xid).await, [ReadOnly, Prepared]);
+    assert_eq!(cluster.list_states(&xid).await, [Prepared; 2]);
+    assert_eq!(prepared.commit().await.unwrap(), Delivery::Complete);
+    assert_eq!(cluster.list_states(&xid).await, [Committed; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_shot_transaction_without_writes_votes_read_only() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    let branches = vec![build_reads(0, "k"), build_reads(1, "k")];
+    let (prepared, _) = coordinator.begin().execute_and_prepare(branches).await.unwrap();
+    assert_eq!(cluster.list_states(&prepared.get_xid()).await, [ReadOnly; 2]);
     commit_puts(&coordinator, [0], "k").await;
     assert_eq!(prepared.commit().await.unwrap(), Delivery::Complete);
-    assert_eq!(cluster.list_states(&xid).await, [ReadOnly, Committed]);
 }
 
 /// Under an admission limit, the transactions that stay open below would have to wait for each other.

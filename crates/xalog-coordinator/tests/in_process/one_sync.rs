@@ -145,10 +145,10 @@ async fn read_only_vote_is_not_released_while_the_outcome_is_unknown() {
     let mut transaction = owner.begin();
     let xid = transaction.get_xid();
     transaction.execute(0, vec![operation::get("k")]).await.unwrap();
-    transaction.execute_branches(build_puts([1], "k")).await.unwrap();
+    transaction.execute(1, vec![operation::get("k")]).await.unwrap();
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
     let booking = tokio::spawn(transaction.commit());
-    cluster.wait_for_states(&xid, &[ReadOnly, Prepared]).await;
+    cluster.wait_for_states(&xid, &[ReadOnly; 2]).await;
     cluster.nodes[1].stop().await;
     assert!(booking.await.unwrap().unwrap_err().is_outcome_unknown());
     cluster.nodes[0].wait_for_release(&commit_puts(&owner, [0], "later").await).await;
@@ -156,7 +156,6 @@ async fn read_only_vote_is_not_released_while_the_outcome_is_unknown() {
 
     cluster.nodes[1].start().await;
     cluster.nodes[0].wait_for_release(&xid).await;
-    assert_eq!(cluster.list_presence("k").await, [false, true]);
 }
 
 /// Otherwise another transaction could write what this one has read, and read what it is about to write.

@@ -1,7 +1,10 @@
+use std::ops::Range;
+
+use xalog_client::operation;
 use xalog_coordinator::*;
 use xalog_proto::BranchState::*;
 
-use crate::cluster::*;
+use crate::{cluster::*, proxy::Proxy};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outcomes_are_released_around_unfinished_transactions() {
@@ -40,9 +43,9 @@ async fn node_that_is_down_holds_back_only_its_undelivered_commits() {
     cluster.nodes[1].stop().await;
     assert_eq!(prepared.commit().await.unwrap(), Delivery::Pending);
     drop(aborted);
-    for (node_index, expected) in [(0, Committed), (2, ReadOnly)] {
+    for node_index in [0, 2] {
         cluster.nodes[node_index].wait_for_release(&aborted_xid).await;
-        assert_eq!(cluster.nodes[node_index].get_state(&pending_xid).await, Some(expected));
+        assert_eq!(cluster.nodes[node_index].get_state(&pending_xid).await, Some(Committed));
     }
     cluster.nodes[1].start().await;
     for node in &cluster.nodes {
@@ -80,4 +83,68 @@ async fn refused_release_starts_a_scan_that_removes_the_late_prepare() {
     cluster.nodes[0].prepare_put(&xid).await;
     drop(transaction);
     cluster.nodes[0].wait_for_release(&xid).await;
+}
+
+/// One coordinator's own routes to the nodes.
+struct Links(Vec<Proxy>);
+
+impl Links {
+    async fn start(cluster: &Cluster) -> Self {
+        Self(futures::future::join_all(cluster.nodes.iter().map(|_| Proxy::start())).await)
+    }
+
+    fn list_endpoints(&self) -> Vec<String> {
+        self.0.iter().map(|proxy| proxy.endpoint.clone()).collect()
+    }
+
+    fn disconnect_nodes(&self, node_indexes: Range<usize>) {
+        self.0[node_indexes].iter().for_each(|proxy| proxy.set_target(None));
+    }
+
+    /// Returns once the nodes serve `coordinator`.
+    async fn connect_nodes(&self, cluster: &Cluster, coordinator: &Coordinator, node_indexes: Range<usize>) {
+        for index in node_indexes {
+            self.0[index].set_target(Some(cluster.nodes[index].proxy.endpoint.parse().unwrap()));
+            wait_until(async || coordinator.read(index, vec![operation::get("probe")]).await.is_ok()).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_of_the_log_releases_no_commit_that_the_original_has_made_since_its_scan() {
+    let cluster = Cluster::start(3).await;
+    let (original_links, copy_links) = (Links::start(&cluster).await, Links::start(&cluster).await);
+    let options = CoordinatorOptions { streams_per_node: 1, ..build_short_delivery_options() };
+    let original = cluster.open_at(&original_links.list_endpoints(), options).await;
+    original_links.connect_nodes(&cluster, &original, 0..3).await;
+    original_links.disconnect_nodes(0..3);
+    let directory = cluster.get_path("copy");
+    copy_directory(&cluster.get_coordinator_directory(), &directory);
+
+    // The copy releases nothing while it has not scanned node 2.
+    let options = CoordinatorOptions { streams_per_node: 1, ..build_release_options() };
+    let copy = Coordinator::open(&directory, &copy_links.list_endpoints(), options).await.unwrap();
+    copy_links.connect_nodes(&cluster, &copy, 0..2).await;
+    cluster.nodes[0].wait_for_release(&commit_puts(&copy, [0], "scanned").await).await;
+    copy_links.disconnect_nodes(0..2);
+
+    original_links.connect_nodes(&cluster, &original, 0..2).await;
+    let prepared = prepare_puts(&original, 0..2, "booking").await;
+    let xid = prepared.get_xid();
+    original_links.disconnect_nodes(0..1);
+    // The acknowledgement may take longer than `delivery_timeout`.
+    let _ = prepared.commit().await;
+    wait_until(async || cluster.nodes[1].get_state(&xid).await == Some(Committed)).await;
+    original.close().await;
+
+    copy_links.connect_nodes(&cluster, &copy, 1..3).await;
+    for key in ["first", "second"] {
+        let later_xid = commit_puts(&copy, 1..3, key).await;
+        cluster.nodes[2].wait_for_release(&later_xid).await;
+        cluster.nodes[1].wait_for_release(&later_xid).await;
+    }
+    assert_eq!(cluster.nodes[1].get_state(&xid).await, Some(Committed));
+    copy_links.connect_nodes(&cluster, &copy, 0..1).await;
+    cluster.nodes[1].wait_for_release(&xid).await;
+    assert_eq!(cluster.list_presence("booking").await, [true, true, false]);
 }

@@ -116,26 +116,31 @@ async fn attempt_that_fails_after_its_commit_is_neither_repeated_nor_reported_as
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unmarked_commit_is_reported_only_once_it_survives_a_copy_of_the_log_from_its_own_epoch() {
-    let mut cluster = Cluster::start(3).await;
-    let owner = cluster.open_with(build_short_delivery_options()).await;
-    let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
-    let mut transaction = owner.begin();
-    transaction.execute_branches(build_puts(0..2, "k")).await.unwrap();
-    // A read-only vote shows nothing of the decision.
-    transaction.execute(2, vec![xalog_client::operation::get("k")]).await.unwrap();
-    let prepared = transaction.prepare().await.unwrap();
-    cluster.nodes[0].stop().await;
-    cluster.nodes[1].stop().await;
-    let mut commit = tokio::spawn(prepared.commit());
-    tokio::time::timeout(10 * SHORT_WAIT, &mut commit).await.expect_err("only the log has the commit");
-    cluster.nodes[0].start().await;
-    assert_eq!(commit.await.unwrap().unwrap(), Delivery::Pending);
-    owner.close().await;
-    log_copy.restore();
+    // A writer acknowledges it, or only the reader.
+    for first_index in [0, 2] {
+        let mut cluster = Cluster::start(3).await;
+        let owner = cluster.open_with(build_short_delivery_options()).await;
+        let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
+        let mut transaction = owner.begin();
+        transaction.execute_branches(build_puts(0..2, "k")).await.unwrap();
+        transaction.execute(2, vec![xalog_client::operation::get("k")]).await.unwrap();
+        let prepared = transaction.prepare().await.unwrap();
+        for node in &mut cluster.nodes {
+            node.stop().await;
+        }
+        let mut commit = tokio::spawn(prepared.commit());
+        tokio::time::timeout(10 * SHORT_WAIT, &mut commit).await.expect_err("only the log has the commit");
+        cluster.nodes[first_index].start().await;
+        assert_eq!(commit.await.unwrap().unwrap(), Delivery::Pending);
+        owner.close().await;
+        log_copy.restore();
 
-    cluster.nodes[1].start().await;
-    cluster.open_coordinator().await;
-    assert_eq!(cluster.list_presence("k").await, [true, true, false]);
+        for index in [1, 2 - first_index] {
+            cluster.nodes[index].start().await;
+        }
+        cluster.open_coordinator().await;
+        assert_eq!(cluster.list_presence("k").await, [true, true, false]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,7 +30,7 @@ async fn one_shot_commit_applies_every_branch_and_returns_results_in_call_order(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn interactive_transaction_reads_its_writes_and_skips_read_only_branches() {
+async fn interactive_transaction_reads_its_writes_and_commits_its_reader_too() {
     let cluster = Cluster::start(3).await;
     let coordinator = cluster.open_coordinator().await;
     let mut transaction = coordinator.begin();
@@ -39,7 +39,7 @@ async fn interactive_transaction_reads_its_writes_and_skips_read_only_branches()
     assert_eq!(transaction.execute(2, vec![operation::get("k")]).await.unwrap()[0].value, None);
     assert_eq!(transaction.execute(0, vec![operation::get("k")]).await.unwrap()[0].value, Some(VALUE.into()));
     assert_eq!(transaction.commit().await.unwrap(), Delivery::Complete);
-    assert_eq!(cluster.list_states(&xid).await, [Committed, Committed, ReadOnly]);
+    assert_eq!(cluster.list_states(&xid).await, [Committed; 3]);
     assert_eq!(coordinator.read(1, vec![operation::get("k")]).await.unwrap()[0].value, Some(VALUE.into()));
     assert_eq!(coordinator.begin().commit().await.unwrap(), Delivery::Complete);
 }

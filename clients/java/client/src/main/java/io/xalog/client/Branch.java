@@ -210,6 +210,11 @@ final class Branch extends XaBranch {
         return buffer.hasWrites();
     }
 
+    /** Whether the transaction cannot commit without this branch's vote, and the branch may then be in doubt. */
+    boolean needsVote() {
+        return hasWrites() || hasDeferredLocks() || mayHoldLocks();
+    }
+
     /** Requires that other has the same global transaction ID. */
     boolean isInSameGroup(Branch other) {
         return siblingGroup != null && siblingGroup.equals(other.siblingGroup);
@@ -314,8 +319,8 @@ final class Branch extends XaBranch {
     }
 
     /**
-     * Returns once the branch has voted yes or {@link #isReadOnly}. A read-only vote releases the branch's locks, so
-     * mayVoteReadOnly must be false while any branch of the transaction has locks left to acquire.
+     * Returns once the branch has voted yes or {@link #isReadOnly}. mayVoteReadOnly is the result of
+     * {@link BranchTable#permitsReadOnlyVotes}.
      */
     void prepare(boolean mayVoteReadOnly) {
         TransactionAttempt.observeBranch(this);
@@ -338,10 +343,10 @@ final class Branch extends XaBranch {
     }
 
     /**
-     * Sends the request of {@link #prepare}, unless it has been sent. With waitsForLocks, first acquires the
-     * deferred locks. Returns false if the branch is rollback-only.
+     * Sends the request of {@link #prepare} for a transaction that writes, unless it has been sent. With waitsForLocks,
+     * first acquires the deferred locks. Returns false if the branch is rollback-only.
      */
-    boolean startPrepare(boolean mayVoteReadOnly, boolean waitsForLocks) {
+    boolean startPrepare(boolean waitsForLocks) {
         // A manager that prepares in parallel holds executionLock until the vote arrives.
         if (!canStartPrepare()) {
             return true;
@@ -352,7 +357,7 @@ final class Branch extends XaBranch {
                 if (waitsForLocks) {
                     acquireDeferredLocks();
                 }
-                earlyVote = startUnmarkedVote(mayVoteReadOnly, false);
+                earlyVote = startUnmarkedVote(false, false);
             }
             return true;
         } catch (XalogException exception) {

@@ -7,21 +7,23 @@ import io.xalog.client.log.RunHistory;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
- * The coordinator_context of a branch: the manager's run that prepared it, and the other branches of its transaction
- * that write. The text is RUN_ID, and then " STORE_ID/LENGTH:SUFFIX" for each sibling, all in hexadecimal. The
- * sibling's branch qualifier is the first LENGTH bytes of this branch's, and then SUFFIX. " ..." follows if not all
- * siblings fit. Earlier clients wrote no /LENGTH, and release 0.2 wrote LOG_ID/RUN_ID, which parses as the run LOG_ID
- * without siblings.
+ * The coordinator_context of a branch: the manager's run that prepared it, the JVM's time then, and the other branches
+ * of its transaction that vote. The text is "RUN_ID @UNIX_MILLIS", and then " STORE_ID/LENGTH:SUFFIX" for each sibling,
+ * all in hexadecimal. The sibling's branch qualifier is the first LENGTH bytes of this branch's, and then SUFFIX.
+ * " ..." follows if not all siblings fit. Release 0.3 wrote no time, earlier clients no /LENGTH, and release 0.2 wrote
+ * LOG_ID/RUN_ID, which parses as the run LOG_ID without siblings. assessment.rs also reads the store IDs.
  */
-record BranchContext(String runId, List<Sibling> siblings, boolean isTruncated) {
+record BranchContext(String runId, OptionalLong unixMillis, List<Sibling> siblings, boolean isTruncated) {
     /** The node's limit. */
     private static final int MAX_LENGTH = 4096;
     private static final String TRUNCATION_MARKER = " ...";
     private static final HexFormat HEX = HexFormat.of();
+    private static final Pattern TIME_PATTERN = Pattern.compile(" @(\\p{XDigit}{1,16})");
     private static final Pattern SIBLING_PATTERN =
             Pattern.compile(" (\\p{XDigit}{32})(?:/(\\p{XDigit}{2}))?:((\\p{XDigit}{2}){0,64})");
 
@@ -33,8 +35,10 @@ record BranchContext(String runId, List<Sibling> siblings, boolean isTruncated) 
         String text = context.toString(ISO_8859_1);
         List<Sibling> siblings =
                 SIBLING_PATTERN.matcher(text).results().map(match -> parseSibling(xid, match)).toList();
-        return new BranchContext(text.substring(0, Math.min(text.length(), RunHistory.RUN_ID_LENGTH)), siblings,
-                text.endsWith(TRUNCATION_MARKER));
+        OptionalLong unixMillis = TIME_PATTERN.matcher(text).results()
+                .mapToLong(match -> HexFormat.fromHexDigitsToLong(match.group(1))).findFirst();
+        return new BranchContext(text.substring(0, Math.min(text.length(), RunHistory.RUN_ID_LENGTH)), unixMillis,
+                siblings, text.endsWith(TRUNCATION_MARKER));
     }
 
     private static Sibling parseSibling(XalogXid xid, MatchResult match) {
@@ -47,7 +51,8 @@ record BranchContext(String runId, List<Sibling> siblings, boolean isTruncated) 
 
     /** At least 24 siblings fit, about 60 with Narayana's branch qualifiers, and 109 of a fleet. */
     static ByteString encodeContext(XalogXid xid, String runId, List<Sibling> siblings) {
-        StringBuilder text = new StringBuilder(runId);
+        StringBuilder text =
+                new StringBuilder(runId).append(" @").append(Long.toHexString(System.currentTimeMillis()));
         byte[] ownQualifier = xid.getBranchQualifier();
         for (Sibling sibling : siblings) {
             byte[] qualifier = sibling.xid().getBranchQualifier();

@@ -60,14 +60,18 @@ final class BranchTable {
         return listBranches(branch.getXid()).stream().filter(branch::isInSameGroup).toList();
     }
 
-    /** Whether any branch of the XID's global transaction has locks left to acquire. */
-    static boolean hasDeferredLocks(XalogXid xid) {
+    /**
+     * A read-only vote releases its branch's locks at once. No other branch of the XID's global transaction may then
+     * have locks left to acquire. Nor may one write: a snapshot or a restore could have a later transaction that
+     * overwrites what was read, and lack this one.
+     */
+    static boolean permitsReadOnlyVotes(XalogXid xid) {
         for (Branch branch : listBranches(xid)) {
-            if (branch.hasDeferredLocks()) {
-                return true;
+            if (branch.hasDeferredLocks() || branch.hasWrites()) {
+                return false;
             }
         }
-        return false;
+        return true;
     }
 
     private static Branch findBranch(List<Branch> branches, XalogClient client, XalogXid xid) {

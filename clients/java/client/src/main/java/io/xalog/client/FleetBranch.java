@@ -190,7 +190,7 @@ final class FleetBranch extends XaBranch {
                 List<Branch> voters = selectVoters();
                 // A repeated prepare repeats the vote.
                 voters.removeIf(Branch::isCompleting);
-                boolean mayVoteReadOnly = !BranchTable.hasDeferredLocks(getXid());
+                boolean mayVoteReadOnly = BranchTable.permitsReadOnlyVotes(getXid());
                 return ParallelRequests.runRequests(voters, branch -> branch.startUnmarkedVote(mayVoteReadOnly, true))
                         .getAnsweredRequests();
             } catch (XalogException failure) {

@@ -161,7 +161,7 @@ public abstract class ManagerAdapter {
                     DecisionLog.DISKLESS_PROPERTY + " is set, so nothing could decide a prepared branch after a crash");
         }
         List<BranchContext.Sibling> siblings = BranchTable.listBranches(branch.getXid()).stream()
-                .filter(sibling -> sibling != branch && sibling.hasWrites())
+                .filter(sibling -> sibling != branch && sibling.needsVote())
                 .map(sibling -> new BranchContext.Sibling(findStoreId(sibling.getClient()), sibling.getXid()))
                 .toList();
         return BranchContext.encodeContext(branch.getXid(), adapter.runs.getCurrentRunId(), siblings);

@@ -89,12 +89,11 @@ final class OneSyncCommit {
             voters = parent.selectVoters();
             MarkedTransaction description = describeTransaction(voters);
             ByteString context = description.encodeContext();
-            boolean mayVoteReadOnly = !BranchTable.hasDeferredLocks(parent.getXid());
             // Read-only votes alone leave nothing in doubt, so they can always be reported as rolled back.
-            boolean isReadOnly = mayVoteReadOnly && voters.stream().noneMatch(Branch::hasWrites);
+            boolean isReadOnly = BranchTable.permitsReadOnlyVotes(parent.getXid());
             transaction = isReadOnly ? null : description;
             ParallelRequests votes = ParallelRequests.runRequests(voters, voters.size() == 1 && !isReadOnly
-                    ? Branch::startOnePhaseCommit : branch -> branch.startMarkedVote(mayVoteReadOnly, context));
+                    ? Branch::startOnePhaseCommit : branch -> branch.startMarkedVote(isReadOnly, context));
             transaction = votes.excludesVote() ? null : transaction;
             votes.getAnsweredRequests();
         } catch (RuntimeException | Error failure) {

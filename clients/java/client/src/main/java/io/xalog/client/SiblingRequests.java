@@ -26,8 +26,7 @@ final class SiblingRequests {
             // Without retries, applications rely on the order of enlistment against deadlocks.
             boolean waitsForLocks = !sibling.usesRetries()
                     && group.subList(index + 1, group.size()).stream().anyMatch(Branch::hasDeferredLocks);
-            boolean mayVoteReadOnly = sibling != branch && !BranchTable.hasDeferredLocks(branch.getXid());
-            if (!sibling.startPrepare(mayVoteReadOnly, waitsForLocks)) {
+            if (!sibling.startPrepare(waitsForLocks)) {
                 return;
             }
         }

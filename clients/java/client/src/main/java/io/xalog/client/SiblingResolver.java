@@ -1,6 +1,6 @@
 package io.xalog.client;
 
-import com.google.protobuf.ByteString;
+import io.xalog.client.OutcomeResolver.CommitTime;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetBranchResponse;
@@ -10,12 +10,14 @@ import io.xalog.v1.RollbackResponse;
 import java.lang.System.Logger.Level;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /**
  * Decides one node's two-phase branches by their siblings' states, where copies of a decision log may disagree.
- * model/jta_commits.pml checks the protocol.
+ * model/jta_commits.pml checks the protocol, and proto/two-phase-cases.txt has the cases.
  *
  * <p>A branch is committed if a sibling has committed. It is rolled back only once no sibling can be the first to
  * commit: each is fenced or rolled back, and a manager's commit has unless_fenced. It waits for a sibling that does not
@@ -24,13 +26,31 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SiblingResolver {
     private static final System.Logger LOGGER = System.getLogger(SiblingResolver.class.getName());
 
-    private enum Decision { COMMIT, ROLL_BACK, WAIT }
+    enum Decision { COMMIT, ROLL_BACK, WAIT }
 
     /** What one sibling shows of the manager's decision. */
-    private enum Answer { COMMITTED, POSSIBLY_COMMITTED, ROLLED_BACK, NO_DECISION }
+    enum Answer {
+        COMMITTED(null),
+        ROLLED_BACK(null),
+        NO_DECISION(null),
+        UNANSWERED(null),
+        POSSIBLY_EXPIRED("its outcome may have expired"),
+        HEURISTICALLY_COMMITTED("an operator has committed it");
 
-    /** doubt says why only a sibling's decision can decide the branch, or is null. */
-    private record Vote(XalogXid xid, ByteString encodedContext, BranchContext context, String doubt) {
+        /** Why only an operator can decide the branch, or null. */
+        private final String doubt;
+
+        Answer(String doubt) {
+            this.doubt = doubt;
+        }
+    }
+
+    /**
+     * branch was requested after lookupTime. doubt says why only a sibling's decision can decide the branch, or is
+     * null.
+     */
+    private record Vote(
+            XalogXid xid, GetBranchResponse branch, CommitTime lookupTime, BranchContext context, String doubt) {
     }
 
     private final NodeApi node;
@@ -68,12 +88,12 @@ final class SiblingResolver {
 
     /** Returns null unless the branch is in doubt. */
     private Vote findVote(XalogXid xid, boolean hasSeenTransaction) {
+        CommitTime lookupTime = CommitTime.now();
         GetBranchResponse branch = node.getBranch(xid);
         if (!branch.hasInDoubt()) {
             return null;
         }
-        ByteString encodedContext = branch.getInDoubt().getCoordinatorContext();
-        BranchContext context = BranchContext.parseContext(xid, encodedContext);
+        BranchContext context = BranchContext.parseContext(xid, branch.getInDoubt().getCoordinatorContext());
         String doubt = null;
         if (branch.getMayHaveLostRecords()) {
             doubt = "its store has accepted a loss of data, which may include its commit";
@@ -82,7 +102,7 @@ final class SiblingResolver {
         } else if (context.isTruncated()) {
             doubt = "its vote names only " + context.siblings().size() + " of its siblings";
         }
-        return new Vote(xid, encodedContext, context, doubt);
+        return new Vote(xid, branch, lookupTime, context, doubt);
     }
 
     /** A fence can defeat another copy's logged commit, so none is set while the branch would wait anyway. */
@@ -94,27 +114,36 @@ final class SiblingResolver {
     private Decision askSiblings(Vote vote, boolean setsFences, Set<String> unreachableStoreIds) {
         Set<Answer> answers = EnumSet.noneOf(Answer.class);
         for (BranchContext.Sibling sibling : vote.context().siblings()) {
-            Answer answer =
-                    unreachableStoreIds.contains(sibling.storeId()) ? null : tryAskSibling(vote, sibling, setsFences);
+            Answer answer = unreachableStoreIds.contains(sibling.storeId()) ? Answer.UNANSWERED
+                    : tryAskSibling(vote, sibling, setsFences);
             if (answer == Answer.COMMITTED) {
                 return Decision.COMMIT;
             }
-            if (answer == null) {
+            if (answer == Answer.UNANSWERED) {
                 unreachableStoreIds.add(sibling.storeId());
+            } else if (answer.doubt != null) {
+                reportDoubt(vote.xid(),
+                        "its sibling " + sibling.xid() + " is in store " + sibling.storeId() + ", and " + answer.doubt);
             }
-            answers.add(answer == null ? Answer.POSSIBLY_COMMITTED : answer);
+            answers.add(answer);
         }
-        if (answers.contains(Answer.POSSIBLY_COMMITTED)) {
-            return Decision.WAIT;
-        }
-        if (vote.doubt() != null && !answers.contains(Answer.ROLLED_BACK)) {
+        Decision decision = combineAnswers(answers);
+        if (decision == Decision.ROLL_BACK && vote.doubt() != null && !answers.contains(Answer.ROLLED_BACK)) {
             reportDoubt(vote.xid(), vote.doubt());
             return Decision.WAIT;
         }
-        return Decision.ROLL_BACK;
+        return decision;
     }
 
-    /** Returns null if the sibling's store does not answer, or is still running a request of the sibling. */
+    static Decision combineAnswers(Set<Answer> answers) {
+        if (answers.contains(Answer.COMMITTED)) {
+            return Decision.COMMIT;
+        }
+        boolean excludesCommit = EnumSet.of(Answer.ROLLED_BACK, Answer.NO_DECISION).containsAll(answers);
+        return excludesCommit ? Decision.ROLL_BACK : Decision.WAIT;
+    }
+
+    /** Returns UNANSWERED also if the sibling's store is still running a request of the sibling. */
     private Answer tryAskSibling(Vote vote, BranchContext.Sibling sibling, boolean setsFence) {
         String reason = "no single registered client reaches it";
         try {
@@ -129,29 +158,49 @@ final class SiblingResolver {
             LOGGER.log(Level.WARNING, "undecided branches stay in doubt until store " + sibling.storeId()
                     + " reports the state of their siblings, such as XID " + sibling.xid() + ": " + reason);
         }
-        return null;
+        return Answer.UNANSWERED;
     }
 
     private Answer askSibling(Vote vote, BranchContext.Sibling sibling, NodeApi siblingNode, boolean setsFence) {
         GetBranchResponse branch = siblingNode.getBranch(sibling.xid());
-        boolean mayHaveExpired = branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED && vote.doubt() == null;
-        if (setsFence || mayHaveExpired) {
-            // Only a rollback reports the retention, of which the node keeps half as a margin for other clocks.
-            // A commit of the sibling would be later than this branch's vote.
+        // A node of release 0.3 reports its retention only for the rollback of an unknown XID.
+        boolean mayHideRetention = branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED
+                && !branch.hasRetainedAgeMs() && vote.doubt() == null;
+        if (setsFence || mayHideRetention) {
             RollbackResponse response = preventFirstCommit(siblingNode, sibling.xid());
-            if (vote.doubt() == null && response.hasRetainedAgeMs()
-                    && node.mayHaveReachedAge(vote.xid(), vote.encodedContext(), response.getRetainedAgeMs())) {
-                return reportSibling(vote, sibling, "its outcome may have expired");
-            }
             branch = siblingNode.getBranch(sibling.xid());
+            if (response.hasRetainedAgeMs() && !branch.hasRetainedAgeMs()) {
+                branch = branch.toBuilder().setRetainedAgeMs(response.getRetainedAgeMs()).build();
+            }
         }
+        return weighSibling(branch, ageMillis -> mayHaveReachedAge(vote, ageMillis));
+    }
+
+    /** A commit of the sibling would be younger than the vote, whose age mayVoteHaveReachedAge tests. */
+    static Answer weighSibling(GetBranchResponse branch, LongPredicate mayVoteHaveReachedAge) {
         boolean isHeuristic = branch.hasHeuristic() || branch.getWasHeuristic();
         if (branch.getState() == BranchState.BRANCH_STATE_COMMITTED) {
-            return isHeuristic ? reportSibling(vote, sibling, "an operator has committed it") : Answer.COMMITTED;
+            return isHeuristic ? Answer.HEURISTICALLY_COMMITTED : Answer.COMMITTED;
+        }
+        // Any other state may be that of a late duplicate, which has started the XID again.
+        if (branch.hasRetainedAgeMs() && mayVoteHaveReachedAge.test(branch.getRetainedAgeMs())) {
+            return Answer.POSSIBLY_EXPIRED;
         }
         boolean isRolledBack = branch.getState() == BranchState.BRANCH_STATE_ROLLED_BACK && !isHeuristic
                 && !branch.getMayHaveLostRecords();
         return isRolledBack ? Answer.ROLLED_BACK : Answer.NO_DECISION;
+    }
+
+    /** ageMillis is unsigned. No single clock can make the vote look younger than it is. */
+    private boolean mayHaveReachedAge(Vote vote, long ageMillis) {
+        if (vote.branch().hasAgeMs()) {
+            return Long.compareUnsigned(vote.branch().getAgeMs() + vote.lookupTime().getAgeMillis(), ageMillis) >= 0;
+        }
+        // No monotonic clock spans a restart, so the node's wall clock and the JVM's must both show a young vote.
+        OptionalLong voteTime = vote.context().unixMillis();
+        return voteTime.isEmpty()
+                || Long.compareUnsigned(Math.abs(System.currentTimeMillis() - voteTime.getAsLong()), ageMillis) >= 0
+                || node.mayHaveReachedAge(vote.xid(), vote.branch().getInDoubt().getCoordinatorContext(), ageMillis);
     }
 
     /** Returns once the branch is durably fenced or decided. The response is empty unless it is rolled back. */
@@ -166,12 +215,6 @@ final class SiblingResolver {
             }
             throw refusal;
         }
-    }
-
-    private Answer reportSibling(Vote vote, BranchContext.Sibling sibling, String reason) {
-        reportDoubt(vote.xid(),
-                "its sibling " + sibling.xid() + " is in store " + sibling.storeId() + ", and " + reason);
-        return Answer.POSSIBLY_COMMITTED;
     }
 
     void reportDoubt(XalogXid xid, String reason) {

@@ -67,7 +67,7 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
         }
         SiblingRequests.startPrepares(branch);
         try {
-            branch.prepare(!BranchTable.hasDeferredLocks(xid));
+            branch.prepare(BranchTable.permitsReadOnlyVotes(xid));
             if (!branch.isReadOnly()) {
                 return XA_OK;
             }

@@ -79,7 +79,7 @@ class FleetTwoPhaseTest extends FleetFixture {
             second.put(KEY, VALUE);
         });
         assertEquals(XAResource.XA_OK, resource.prepare(xid));
-        assertEquals(List.of(List.of(), List.of(xid)), List.of(listInDoubtXids(0), listInDoubtXids(1)));
+        assertEquals(List.of(List.of(xid), List.of(xid)), List.of(listInDoubtXids(0), listInDoubtXids(1)));
         resource.commit(xid, false);
         assertArrayEquals(VALUE, observers.get(1).get(KEY));
     }

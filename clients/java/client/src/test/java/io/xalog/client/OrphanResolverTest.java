@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +42,10 @@ class OrphanResolverTest {
     private volatile Duration branchAge = Duration.ZERO;
     private volatile boolean isSiblingFull;
     private volatile int siblingCount = 1;
+    /** Empty after a restart of the node. */
+    private volatile Optional<Duration> monotonicAge = Optional.empty();
+    /** Replaces the JVM's time in each context. */
+    private volatile String contextTime = "$0";
     private final AtomicBoolean failsNextLookup = new AtomicBoolean();
 
     /** A manager that has seen every transaction begin, and has no record. */
@@ -86,6 +91,7 @@ class OrphanResolverTest {
                 listBranch(response, LAST_XID);
             }
         } else if (request.hasGetBranch()) {
+            monotonicAge.ifPresent(age -> response.getGetBranchBuilder().setAgeMs(age.toMillis()));
             response.getGetBranchBuilder().setState(BranchState.BRANCH_STATE_PREPARED)
                     .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis())
                     .setCoordinatorContext(encodeContext(new XalogXid(request.getGetBranch().getXid())));
@@ -107,7 +113,9 @@ class OrphanResolverTest {
     private ByteString encodeContext(XalogXid xid) {
         BranchContext.Sibling sibling = new BranchContext.Sibling(siblingStoreId, SIBLING_XID);
         int count = xid.equals(FIRST_XID) ? siblingCount : 0;
-        return BranchContext.encodeContext(xid, earlierRunId, Collections.nCopies(count, sibling));
+        String text =
+                BranchContext.encodeContext(xid, earlierRunId, Collections.nCopies(count, sibling)).toStringUtf8();
+        return ByteString.copyFromUtf8(text.replaceFirst(" @\\w+", contextTime));
     }
 
     private void answerAsSibling(MultiplexRequest request, MultiplexResponse.Builder response) {
@@ -159,6 +167,24 @@ class OrphanResolverTest {
     @Test
     void slowClockOfTheJvmDoesNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
         branchAge = RETAINED_AGE.plusSeconds(1);
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void stepOfTheNodesClockDoesNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
+        monotonicAge = Optional.of(RETAINED_AGE);
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void stepOfARestartedNodesClockDoesNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
+        contextTime = " @" + Long.toHexString(System.currentTimeMillis() - 2 * RETAINED_AGE.toMillis());
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void restartedNodesClockAloneProvesNoAge() throws Exception {
+        contextTime = "";
         assertEquals(List.of(LAST_XID), runResolver());
     }
 }

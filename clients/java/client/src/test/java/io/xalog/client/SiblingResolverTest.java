@@ -13,6 +13,7 @@ import io.xalog.v1.RollbackCondition;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import javax.transaction.xa.XAException;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,7 @@ class SiblingResolverTest extends FleetFixture {
     void contextOfTheReleasedClientNamesItsSibling() {
         BranchContext.Sibling sibling = getSibling(0);
         ByteString context = ByteString.copyFromUtf8(RUN_ID + " " + sibling.storeId() + ":6272616e636832");
-        assertEquals(new BranchContext(RUN_ID, List.of(sibling), false), BranchContext.parseContext(xid, context));
+        assertEquals(new BranchContext(RUN_ID, OptionalLong.empty(), List.of(sibling), false),
+                BranchContext.parseContext(xid, context));
     }
 }

@@ -3,7 +3,6 @@ package io.xalog.client;
 import static javax.transaction.xa.XAResource.TMNOFLAGS;
 import static javax.transaction.xa.XAResource.TMSUCCESS;
 import static javax.transaction.xa.XAResource.XA_OK;
-import static javax.transaction.xa.XAResource.XA_RDONLY;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -161,11 +160,11 @@ class WriteBufferingTest extends NodeFixture {
     }
 
     @Test
-    void readerVotesReadOnlyOnceTheDeferredLocksAreHeld() throws Exception {
+    void readerKeepsItsLocksAfterTheWriterHasVoted() throws Exception {
         XalogSession reader = session;
         useClient(configureClient(startNode("second").getEndpoint()).setDeferredLocking(true));
         startCopy(deferringXid, reader, session);
         assertEquals(XA_OK, resource.prepare(deferringXid));
-        assertEquals(XA_RDONLY, reader.getXAResource().prepare(deferringXid));
+        assertEquals(XA_OK, reader.getXAResource().prepare(deferringXid));
     }
 }

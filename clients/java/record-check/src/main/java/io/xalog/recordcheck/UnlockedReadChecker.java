@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Checks flagged last-committed reads, snapshots and feeds, which are exempt from serializability, against the order of
+ * Checks flagged last-committed reads, snapshots and feeds, which take no locks, against the order of
  * each register's versions. Requires a history without other violations, in which that order is unique.
  */
 final class UnlockedReadChecker {
@@ -24,6 +24,8 @@ final class UnlockedReadChecker {
     private final Map<String, Attempt> writers = new HashMap<>();
     /** By key and version, the attempt that replaced it. */
     private final Map<Map.Entry<String, String>, Attempt> overwriters = new HashMap<>();
+    /** By key and version, the attempts that have read it and written any key. */
+    private final Map<Map.Entry<String, String>, List<Attempt>> readers = new HashMap<>();
     private final Map<String, Map<String, Version>> versionsByKey = new HashMap<>();
     private final Map<String, List<Attempt>> incrementers = new HashMap<>();
     private final List<Violation> violations = new ArrayList<>();
@@ -33,6 +35,8 @@ final class UnlockedReadChecker {
         history.stream().filter(attempt -> state.rowLocations().containsKey(attempt.id)).forEach(writer -> {
             writers.put(writer.id, writer);
             writer.writtenKeys.forEach(key -> overwriters.put(Map.entry(key, writer.readVersions.get(key)), writer));
+            writer.readVersions.forEach(
+                    (key, id) -> readers.computeIfAbsent(Map.entry(key, id), read -> new ArrayList<>()).add(writer));
             writer.incrementedKeys.forEach(
                     key -> incrementers.computeIfAbsent(key, absentKey -> new ArrayList<>()).add(writer));
         });
@@ -101,14 +105,29 @@ final class UnlockedReadChecker {
         Map<String, String> shownVersions = snapshot.read.readVersions;
         shownVersions.forEach((key, id) -> {
             checkVersion(snapshot.read, key, id, isFlagged(snapshot, key));
-            for (String otherKey : writers.containsKey(id) ? writers.get(id).writtenKeys : Set.<String>of()) {
-                Version shown = findVersion(otherKey, shownVersions.get(otherKey));
-                if (shown != null && shown.index < findVersion(otherKey, id).index) {
-                    addViolation(Kind.SPLIT_SNAPSHOT, "%s shows %s in %s, but not in %s", snapshot.read.id, id, key,
-                            otherKey);
+            Attempt writer = writers.get(id);
+            if (writer == null) {
+                return;
+            }
+            for (String otherKey : listMissingWrites(shownVersions, writer)) {
+                addViolation(Kind.SPLIT_SNAPSHOT, "%s shows %s in %s, but not in %s", snapshot.read.id, id, key,
+                        otherKey);
+            }
+            for (Attempt reader : readers.getOrDefault(Map.entry(key, writer.readVersions.get(key)), List.of())) {
+                if (reader != writer && !listMissingWrites(shownVersions, reader).isEmpty()) {
+                    addViolation(Kind.NOT_SERIALIZABLE, "%s shows %s in %s, but not %s, which read the version before",
+                            snapshot.read.id, id, key, reader.id);
                 }
             }
         });
+    }
+
+    /** The keys of which shownVersions has a version from before the writer's. */
+    private List<String> listMissingWrites(Map<String, String> shownVersions, Attempt writer) {
+        return writer.writtenKeys.stream().filter(key -> {
+            Version shown = findVersion(key, shownVersions.get(key));
+            return shown != null && shown.index < findVersion(key, writer.id).index;
+        }).toList();
     }
 
     private void checkSnapshotCounters(SnapshotRecord snapshot) {

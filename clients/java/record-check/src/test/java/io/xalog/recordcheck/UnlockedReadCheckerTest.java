@@ -81,6 +81,21 @@ class UnlockedReadCheckerTest {
     }
 
     @Test
+    void snapshotShowsEachAttemptThatHasReadAVersionWhichItShowsAsOverwritten() {
+        Attempt reader = new Attempt("reader", null, "test", 150);
+        reader.setOutcome(Outcome.COMMITTED, 300);
+        reader.readVersions.putAll(Map.of("0/key", getVersion(1), "1/other", Attempt.INITIAL_VERSION));
+        reader.writtenKeys.add("1/other");
+        state.rowLocations().put(reader.id, Set.of("1"));
+        history.add(reader);
+        createSnapshot(250, 2);
+        snapshot.read.readVersions.put("1/other", reader.id);
+        assertViolations();
+        snapshot.read.readVersions.put("1/other", Attempt.INITIAL_VERSION);
+        assertViolations(Kind.NOT_SERIALIZABLE);
+    }
+
+    @Test
     void flagExcusesOneMissingVersion() {
         createSnapshot(250, 1);
         assertViolations(Kind.STALE_READ, Kind.WRONG_COUNTER);

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -93,6 +94,13 @@ class ResourceSafetyTest extends DatabaseFixture {
         assertContains(ROLLBACK, runSteps("import write-node borrow-from-driver insert commit-imported"));
         assertContains(REFUSAL + "JDBC in an imported", Files.readString(directory.resolve("manager.log")));
         assertNothingRemains();
+    }
+
+    @Test
+    void knownBugRefusedPoolCommitsAStatementOfAnImportedTransaction() throws Exception {
+        runSteps("import write-node set-rollback-only borrow-from-dbcp insert rollback");
+        List<Long> counters = readCounters();
+        expectFailure("refused-pool-commits-in-imported-transaction", () -> assertEquals(List.of(0L, 0L), counters));
     }
 
     @ParameterizedTest

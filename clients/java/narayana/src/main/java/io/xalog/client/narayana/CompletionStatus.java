@@ -22,8 +22,7 @@ record CompletionStatus(Synchronization delegate, BasicAction action) implements
             return status;
         }
         int decision = FIELDS.getHeuristicDecision(action);
-        boolean isHeuristic = decision != TwoPhaseOutcome.PREPARE_OK && decision != TwoPhaseOutcome.FINISH_OK
-                && decision != TwoPhaseOutcome.HEURISTIC_COMMIT;
+        boolean isHeuristic = decision != TwoPhaseOutcome.PREPARE_OK && decision != TwoPhaseOutcome.FINISH_OK;
         return isHeuristic || action.status() == ActionStatus.H_HAZARD || action.status() == ActionStatus.H_MIXED
                 ? Status.STATUS_UNKNOWN : status;
     }

@@ -1,6 +1,7 @@
 # An abandoned restore that has never stopped serves new clients
 
 Status: open
+Rank: 2
 Scripts: none
 
 - **Found by:** a model, while it fixed the restarted case.

@@ -14,8 +14,8 @@ use crate::{
     store_source::StoreSource,
 };
 
-/// An archiver that still reaches the archived timeline writes a round within this time.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(MAX_POINT_DISTANCE_MS);
+/// A live archiver writes a round within this time.
+pub(crate) const TAKEOVER_DELAY: Duration = Duration::from_millis(MAX_POINT_DISTANCE_MS);
 
 pub(crate) enum Admission {
     ContinuesChain,

@@ -21,8 +21,11 @@ use xalog_client::ClientOptions;
 use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
-    Archive, ArchiveError, ArchiveMetrics, Base, CutStart, Result, Round, StoreEntry,
-    admission::{Admission, AdmissionRules, check_same_fleet, is_any_store_proven, is_whole_fleet_proven},
+    Archive, ArchiveError, ArchiveMetrics, Base, CutStart, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
+    admission::{
+        Admission, AdmissionRules, TAKEOVER_DELAY, check_same_fleet, is_any_store_proven,
+        is_whole_fleet_proven,
+    },
     base_job::{JobDirectory, take_base},
     cut_check::check_live_stores,
     store_source::StoreSource,
@@ -71,6 +74,8 @@ struct Archiver<'a> {
     warning_times: BTreeMap<String, Instant>,
     round_start_time: Instant,
     may_prune: watch::Sender<bool>,
+    /// The number of a last round that is ahead of this clock, and when it was first read.
+    future_round: Option<(u64, Instant)>,
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -304,13 +309,34 @@ impl Archiver<'_> {
         Ok(Some(round))
     }
 
+    /// Fails while another archiver writes rounds that are ahead of this clock. The archive would show each time twice.
+    fn check_clock(&mut self, previous: &Round) -> Result<()> {
+        let lag_ms = previous.unix_time_ms.saturating_sub(get_unix_time_ms());
+        self.future_round.take_if(|(number, _)| *number != previous.number);
+        if lag_ms <= MAX_POINT_DISTANCE_MS
+            || self.future_round.get_or_insert((previous.number, Instant::now())).1.elapsed()
+                >= TAKEOVER_DELAY
+        {
+            return Ok(());
+        }
+        Err(ArchiveError::Store(format!(
+            "this clock is {} s behind the last round, so this archiver waits until no other has written one for \
+             {TAKEOVER_DELAY:?}; correct the wrong clock",
+            lag_ms / 1000
+        )))
+    }
+
     /// Returns the new last round, unless another archiver has written it, or this one must write none.
     async fn write_round(&mut self, last_round: Option<Round>) -> Result<Option<Round>> {
         let (last_number, previous) = match last_round {
             Some(round) => (round.number, round),
-            None => load_last_round(self.archive).await?,
+            None => {
+                let (last_number, previous) = load_last_round(self.archive).await?;
+                self.metrics.record_round(&previous);
+                self.check_clock(&previous)?;
+                (last_number, previous)
+            }
         };
-        self.metrics.record_round(&previous);
         // Before the positions are read, because a restore needs a base that precedes its round on every store.
         self.finish_base_job().await;
         let Some(round) = self.build_round(last_number + 1, &previous).await? else { return Ok(None) };
@@ -433,6 +459,7 @@ pub async fn run_archiver(
         warning_times: BTreeMap::new(),
         round_start_time: Instant::now(),
         may_prune,
+        future_round: None,
     };
     tokio::select! {
         result = archiver.write_rounds() => result,

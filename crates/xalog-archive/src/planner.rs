@@ -1,8 +1,9 @@
 //! Computes a fleet's consistent cut at one restore point, and the decisions of its branches in doubt.
 //!
 //! The cut begins at the round's starts, and advances to a fixed point: if a transaction has a commit within the cut on
-//! any store, the cut on every other store includes its vote, a read-only one too. Such a vote precedes that commit, so
-//! it is within the horizons. `journal/restore.md` has the argument, and `model.rs` checks it.
+//! any store, the cut on every other store includes its vote, a read-only one too. A last resource's one-phase commit is
+//! its vote. Such a vote precedes that commit, so it is within the horizons. `journal/restore.md` has the argument,
+//! and `model.rs` checks it.
 //!
 //! Memory holds the branches in doubt, and the records between the starts and the horizons.
 
@@ -177,14 +178,13 @@ impl<'a, S: EventSource> Planner<'a, S> {
 
     /// Advances the cuts to their fixed point.
     async fn advance_cuts(&self, stores: &mut [StoreState<'_>]) -> Result<()> {
-        let mut later_votes = HashMap::<Xid, Vec<(usize, HistoryPosition)>>::new();
+        let mut later_votes = HashMap::<Xid, Vec<(usize, &Event)>>::new();
         for (store_index, store) in stores.iter().enumerate() {
             for event in &store.later_events {
-                if matches!(event.action, Action::Prepare(_) | Action::Finish(Outcome::ReadOnly)) {
-                    later_votes
-                        .entry(event.xid.to_transaction_xid())
-                        .or_default()
-                        .push((store_index, event.batch_end));
+                if matches!(event.action, Action::Prepare(_) | Action::Finish(Outcome::ReadOnly))
+                    || event.is_one_phase_commit()
+                {
+                    later_votes.entry(event.xid.to_transaction_xid()).or_default().push((store_index, event));
                 }
             }
         }
@@ -195,7 +195,12 @@ impl<'a, S: EventSource> Planner<'a, S> {
                 if matches!(event.action, Action::Finish(Outcome::Committed))
                     && let Some(votes) = later_votes.get(&event.xid.to_transaction_xid())
                 {
-                    commits.push((store_index, event.batch_end.sequence, votes));
+                    // Nothing orders two one-phase commits, so the other may be later than the round's time.
+                    let votes = votes
+                        .iter()
+                        .filter(|(_, vote)| !(vote.is_one_phase_commit() && event.is_one_phase_commit()));
+                    let vote_ends = Vec::from_iter(votes.map(|(index, vote)| (*index, vote.batch_end)));
+                    commits.push((store_index, event.batch_end.sequence, vote_ends));
                 }
             };
             self.scan_events(store.base, self.round.number, add_commit).await.map(|()| commits)
@@ -209,7 +214,7 @@ impl<'a, S: EventSource> Planner<'a, S> {
             if included_commits.is_empty() {
                 break;
             }
-            for &(store_index, batch_end) in included_commits.into_iter().flat_map(|(.., votes)| votes) {
+            for (store_index, batch_end) in included_commits.into_iter().flat_map(|(.., votes)| votes) {
                 if stores[store_index].cut.sequence < batch_end.sequence {
                     stores[store_index].cut = batch_end;
                 }

@@ -22,6 +22,25 @@ impl Archive {
         Ok(round.and_then(|round| get_retained_point(&round, *numbers.start())))
     }
 
+    /// Whether the clock had passed `unix_time_ms`, and stepped back, before round `number` showed it again.
+    pub async fn has_earlier_occasion(&self, number: u64, unix_time_ms: u64) -> Result<bool> {
+        let first_number = *self.find_round_numbers().await?.start();
+        let mut end_number = self.read_round(number).await?.clock_round_number;
+        while let Some(last_round) =
+            self.find_last_intact_round(first_number..=end_number.saturating_sub(1)).await?
+        {
+            end_number = last_round.clock_round_number;
+            let numbers = end_number.max(first_number)..=last_round.number;
+            let round = self.find_last_round(numbers, |round| round.unix_time_ms <= unix_time_ms).await?;
+            if last_round.unix_time_ms >= unix_time_ms
+                && round.is_some_and(|round| unix_time_ms - round.unix_time_ms <= MAX_POINT_DISTANCE_MS)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the last point by `unix_time_ms`. If the clock has shown that time twice, the later occasion counts.
     pub async fn find_restore_point(
         &self,

@@ -132,6 +132,20 @@ async fn a_clock_that_jumps_forward_and_back_prunes_nothing_early_and_hides_no_t
 }
 
 #[tokio::test]
+async fn only_a_time_that_the_clock_has_shown_twice_has_an_earlier_occasion() {
+    let (archive, mut previous) = (create_archive(), Round::default());
+    for (number, time_s) in (1..).zip([100, 110, 120, 130, 105, 115, 125, 135]) {
+        let mut round = Round { number, ..Round::default() };
+        round.set_times(&previous, time_s * 1000, 0);
+        archive.create_round(&round).await.unwrap();
+        previous = round;
+    }
+    for (number, time_s, expected) in [(1, 100, false), (6, 116, true), (8, 136, false)] {
+        assert_eq!(archive.has_earlier_occasion(number, time_s * 1000).await.unwrap(), expected, "{time_s}");
+    }
+}
+
+#[tokio::test]
 async fn a_changed_truncated_or_misplaced_object_is_damaged_and_a_later_version_is_not() {
     let (archive, path) = (create_archive(), Path::from("object"));
     let encode = |path: &Path, version| Bytes::from(encode_object(path, version, "body".into())).to_vec();

@@ -40,6 +40,10 @@ pub struct Event {
 }
 
 impl Event {
+    pub fn is_one_phase_commit(&self) -> bool {
+        matches!(self.action, Action::Finish(Outcome::Committed)) && self.vote_sequence.is_none()
+    }
+
     pub fn is_heuristic_commit(&self) -> bool {
         matches!(self.action, Action::Finish(Outcome::HeuristicCommit))
     }

@@ -56,7 +56,7 @@ struct Transaction {
     branches: Vec<Branch>,
     /// Empty unless it is marked.
     context: Vec<u8>,
-    /// Only the last branch writes, and it commits without a vote.
+    /// The last branch commits without a vote, after the others' votes and before their commits.
     is_one_phase: bool,
     decision: Option<Decision>,
     /// When its client learnt the decision.
@@ -150,7 +150,7 @@ impl Fleet {
                 global_transaction_id: self.transactions.len().to_be_bytes().into(),
                 branch_qualifier: vec![index],
             },
-            has_writes: index == branch_count - 1 || (!is_one_phase && self.random.random_bool(0.6)),
+            has_writes: index == branch_count - 1 || self.random.random_bool(0.6),
         }));
         let voters = branches.iter().map(|branch| Voter {
             store: StoreKey::from_store_id(&[branch.store_index as u8; 16]),
@@ -224,6 +224,9 @@ impl Fleet {
             (Some(Action::Prepare(_)), _) if random.random_bool(0.01) => Action::Finish(
                 *[Outcome::HeuristicCommit, Outcome::HeuristicRollback].choose(random).unwrap(),
             ),
+            (Some(Action::Prepare(_)), Some(Decision::Commit)) if states.iter().any(Option::is_none) => {
+                return false;
+            }
             (None | Some(Action::Prepare(_)), Some(decision)) => Action::Finish(outcome(decision)),
             // A foreign manager may release an outcome that another store has not received.
             (Some(Action::Finish(_)), Some(_)) if !is_marked && random.random_bool(0.1) => {
@@ -563,7 +566,7 @@ impl Record {
 async fn every_plan_is_atomic_and_has_exactly_what_its_time_had_acknowledged() {
     let seed_factor = std::env::var("XALOG_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
     let mut counts = HashMap::new();
-    for seed in 0..12 * seed_factor {
+    for seed in 0..24 * seed_factor {
         println!("seed {seed}");
         let (fleet, archive) = (Fleet::run_history(seed), Archive { objects: Arc::new(InMemory::new()) });
         for entry @ (round, _) in &fleet.rounds {

@@ -86,6 +86,14 @@ async fn find_point(archive: &Archive, until: RestoreTime) -> Result<RestorePoin
         }
     };
     let point = point.map_err(|message| ExitStatus::NotFound.with_message(message))?;
+    if let RestoreTime::UnixTimeMs(time_ms) = until
+        && matches!(archive.has_earlier_occasion(point.round.number, time_ms).await, Ok(true))
+    {
+        eprintln!(
+            "warning: an archiver's clock has stepped back, and has shown that time before; the plan takes the later \
+             occasion, and has the writes between the two"
+        );
+    }
     // The search passes over damaged rounds, whose times are unknown.
     let next_number = point.round.number + 1;
     if archive.find_round_numbers().await?.contains(&next_number)

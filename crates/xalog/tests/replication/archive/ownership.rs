@@ -294,3 +294,24 @@ async fn a_store_that_loses_only_the_markers_of_its_base_gets_a_new_base() {
     let rows = archive.replay_store(first_point.round.unix_time_ms, get_store_id(&nodes[0])).await;
     assert!(rows.keys().eq([b"before"]) && first_base != archive.read_last_round().await.stores[0].base);
 }
+
+#[tokio::test]
+async fn an_archiver_with_a_slow_clock_yields_to_another() {
+    let (nodes, mut archive) = ([TestNode::start()], TestArchive::create());
+    let archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    archive.wait_for_restore_point().await;
+    let library_path = build_preload_library("clock_offset", archive.directory.path());
+    archive.variables =
+        vec![("LD_PRELOAD", library_path.display().to_string()), ("CLOCK_OFFSET_S", "-3600".into())];
+    let _slow_archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    archive.wait_for_message("behind the last round").await;
+    for _ in 0..10 {
+        archive.wait_for_restore_point().await;
+    }
+    assert_eq!(archive.read_last_round().await.clock_round_number, 0);
+    drop(archiver);
+    wait_until("the other archiver takes over", async || {
+        archive.read_last_round().await.clock_round_number > 0
+    })
+    .await;
+}

@@ -18,8 +18,8 @@ Four implementations weigh the siblings of a branch in doubt: `assessment.rs`, s
 | One implementation | The inputs differ: snapshots exchange one value for each store, the planner has history that the nodes have discarded, and the resolver is in Java |
 | Cases as responses, like the one-sync table | They would have passed: most bugs were in what a node reports |
 | **Cases as events**, in `proto/two-phase-cases.txt` | The engine's test plays them on real engines. 22 runs failed at first |
-| An expired outcome adds doubt | The ages give the same doubt, also after a flush |
+| An expired outcome adds doubt | The ages give the same doubt, also after a flush. Only a backup sets `is_expired`, because its horizon can hide an outcome that is younger than the retained age |
 
 ## Cost
 
-Under `--outcome-retention`, a rollback no longer proves anything beside a vote that is older than half of the period or than its node's start. In a fleet backup every vote is of unknown age, so such a restore needs `--rollback`. Without that option, only stores that 0.1.0 has served are affected.
+Under `--outcome-retention`, a rollback no longer proves anything beside a vote that is older than half of the period or than its node's start. Such a restore needs `--rollback`. Without that option, only stores that 0.1.0 has served are affected.

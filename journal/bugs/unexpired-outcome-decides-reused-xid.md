@@ -1,6 +1,7 @@
 # A commit that one store still retains decides a transaction that reuses its ID on another
 
 Status: open
+Rank: 2
 
 - **Found by:** a model developer, while fixing [the expired case](expired-outcome-decides-reused-xid.md). It was shown on two engines in one process.
 - **Symptom:** a transaction commits on two stores. Its outcome expires on the first and is flushed, while the second has a longer retention, more downtime or a later commit. A manager then uses the ID again on the first. The old commit proves the new vote. XA forbids that manager to repeat an ID, and no client of xalog does.

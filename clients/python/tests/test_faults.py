@@ -216,6 +216,45 @@ def test_expired_commit_is_unknown(start_node, connect):
     assert client.get_branch_state(transaction.xid) is BranchState.UNKNOWN
 
 
+def test_expired_commit_is_unknown_after_a_backward_step_of_the_clock(start_node, connect, monkeypatch):
+    client = connect(start_node("--outcome-retention=2s").endpoint)
+    transaction = client.begin_transaction()
+    begin_time_ns = time.time_ns()
+    transaction.put(b"a", b"1")
+    send_request = transaction._send_request
+
+    def lose_response(request, response_class):
+        send_request(request, response_class)
+        wait_until(lambda: client.get_branch_state(transaction.xid) is BranchState.UNKNOWN)
+        raise xalog.UnavailableError(xalog.ErrorCode.UNAVAILABLE, "the connection is closed")
+
+    monkeypatch.setattr(transaction, "_send_request", lose_response)
+    with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
+        transaction.commit()
+    monkeypatch.setattr(time, "time", lambda: begin_time_ns / 1e9)
+    monkeypatch.setattr(time, "time_ns", lambda: begin_time_ns)
+    with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
+        client.resolve_outcome(transaction.xid)
+
+
+def test_recent_commit_that_never_arrived_is_resolved_later(start_node, connect, monkeypatch):
+    node = start_node("--outcome-retention=1h")
+    client = connect(node.endpoint)
+    transaction = client.begin_transaction()
+    transaction.put(b"a", b"1")
+
+    def lose_request(request, response_class):
+        client.close()
+        raise xalog.UnavailableError(xalog.ErrorCode.UNAVAILABLE, "the connection is closed")
+
+    monkeypatch.setattr(transaction, "_send_request", lose_request)
+    with pytest.raises(xalog.OutcomeUnknownError):
+        transaction.commit()
+    node.kill()
+    node.start()
+    assert connect(node.endpoint).resolve_outcome(transaction.xid) is False
+
+
 def test_unresolved_commit_is_not_retried_after_another_error(client, proxy, connect):
     proxied_client = connect(proxy.endpoint, request_timeout=3)
     transactions = []
@@ -265,6 +304,6 @@ def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(start_nod
 
     monkeypatch.setattr(transaction, "_send_request", lose_response)
     # A suspension does not advance the monotonic clock.
-    monkeypatch.setattr("xalog._branch.time", SimpleNamespace(monotonic=lambda: 0.0, time=time.time))
+    monkeypatch.setattr("xalog._decisions.time", SimpleNamespace(monotonic=lambda: 0.0, time=time.time))
     with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
         transaction.commit()

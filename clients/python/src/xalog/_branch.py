@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import operator
 import os
-import time
 from collections.abc import Callable
 from types import TracebackType
 from typing import Concatenate, ParamSpec, TypeVar
@@ -13,7 +12,13 @@ from typing import Concatenate, ParamSpec, TypeVar
 from google.protobuf.message import Message
 
 from xalog._channel import Channel, convert_timeout
-from xalog._decisions import CommitMarker, resolve_outcome, send_decision
+from xalog._decisions import (
+    CommitMarker,
+    record_commit_time,
+    remove_commit_time,
+    resolve_outcome,
+    send_decision,
+)
 from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
 from xalog._reader import Reader, check_bytes
 from xalog._retry import current_retry_state, record_commit, record_rollback
@@ -222,23 +227,20 @@ class Transaction(_Session):
 
     def commit(self) -> None:
         """Returns once the commit is durable. Any XalogError but OutcomeUnknownError means a rollback."""
-        monotonic_time, wall_time = time.monotonic(), time.time()
-
-        def get_age() -> float:
-            # The monotonic clock stops while the machine is suspended, and the wall clock may step back.
-            return max(time.monotonic() - monotonic_time, time.time() - wall_time)
-
+        record_commit_time(self.xid)
         try:
             self._send_commit()
         except UnavailableError:
             if self.state is not BranchState.UNKNOWN:
                 raise
-            if not resolve_outcome(self._channel, self.xid, get_age):
+            if not resolve_outcome(self._channel, self.xid):
                 self.state = BranchState.ROLLED_BACK
                 raise
             self.state = BranchState.COMMITTED
             self._failure = None
         finally:
+            if self.state is not BranchState.UNKNOWN:
+                remove_commit_time(self.xid)
             if self.state is BranchState.ROLLED_BACK:
                 record_rollback(self.xid)
 
@@ -291,8 +293,8 @@ class Branch(_Session):
         """Returns PREPARED. After an exception the caller must roll back, since the vote may have been yes.
 
         `Client.recover` returns context. With allow_read_only, a branch without writes releases its locks,
-        returns READ_ONLY and needs no decision. That saves a round trip, but is serializable only if every
-        other branch of the transaction has already run all its operations.
+        returns READ_ONLY and needs no decision. That saves a round trip, but is safe only if no branch of the
+        transaction writes, and all have run all their operations.
         """
         self._check_active()
         if allow_read_only and self._is_started:

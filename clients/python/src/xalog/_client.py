@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import os
 import time
 from collections.abc import Callable, Iterator
@@ -155,9 +154,10 @@ class Client(Reader):
     def resolve_outcome(self, xid: Xid) -> bool:
         """Returns whether an unanswered one-phase commit took effect. If not, it rolls the branch back.
 
-        Raises OutcomeUnknownError if the node does not answer, or the outcome may have expired.
+        Raises OutcomeUnknownError if the node does not answer, or the outcome may have expired. Under
+        --outcome-retention, only the process that sent the commit can rule that out.
         """
-        return resolve_outcome(self._channel, xid, lambda: _get_age(xid))
+        return resolve_outcome(self._channel, xid)
 
     def release_outcomes(self, format_id: int, start_id: bytes, end_id: bytes) -> None:
         """Lets the node discard the outcomes of the finished global transactions in [start_id, end_id)."""
@@ -175,12 +175,6 @@ class Client(Reader):
         if retry_state := current_retry_state.get():
             request.lock_timeout_ms = min(request.lock_timeout_ms, retry_state.get_remaining_time_ms())
         return self._channel.call(request, proto.ReadResponse).results[0]
-
-
-def _get_age(xid: Xid) -> float:
-    """The seconds since `Client.begin_transaction` created xid, or infinity if they are unknown."""
-    age_ns = time.time_ns() - int.from_bytes(xid.global_transaction_id[:8], "big")
-    return age_ns / 1e9 if xid.format_id == _LOCAL_FORMAT_ID and age_ns >= 0 else math.inf
 
 
 def _decode_time(unix_ms: int) -> datetime:

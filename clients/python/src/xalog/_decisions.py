@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import math
+import time
 from typing import ClassVar
 from weakref import WeakValueDictionary
 
@@ -19,6 +20,10 @@ from xalog._errors import (
 from xalog._retry import record_commit, record_rollback
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
+
+# The monotonic and the wall time before each one-phase commit whose outcome this process has not learnt.
+# Any client may ask for it again.
+_commit_times: dict[Xid, tuple[float, float]] = {}
 
 
 class CommitMarker:
@@ -66,8 +71,22 @@ def send_decision(
         raise HeuristicError(ErrorCode.ALREADY_DECIDED, message, state=state)
 
 
-def resolve_outcome(channel: Channel, xid: Xid, get_age: Callable[[], float]) -> bool:
-    """get_age returns an upper bound of the seconds since the commit was sent."""
+def record_commit_time(xid: Xid) -> None:
+    _commit_times.setdefault(xid, (time.monotonic(), time.time()))
+
+
+def remove_commit_time(xid: Xid) -> None:
+    _commit_times.pop(xid, None)
+
+
+def _get_commit_age(xid: Xid) -> float:
+    """An upper bound of the seconds since the commit was sent, or infinity if another process sent it."""
+    monotonic_time, wall_time = _commit_times.get(xid, (-math.inf, -math.inf))
+    # The monotonic clock stops while the machine is suspended, and the wall clock may step back.
+    return max(time.monotonic() - monotonic_time, time.time() - wall_time)
+
+
+def resolve_outcome(channel: Channel, xid: Xid) -> bool:
     record_commit(xid)
     # A full node records a conditional rollback of an unknown XID for as long as it serves deletes.
     request = proto.RollbackRequest(xid=encode_xid(xid), condition=proto.ROLLBACK_CONDITION_UNLESS_FENCED)
@@ -78,7 +97,7 @@ def resolve_outcome(channel: Channel, xid: Xid, get_age: Callable[[], float]) ->
             return True
         message = f"the outcome of XID {xid} is unknown: {error.message}"
         raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=xid) from error
-    if response.HasField("retained_age_ms") and get_age() * 1000 >= response.retained_age_ms:
+    if response.HasField("retained_age_ms") and _get_commit_age(xid) * 1000 >= response.retained_age_ms:
         message = (
             f"the outcome of XID {xid} is unknown: the node has no record of it, and it may have expired"
         )

@@ -276,6 +276,8 @@ fn assemble_store(
         index_pin,
     };
     let retention_clock = RetentionClock::new(&log.get_manifest(), options, environment.scheduler.clone());
+    retention_clock
+        .protect_outcomes(&log.get_manifest(), state.lowest_replayed_timestamp.load(Ordering::Relaxed));
     Ok(RecoveredStore {
         environment: environment.clone(),
         options: options.clone(),

@@ -110,6 +110,7 @@ pub(crate) fn rebuild_state(
     let mut prepared = sort.pair_records(collectors, &directory, || Ok(()))?;
 
     let clock = RetentionClock::new(&manifest, options, environment.scheduler.clone());
+    clock.protect_outcomes(&manifest, 0);
     let released = Arc::new(sort.released.into_inner());
     let filter = OutcomeFilter { released, expiry_unix_s: clock.get_expiry_timestamp() };
     let mut live_bytes = vec![HashMap::<SegmentId, i64, FixedState>::default(); thread_count];
@@ -133,9 +134,12 @@ pub(crate) fn rebuild_state(
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
     prepared.iter_mut().try_for_each(|branch| locate_replaced_values(branch, &index))?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
+    let counters = HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_followers)?;
+    let mut state = State::new(index, segments, filter.released, BranchTable::from_prepared(prepared));
+    state.lowest_replayed_timestamp = 0.into();
     Ok(RecoveredState {
-        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_followers)?,
-        state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
+        counters,
+        state,
         checkpoint_position: None,
         replayed_bytes: 0,
         decided_votes: Vec::new(),

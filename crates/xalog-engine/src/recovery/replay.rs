@@ -1,6 +1,6 @@
 //! Applies the log's tail to a checkpoint, for a restart and for a [`crate::Standby`].
 
-use std::path::Path;
+use std::{path::Path, sync::atomic::Ordering};
 
 use xalog_index::Index;
 use xalog_log::{
@@ -122,6 +122,7 @@ fn replay_record(
             state.apply_writes(&mut shard, &writes, get_payload_location(record), record.sequence);
             counters.apply_writes(&writes, get_payload_location(record), record.sequence);
             let Some(decision) = decision else { return Ok(None) };
+            state.lowest_replayed_timestamp.fetch_min(decision.time_unix_s, Ordering::Relaxed);
             let branch = state.apply_decision(&mut shard, &decision, record.sequence);
             if branch.as_ref().map(|branch| branch.sequence) != decision.prepare_sequence {
                 let reason = format!(

@@ -109,7 +109,7 @@ pub(super) fn collect_evidence(
             point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
         })
     };
-    let retained_age_ms = store.retention_clock.get_monotonic_retained_age_ms(&manifest);
+    let retained_age_ms = store.retention_clock.get_retained_age_ms(&manifest);
     let expiry_unix_s = store.retention_clock.get_expiry_timestamp();
     let may_have_expired = |question: &Question| {
         OutcomeExpiry::from_format_id(question.id.get_format_id()) == OutcomeExpiry::AfterRetention

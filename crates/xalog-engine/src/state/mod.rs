@@ -13,7 +13,10 @@ pub mod stream_presence;
 pub mod values;
 pub mod workspace;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU32},
+};
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use parking_lot::{Mutex, MutexGuard};
@@ -38,6 +41,8 @@ pub struct State {
     pub segments: Mutex<SegmentTable>,
     /// By segment, the offsets of the batches of which no member has an intact copy.
     pub lost_batches: Mutex<BTreeMap<SegmentId, Vec<u32>>>,
+    /// The lowest timestamp of the decisions in the log's tail at the start, or 0 after a rebuild.
+    pub lowest_replayed_timestamp: AtomicU32,
     /// Written only while every branch shard is locked.
     /// Every new branch reads it, and a sharded lock keeps that on the reader's own cache line.
     released: ShardedLock<Arc<ReleasedRanges>>,
@@ -56,6 +61,7 @@ impl State {
             segments: Mutex::new(segments),
             released: ShardedLock::new(released),
             lost_batches: Mutex::default(),
+            lowest_replayed_timestamp: u32::MAX.into(),
         }
     }
 

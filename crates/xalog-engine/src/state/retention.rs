@@ -6,24 +6,26 @@
 //! is below `uptime + expiry_offset - retention`. `expiry_offset` takes the value of `timestamp_offset`
 //! only after that has applied for a whole retention period. So an expired outcome either was decided
 //! before that period, or has a timestamp that proves its age.
+//!
+//! The horizon and the retained age follow the uptime too, so no step of the wall clock changes them.
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_log::{CREATION_VERSION_PROPERTY, Log, Manifest};
+use xalog_log::{CREATION_VERSION_PROPERTY, Log, Manifest, REPLICATED_PROPERTY};
 use xalog_platform::scheduler::Scheduler;
 
 use crate::{format::records::PrepareRecord, options::EngineOptions};
 
 /// The manifest property with a [`ClockState`]. Followers and backups get it with the manifest. An old or
-/// missing value only delays expiry.
+/// missing value only delays expiry; see also [`RetentionClock::protect_outcomes`].
 const CLOCK_PROPERTY: &str = "retention-clock";
 /// The manifest property with the highest value of [`RetentionClock::get_outcome_horizon`] so far. It outlasts
 /// the retention period's setting, and tells a backup's reader which outcomes may be missing.
@@ -77,6 +79,10 @@ pub(crate) struct RetentionClock {
     outage_us: AtomicU64,
     /// The time of this start, if nothing shows when release 0.1.0 last served the store. It recorded no horizon.
     upgrade_horizon: u32,
+    /// No outcome that was younger than this at `start_time` had expired.
+    start_retained_age_ms: u64,
+    /// `state` has changed by more than its uptime since the last save.
+    needs_save: AtomicBool,
     /// Its `uptime_ms` is that of the last save.
     state: Mutex<ClockState>,
     /// A copy that requests read without the lock.
@@ -87,8 +93,14 @@ pub(crate) struct RetentionClock {
 impl RetentionClock {
     pub fn new(manifest: &Manifest, options: &EngineOptions, scheduler: Arc<dyn Scheduler>) -> Self {
         let (retention, start_time) = (options.outcome_retention, Instant::now());
-        let saved_state = manifest.properties.get(CLOCK_PROPERTY);
-        let state = saved_state.and_then(|text| ClockState::parse_property(text)).unwrap_or(ClockState {
+        let saved_state =
+            manifest.properties.get(CLOCK_PROPERTY).and_then(|text| ClockState::parse_property(text));
+        // The state is saved long before the first expiry, and each time after a horizon that covers it.
+        let start_retained_age_ms = saved_state.map_or(u64::MAX, |state| {
+            let horizon_ms = u64::from(read_outcome_horizon(manifest)) * 1000;
+            (state.uptime_ms + state.timestamp_offset_ms).saturating_sub(horizon_ms)
+        });
+        let state = saved_state.unwrap_or(ClockState {
             uptime_ms: 0,
             timestamp_offset_ms: get_wall_time_ms(&*scheduler),
             period_start_ms: 0,
@@ -98,6 +110,8 @@ impl RetentionClock {
         let has_horizon = later_release_properties.iter().any(|&name| manifest.properties.contains_key(name));
         let clock = Self {
             upgrade_horizon: if has_horizon { 0 } else { to_timestamp(get_wall_time_ms(&*scheduler) + 1000) },
+            start_retained_age_ms,
+            needs_save: false.into(),
             scheduler,
             retention_ms: retention.and_then(|period| period.as_millis().try_into().ok()).unwrap_or(u64::MAX),
             start_time,
@@ -111,6 +125,23 @@ impl RetentionClock {
         };
         clock.publish_state(state);
         clock
+    }
+
+    /// Keeps the outcomes from `lowest_timestamp` on for a whole retention period from this start, if the store is
+    /// replicated. Another member may have decided them with an older state than this one's. Its own state arrives with
+    /// its first checkpoint, so the outcomes in the log's tail need this.
+    pub fn protect_outcomes(&self, manifest: &Manifest, lowest_timestamp: u32) {
+        let mut state = self.state.lock();
+        let offset_ms = (u64::from(lowest_timestamp) * 1000).saturating_sub(state.uptime_ms);
+        if manifest.properties.contains_key(REPLICATED_PROPERTY)
+            && state.uptime_ms > 0
+            && offset_ms < state.timestamp_offset_ms
+        {
+            state.expiry_offset_ms = state.expiry_offset_ms.min(offset_ms);
+            state.period_start_ms = state.uptime_ms;
+            self.needs_save.store(true, Ordering::Relaxed);
+            self.publish_state(*state);
+        }
     }
 
     /// Exact at the last sample. After it an upper bound, which can only delay an outcome's expiry.
@@ -148,15 +179,20 @@ impl RetentionClock {
         self.expiry_timestamp.load(Ordering::Relaxed)
     }
 
-    /// A Unix time in seconds that no expired outcome reaches. Half of the retention period is a margin for
-    /// the clocks of other nodes and for the age of the saved value.
-    pub fn get_outcome_horizon(&self) -> u32 {
-        self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2)).max(self.upgrade_horizon)
+    /// A timestamp that no expired outcome reaches. Half of the retention period is a margin for the age of the saved
+    /// value.
+    fn get_outcome_horizon(&self, uptime_ms: u64) -> u32 {
+        let minimum_ms = uptime_ms + self.timestamp_offset_ms.load(Ordering::Relaxed);
+        let horizon_ms = minimum_ms.saturating_sub(self.retention_ms / 2);
+        to_timestamp(horizon_ms.next_multiple_of(1000)).max(self.upgrade_horizon)
     }
 
-    /// [`Self::get_outcome_horizon`], which also covers earlier retention periods and releases.
+    /// A Unix time in seconds that no expired outcome reaches, under any earlier retention period or release. Half of
+    /// the retention period is a margin for the clocks of other nodes.
     pub fn get_highest_horizon(&self, manifest: &Manifest) -> u32 {
-        self.get_outcome_horizon().max(read_lookup_horizon(manifest)).max(self.get_uptime_horizon(manifest))
+        let own_horizon = self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2));
+        let earlier_horizon = read_lookup_horizon(manifest).max(self.get_uptime_horizon(manifest));
+        own_horizon.max(self.upgrade_horizon).max(earlier_horizon)
     }
 
     /// The recorded time of an upgrade is too early if the wall clock was slow then. Only the time for which later
@@ -165,21 +201,22 @@ impl RetentionClock {
         if manifest.properties.contains_key(CREATION_VERSION_PROPERTY) {
             return 0;
         }
-        let running_time_ms = self.start_uptime_ms + self.start_time.elapsed().as_millis() as u64;
-        self.get_timestamp().saturating_sub(to_timestamp(running_time_ms))
+        self.get_timestamp().saturating_sub(to_timestamp(self.start_uptime_ms + self.get_running_time_ms()))
     }
 
-    /// The age below which no outcome has expired. `None` if no outcome of any age has.
+    fn get_running_time_ms(&self) -> u64 {
+        self.start_time.elapsed().as_millis() as u64
+    }
+
+    /// A lower bound of the age below which no outcome has expired. `None` if no outcome of any age has.
     pub fn get_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
-        let horizon = self.get_highest_horizon(manifest);
-        (horizon > 0).then(|| u64::from(self.get_timestamp().saturating_sub(horizon)) * 1000)
-    }
-
-    /// [`Self::get_retained_age_ms`], which no step of the wall clock can overstate. An earlier start may have had a
-    /// shorter retention period.
-    pub fn get_monotonic_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
-        let running_time_ms = self.start_time.elapsed().as_millis() as u64;
-        (self.get_highest_horizon(manifest) > 0).then(|| running_time_ms.min(self.retention_ms / 2))
+        let start_age_ms = match manifest.properties.contains_key(CREATION_VERSION_PROPERTY) {
+            true => self.start_retained_age_ms,
+            // Release 0.1.0 may have discarded any outcome.
+            false => self.start_retained_age_ms.min(self.start_uptime_ms),
+        };
+        let age_ms = start_age_ms.saturating_add(self.get_running_time_ms()).min(self.retention_ms / 2);
+        (self.get_highest_horizon(manifest) > 0).then_some(age_ms)
     }
 
     fn get_save_interval_ms(&self) -> u64 {
@@ -200,12 +237,13 @@ impl RetentionClock {
         save_property: impl Fn(&'static str, String) -> F,
     ) -> u64 {
         let uptime_ms = self.take_sample(log, is_serving);
-        let horizon = self.get_outcome_horizon();
+        let due_state = self.advance_state(uptime_ms);
+        let horizon = self.get_outcome_horizon(uptime_ms);
         let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(&log.get_manifest()))) * 1000;
-        if lag_ms >= self.get_save_interval_ms() {
+        if lag_ms >= if due_state.is_some() { 1 } else { self.get_save_interval_ms() } {
             save_property(HORIZON_PROPERTY, horizon.to_string()).await;
         }
-        if let Some(state) = self.advance_state(uptime_ms) {
+        if let Some(state) = due_state {
             save_property(CLOCK_PROPERTY, state.format_property()).await;
         }
         uptime_ms
@@ -224,7 +262,8 @@ impl RetentionClock {
             *saved_state = ClockState { uptime_ms: saved_state.uptime_ms, ..state };
         }
         self.publish_state(state);
-        (state.uptime_ms - saved_state.uptime_ms >= self.get_save_interval_ms()).then(|| {
+        let is_due = state.uptime_ms - saved_state.uptime_ms >= self.get_save_interval_ms();
+        (self.needs_save.swap(false, Ordering::Relaxed) || is_due).then(|| {
             *saved_state = state;
             state
         })

@@ -40,8 +40,7 @@ impl Node {
             result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
         let current_horizon = self.retention_clock.get_highest_horizon(&self.log.get_manifest()).into();
         response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
-        response.retained_age_ms =
-            self.retention_clock.get_monotonic_retained_age_ms(&self.log.get_manifest());
+        response.retained_age_ms = self.retention_clock.get_retained_age_ms(&self.log.get_manifest());
         Ok(response)
     }
 }

@@ -190,6 +190,12 @@ pub(crate) fn find_transaction(
         branches.insert(id, TransactionBranch { is_reused, ..branch });
     }
     let is_complete = decided.is_complete;
+    // The horizon of an offline store may hide an outcome that is younger than its node's retained age.
+    let hides_outcome = time_unix_ms.is_none()
+        && decided
+            .outcome_sequences
+            .keys()
+            .any(|id| !decided.branches.contains_key(id) && !branches.contains_key(id));
     let claimant = read_claimant(state, first_id)?;
     decided.branches.values_mut().for_each(|branch| set_owner(branch, claimant.as_ref()));
     branches.extend(decided.branches);
@@ -198,7 +204,7 @@ pub(crate) fn find_transaction(
         store_id: manifest.store_id.0.into(),
         branches: branches.into_values().collect(),
         is_released: coverage == Some(Coverage::Released),
-        is_expired: !is_complete || matches!(coverage, Some(Coverage::Expired { .. })),
+        is_expired: !is_complete || hides_outcome || matches!(coverage, Some(Coverage::Expired { .. })),
         retained_age_ms: (read_lookup_horizon(manifest) > 0).then_some(0),
         outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
         timeline_id: manifest.timelines.get_current_id(),

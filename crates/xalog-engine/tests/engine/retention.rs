@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::time::{advance, sleep};
-use xalog_engine::EngineOptions;
+use xalog_engine::{EngineOptions, offline::OfflineStore};
+use xalog_log::REPLICATED_PROPERTY;
 use xalog_proto::{Completion, ErrorCode};
 
 use crate::support::*;
@@ -111,6 +112,83 @@ async fn no_step_understates_the_age_of_a_vote_or_overstates_the_retained_age() 
         node.scheduler.adjust_unix_time(step_ms);
         let response = node.engine.get_transaction(to_xid("x")).await.unwrap();
         let ages_ms = [response.branches[0].age_ms, response.retained_age_ms];
-        assert_eq!(ages_ms.map(|age_ms| age_ms.unwrap() as i64 / DAY_MS), [expected_age_days, 2]);
+        assert_eq!(ages_ms.map(|age_ms| age_ms.unwrap() as i64 / DAY_MS), [expected_age_days, 15]);
     }
+}
+
+async fn get_retained_days(node: &TestNode) -> f64 {
+    node.roll_back("unknown", None).await.unwrap().retained_age_ms.unwrap() as f64 / DAY_MS as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_step_after_the_retention_is_raised_does_not_overstate_the_retained_age() {
+    let node = TestNode::create(EngineOptions { outcome_retention: Some(DAY), ..get_small_options() });
+    commit_branch(&node, "x").await;
+    run_for_days(3).await;
+    node.engine.write_checkpoint().await.unwrap();
+    node.engine.close().await;
+    let node = TestNode::open(node.disk, build_options());
+    node.scheduler.adjust_unix_time(YEAR_MS);
+    assert!(!is_retained(&node, "x").await);
+    assert!((0.4..=0.5).contains(&get_retained_days(&node).await));
+    run_for_days(2).await;
+    assert!((2.4..=2.5).contains(&get_retained_days(&node).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_forward_step_does_not_shorten_the_retained_age() {
+    let node = TestNode::create(build_options());
+    run_for_days(1).await;
+    for step_ms in [YEAR_MS, -YEAR_MS] {
+        node.scheduler.adjust_unix_time(step_ms);
+        sleep(Duration::from_secs(1000)).await;
+    }
+    assert_eq!(get_retained_days(&node).await, 15.0);
+    assert!(get_retained_days(&node.restart_with_clock_step(0).await).await > 14.9);
+}
+
+/// One node plays both members. The second leads with an old state of the clock, and the first with its own again.
+#[tokio::test(start_paused = true)]
+async fn an_outcome_that_a_member_with_an_older_clock_state_has_decided_gets_the_whole_retention() {
+    const CLOCK_PROPERTY: &str = "retention-clock";
+    for rebuilds_index in [false, true] {
+        let node = TestNode::create(build_options());
+        node.engine.get_log().set_property(REPLICATED_PROPERTY, Some("")).unwrap();
+        run_for_days(1).await;
+        let read_state =
+            |node: &TestNode| node.engine.get_log().get_manifest().properties[CLOCK_PROPERTY].clone();
+        let old_state = read_state(&node);
+        node.scheduler.adjust_unix_time(YEAR_MS);
+        run_for_days(2 * RETENTION_DAYS + 2).await;
+        let new_state = read_state(&node);
+
+        node.engine.get_log().set_property(CLOCK_PROPERTY, Some(&old_state)).unwrap();
+        let node = node.restart_with_clock_step(-YEAR_MS).await;
+        commit_branch(&node, "x").await;
+        node.engine.get_log().set_property(CLOCK_PROPERTY, Some(&new_state)).unwrap();
+        let node = if rebuilds_index { node.rebuild().await } else { node.restart_with_clock_step(0).await };
+        run_for_days(1).await;
+        node.engine.write_checkpoint().await.unwrap();
+        let node = node.restart_with_clock_step(0).await;
+        run_for_days(RETENTION_DAYS - 2).await;
+        assert!(is_retained(&node, "x").await, "rebuilds_index {rebuilds_index}");
+        run_for_days(3).await;
+        assert!(!is_retained(&node, "x").await, "rebuilds_index {rebuilds_index}");
+    }
+}
+
+/// Release 0.3.0 saved the horizon from the wall clock, which may have been ahead.
+#[tokio::test(start_paused = true)]
+async fn a_backup_reports_an_outcome_below_its_horizon_as_doubt() {
+    let node = TestNode::create(build_options());
+    commit_branch(&node, "x").await;
+    node.engine.get_log().set_property("outcome-horizon", Some(&u32::MAX.to_string())).unwrap();
+    node.engine.close().await;
+    let store =
+        OfflineStore::open(&node.scheduler.create_environment(&node.disk), DATA_DIRECTORY.as_ref()).unwrap();
+    let responses = ["x", "y"].map(|name| store.get_transaction(&to_xid(name).unwrap()).unwrap());
+    assert_eq!(
+        responses.map(|response| (response.branches.len(), response.is_expired)),
+        [(0, true), (0, false)]
+    );
 }

@@ -295,11 +295,18 @@ impl Import<'_> {
             self.create_writer(index).settle_batches(connection.batch_count).await
         };
         let batch_counts = try_join_all(connections.iter().enumerate().map(count_batches)).await?;
-        let retained_age = self.create_writer(0).fetch_retained_age().await?;
-        if retained_age
-            .is_some_and(|retained_age| start_time.elapsed().unwrap_or(Duration::MAX) >= retained_age)
-        {
-            return Err(OutcomeExpired.into());
+        if let Some(retained_age) = self.create_writer(0).fetch_retained_age().await? {
+            let find_witness =
+                async |(index, connection): (usize, &ConnectionProgress)| match connection.unsettled_since {
+                    Some(_) => self.create_writer(index).has_witness(connection.batch_count).await,
+                    None => Ok(true),
+                };
+            // The witnesses depend on the node's clock, and the age on this machine's.
+            if start_time.elapsed().unwrap_or(Duration::MAX) >= retained_age
+                || try_join_all(connections.iter().enumerate().map(find_witness)).await?.contains(&false)
+            {
+                return Err(OutcomeExpired.into());
+            }
         }
         for (connection, batch_count) in self.progress.connections.iter_mut().zip(batch_counts) {
             connection.batch_count = batch_count;
@@ -307,10 +314,26 @@ impl Import<'_> {
         Ok(())
     }
 
+    /// It uses a connection of its own, so that a stalled one delays no other's batches.
+    async fn create_witnesses(&self) -> Result<()> {
+        let transfer = &self.arguments.transfer;
+        let options = transfer.connection.build_client_options()?;
+        let client = transfer.create_clients(options, &self.progress.points[..1])?.remove(0);
+        let create_witness = async |(index, connection): (usize, &ConnectionProgress)| {
+            let writer = BatchWriter { client: client.clone(), ..self.create_writer(index) };
+            writer.create_witness(connection.batch_count).await
+        };
+        try_join_all(self.progress.connections.iter().enumerate().map(create_witness)).await?;
+        Ok(())
+    }
+
     /// Writes every batch that is not committed, and saves the progress as it goes. The outer error says that
     /// the progress could not be saved.
     async fn write_rows(&mut self) -> Result<Result<()>> {
         self.progress.writing_epoch = self.progress.epoch;
+        if let Err(error) = self.create_witnesses().await {
+            return Ok(Err(error));
+        }
         self.progress
             .connections
             .iter_mut()

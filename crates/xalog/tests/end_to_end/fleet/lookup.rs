@@ -206,11 +206,9 @@ async fn check_lookup_during_release(store_count: usize) {
 
 /// Only the wall clock has the age of a vote from before its node's start, and that may have been set back.
 #[tokio::test]
-async fn missing_outcome_is_doubted_once_either_node_has_restarted_since_the_vote() {
-    for restarted_node_index in 0..2 {
+async fn missing_outcome_is_doubted_once_the_voting_node_has_restarted() {
+    for (restarted_node_index, expected) in [(0, json!([null, 1])), (1, json!(["rollback", 0]))] {
         let mut fleet = Fleet::start(2, &["--outcome-retention=1h"]).await;
-        // A backup adds its own duration to the age of the vote, which must stay below the nodes' running time.
-        tokio::time::sleep(Duration::from_secs(3)).await;
         fleet.prepare_branch("booking", 0).await;
         let get_results = |fleet: &Fleet| {
             let report = fleet.run_command(&["transaction", "--json", "1:booking:"]).parse_json();
@@ -219,6 +217,6 @@ async fn missing_outcome_is_doubted_once_either_node_has_restarted_since_the_vot
         wait_until("no outcome is doubted", async || get_results(&fleet) == json!(["rollback", 0])).await;
         fleet.cluster.nodes[restarted_node_index].restart().unwrap();
         fleet.wait_until_ready().await;
-        assert_eq!(get_results(&fleet), json!([null, 1]));
+        assert_eq!(get_results(&fleet), expected);
     }
 }

@@ -1,6 +1,9 @@
 //! A resumed import writes no row twice, and only the latest run of an import goes on.
 
+use std::time::Duration;
+
 use rustix::process::{Pid, Signal, kill_process};
+use xalog_log::{format::MIN_ACTIVE_FORMAT, metadata_file};
 
 use super::*;
 
@@ -99,6 +102,39 @@ async fn an_import_does_not_resume_if_the_outcomes_of_a_killed_run_may_have_expi
         u128::from(response.unwrap().retained_age_ms.unwrap()) < kill_time.elapsed().as_millis()
     })
     .await;
+    node.run_command(&["import", &input]).assert_failure(4, "may have expired");
+}
+
+/// Moves the times in a progress file, as if the importer's wall clock had stepped back by `step`.
+fn advance_saved_times(path: &str, step: Duration) {
+    type Connection = ((u64, u64), u64, Option<std::time::SystemTime>);
+    type Progress = ([u8; 16], u64, [u8; 16], Vec<(Vec<u8>, u64, u64)>, u64, Vec<Connection>);
+    let mut progress: Progress = metadata_file::decode(&fs::read(path).unwrap(), Path::new(path)).unwrap();
+    progress.5.iter_mut().flat_map(|connection| &mut connection.2).for_each(|time| *time += step);
+    fs::write(path, metadata_file::encode(MIN_ACTIVE_FORMAT, &progress)).unwrap();
+}
+
+#[tokio::test]
+async fn an_import_does_not_resume_over_expired_outcomes_after_a_backward_step_of_its_clock() {
+    let mut node = TestNode::start_with(&["--outcome-retention=1s"]);
+    let input = create_blocked_input(&node).await;
+    let old_progress = run_import_to_end(&node, &input).await;
+    let (client, kill_time) = (node.create_client(), std::time::Instant::now());
+    create_branch(&client, "last").rollback().await.unwrap();
+    update_rows(&node).await;
+    wait_until("a later outcome has expired", async || {
+        let request = xalog_proto::GetBranchRequest { xid: Some(create_xid("update")) };
+        client.get_branch(request).await.unwrap().state() == xalog_proto::BranchState::Unspecified
+    })
+    .await;
+    node.run_command(&["checkpoint"]).assert_success();
+    // The retained age now grows, and the run seems to have been killed just now.
+    *node.process.serve_arguments.last_mut().unwrap() = "--outcome-retention=1h".into();
+    node.crash_and_restart();
+    let path = find_progress_path(&input, &node);
+    fs::write(&path, old_progress).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    advance_saved_times(&path, kill_time.elapsed());
     node.run_command(&["import", &input]).assert_failure(4, "may have expired");
 }
 

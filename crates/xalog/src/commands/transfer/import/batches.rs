@@ -8,6 +8,9 @@
 //! attempt without an outcome, and a run that finds an attempt rolled back starts the next only if the progress
 //! file is still its own. That rollback can expire, so the later run releases the XIDs after the last commit before
 //! it saves the count.
+//!
+//! A missing outcome proves nothing once it may have expired. The importer's wall clock may have stepped back since
+//! the earlier run, so the store must also still have a *witness*: an outcome that precedes the missing one.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -99,7 +102,7 @@ impl BatchWriter {
     /// has expired.
     pub async fn settle_batches(&self, batch_count: u64) -> Result<u64, ClientError> {
         let batch_count = self.count_committed_batches(batch_count).await?;
-        // The end is exclusive, which leaves the XID of `fetch_retained_age`.
+        // The end is exclusive, which leaves the first witness and the XID of `fetch_retained_age`.
         let [start_id, end_id] =
             [batch_count, u64::MAX].map(|batch_index| self.create_xid(batch_index, 0).global_transaction_id);
         self.release_range(start_id, end_id).await.map(|()| batch_count)
@@ -126,10 +129,28 @@ impl BatchWriter {
         }
     }
 
+    /// The first attempt of the batch before the next one. Before the run's first batch, `create_witness` decides it.
+    fn create_witness_xid(&self, batch_count: u64) -> Xid {
+        self.create_xid(batch_count.wrapping_sub(1), 0)
+    }
+
+    /// Call it before a progress file names this run, with the number of batches that earlier runs have committed.
+    pub async fn create_witness(&self, batch_count: u64) -> Result<(), ClientError> {
+        let mut retries = Retries::new(self.retry_timeout);
+        self.settle_attempt(self.create_witness_xid(batch_count), &mut retries).await.map(drop)
+    }
+
+    /// Whether the store has an outcome from before this writer's commits after the first `batch_count`.
+    pub async fn has_witness(&self, batch_count: u64) -> Result<bool, ClientError> {
+        let request = GetBranchRequest { xid: Some(self.create_witness_xid(batch_count)) };
+        let branch = retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await?;
+        Ok(branch.state() != BranchState::Unspecified || branch.has_unproven_rollback)
+    }
+
     /// The age up to which the store has every outcome, or `None` if none expire.
     pub async fn fetch_retained_age(&self) -> Result<Option<Duration>, ClientError> {
         // Only the rollback of an unknown XID reports it.
-        let request = RollbackRequest { xid: Some(self.create_xid(u64::MAX, 0)), ..Default::default() };
+        let request = RollbackRequest { xid: Some(self.create_xid(u64::MAX, 1)), ..Default::default() };
         let response = retry_request(self.retry_timeout, || self.client.rollback(request.clone())).await?;
         Ok(response.retained_age_ms.map(Duration::from_millis))
     }

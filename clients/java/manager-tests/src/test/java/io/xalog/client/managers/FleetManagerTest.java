@@ -141,9 +141,8 @@ class FleetManagerTest extends FleetProcessFixture {
         int prepareCount = proxies.get(0).listRequests(MultiplexRequest::hasPrepare).size();
         assertEquals(COMMITTED, runCommand(jvm, "read-separately increment"));
         assertFinalCount(3);
-        // Only Prepare can vote read-only, and only Narayana defers the increments.
-        assertEquals(manager == Manager.NARAYANA ? prepareCount : prepareCount + 2,
-                proxies.get(0).listRequests(MultiplexRequest::hasPrepare).size());
+        // Only Prepare can vote read-only.
+        assertEquals(prepareCount, proxies.get(0).listRequests(MultiplexRequest::hasPrepare).size());
     }
 
     private static long countRows(Connection sql, String table) throws SQLException {

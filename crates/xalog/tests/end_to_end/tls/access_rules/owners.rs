@@ -1,9 +1,13 @@
 //! An application cannot affect another's transactions by reusing its XIDs, whatever happens to the rules.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    process::{Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use xalog_client::operation;
 use xalog_coordinator::FORMAT_ID;
+use xalog_harness::process::spawn_dependent_child;
 use xalog_proto::{Request, *};
 
 use super::{branches::*, *};
@@ -425,4 +429,42 @@ async fn invented_history_point_stops_no_other_application() {
     let known_point = Some(HistoryPoint { synced_position: u64::MAX, ..point });
     drop(inventory.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await);
     try_put(&billing, "billing/1", "").await.expect("another application has stopped the store");
+}
+
+/// An open bug: see `journal/bugs/plan-counts-foreign-vote.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the plan commits the booking on one of its two stores")]
+async fn plan_counts_no_vote_of_another_application() {
+    let fleet = Fleet::<2>::start_nodes();
+    let (directory, tls_flags) = write_files(&fleet.deployment.issue_certificate("operator"));
+    let [archive_path, plan_path] = ["archive", "plan.json"].map(|name| directory.path().join(name));
+    fs::create_dir(&archive_path).unwrap();
+    let archive_flag = format!("--archive={}", archive_path.display());
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["archive", &archive_flag, "--endpoints", &fleet.endpoints.join(",")]).args(tls_flags);
+    command.arg("--staging-directory").arg(directory.path()).stdout(Stdio::null());
+    let mut archiver = spawn_dependent_child(command).unwrap();
+    let create_plan = || {
+        drop(fs::remove_file(&plan_path));
+        run_xalog(&["plan-restore", &archive_flag, "--until=latest", plan_path.to_str().unwrap()]).stdout
+    };
+    wait_until("both stores have a base", async || create_plan().contains("The plan restores")).await;
+
+    let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
+    let (context, xid) = (create_marked_context(&billing).await, create_series(1)(0));
+    prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
+    prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+    let vote_positions =
+        [&billing[0], &inventory].map(|client| client.get_history_point().unwrap().synced_position);
+    let has_both_votes = async || {
+        let output = create_plan();
+        fleet.endpoints.iter().zip(vote_positions).all(|(endpoint, position)| {
+            let mut rows = output.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+            // The third column is LAST_RECORD.
+            rows.any(|row| row.first() == Some(&&endpoint[..]) && row[2].parse::<u64>().unwrap() >= position)
+        })
+    };
+    wait_until("the plan has both votes", has_both_votes).await;
+    archiver.kill().and_then(|()| archiver.wait()).unwrap();
+    assert!(!create_plan().contains("1 committed"), "the plan commits the booking on one of its two stores");
 }

@@ -22,6 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".xalog.v1.CommitRequest.expected_vote")
         .boxed(".xalog.v1.RollbackRequest.expected_vote")
         .boxed(".xalog.v1.Error.holder")
+        .boxed(".xalog.v1.Error.members")
         .boxed(".xalog.v1.Scan.log_order")
         .boxed(".xalog.v1.OperationResult.log_order")
         .compile_fds(descriptors)?;

@@ -1,8 +1,10 @@
+import shutil
 import signal
 import threading
 
 import pytest
-from test_failover import members, wait_for_leader  # noqa: F401
+from conftest import run_xalog, wait_until
+from test_failover import members, reserve_address, wait_for_leader  # noqa: F401
 
 import xalog
 from xalog import RowChange
@@ -82,3 +84,68 @@ def test_a_feed_omits_the_branch_in_doubt_that_its_fleet_snapshot_shows(start_no
         with client.subscribe(position) as feed:
             assert next(feed).changes == [RowChange(b"n", expected_total.to_bytes(8, "big"))]
             position = feed.position
+
+
+def put_row(client, key, value=b""):
+    def run_transaction():
+        with client.begin_transaction() as transaction:
+            transaction.put(key, value)
+
+    xalog.run_with_retries(run_transaction, timeout=60)
+
+
+def test_feed_reads_the_store_of_most_addresses(members, node, client, connect):  # noqa: F811
+    wait_for_leader(members)
+    with connect("+".join([node.endpoint, *list(members)[1:]])).subscribe() as feed:
+        put_row(client, b"foreign")
+        put_row(connect("+".join(members)), b"own")
+        assert next(feed).changes == [RowChange(b"own", b"")]
+
+
+def test_feed_of_one_address_refuses_the_next_store_at_that_address(node, client, connect):
+    with client.subscribe() as feed:
+        node.kill()
+        shutil.rmtree(node.directory)
+        run_xalog("init", "--data-directory", node.directory)
+        node.start()
+        put_row(connect(node.endpoint), b"foreign")
+        with pytest.raises(xalog.XalogError, match="STALE_STORE"):
+            next(feed)
+
+
+def test_position_expires_only_once_every_voter_lacks_it(start_node, cleanup, connect):
+    addresses = [reserve_address(cleanup) for _ in range(3)]
+    nodes = {
+        address: start_node(
+            "--history-size=0",
+            "--segment-size=64KiB",
+            *(f"--peer={peer}" for peer in addresses if peer != address),
+            endpoint=address,
+            creates_store=address == addresses[0],
+        )
+        for address in addresses
+    }
+    wait_for_leader(nodes)
+    endpoint = "+".join(addresses)
+    client = connect(endpoint)
+    with client.subscribe() as feed:
+        position = feed.position
+
+    def is_expired_after_cleaning():
+        for _ in range(10):
+            put_row(client, b"large", bytes(32 << 10))
+        run_xalog("clean", "--endpoint", endpoint)
+        try:
+            client.subscribe(position).close()
+        except xalog.HistoryUnavailableError:
+            return True
+        return False
+
+    wait_until(is_expired_after_cleaning)
+    follower = nodes[min(nodes.keys() - {wait_for_leader(nodes).endpoint})]
+    follower.kill()
+    with pytest.raises(xalog.UnavailableError):
+        connect(endpoint, request_timeout=2).subscribe(position)
+    follower.start()
+    with pytest.raises(xalog.HistoryUnavailableError, match="HISTORY_EXPIRED"):
+        client.subscribe(position)

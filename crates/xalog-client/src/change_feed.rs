@@ -1,17 +1,19 @@
 //! The change feed of one store. It has connections of its own, so a slow consumer delays no request.
 
-use std::{collections::BTreeMap, time::Duration, vec};
+use std::{time::Duration, vec};
 
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Status, Streaming};
 use xalog_proto::{
-    CommittedBranch, ErrorCode, SubscribeRequest, SubscribeResponse, change_feed_client::ChangeFeedClient,
+    CommittedBranch, SubscribeRequest, SubscribeResponse, change_feed_client::ChangeFeedClient,
 };
 
 use crate::{
     ClientError, ClientOptions,
     admin::create_store_call,
     error::{decode_refusal, describe_status},
+    feed_failures::FeedFailures,
+    members::MemberSet,
     split_endpoint,
 };
 
@@ -21,6 +23,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(30);
 
 /// Yields a store's commits in order, each once, and resumes on another member after a failure.
 pub struct ChangeFeed {
+    /// Its `expected_store_id` is set before the first subscription, or for one address by the first response.
     options: ClientOptions,
     /// Never dropped, because the addresses that members report may be unreachable from here.
     configured_addresses: Vec<String>,
@@ -34,12 +37,23 @@ pub struct ChangeFeed {
     consumed_position: String,
 }
 
+/// Any one address may have passed from a replaced member to another store.
+async fn identify_store(members: &MemberSet, request_timeout: Duration) -> Result<Vec<u8>, ClientError> {
+    let start_time = Instant::now();
+    loop {
+        match members.find_store_id().await {
+            Err(error) if error.is_retryable() && start_time.elapsed() < request_timeout => {}
+            result => return result,
+        }
+    }
+}
+
 impl ChangeFeed {
     /// Starts after `position`, or else at the present, with the changes to the keys under `key_prefix`. An `endpoint`
     /// with one address reads from that member, even if it is a follower or a learner.
     pub async fn subscribe(
         endpoint: &str,
-        options: ClientOptions,
+        mut options: ClientOptions,
         position: Option<&str>,
         key_prefix: impl Into<Vec<u8>>,
     ) -> Result<Self, ClientError> {
@@ -47,16 +61,19 @@ impl ChangeFeed {
             return Err(ClientError::InvalidArgument("position is empty".into()));
         }
         let addresses = Vec::from_iter(split_endpoint(endpoint).map(String::from));
-        crate::members::MemberSet::new(endpoint, options.clone())?;
+        let members = MemberSet::new(endpoint, options.clone())?;
+        if addresses.len() > 1 && options.expected_store_id.is_none() {
+            options.expected_store_id = Some(identify_store(&members, options.request_timeout).await?);
+        }
         let position = position.unwrap_or_default().into();
         let request =
             SubscribeRequest { position, key_prefix: key_prefix.into(), prefers_leader: addresses.len() > 1 };
-        let (reported_addresses, responses, commits, consumed_position) = Default::default();
+        let (responses, commits, consumed_position) = Default::default();
         let mut feed = Self {
             options,
             address: addresses[0].clone(),
             configured_addresses: addresses,
-            reported_addresses,
+            reported_addresses: members.list_reported_addresses(),
             request,
             responses,
             commits,
@@ -94,18 +111,19 @@ impl ChangeFeed {
     }
 
     async fn receive_response(&mut self) -> Result<(), ClientError> {
-        let (mut failure_time, mut refusals) = (None::<Instant>, BTreeMap::new());
+        let (mut failure_time, mut failures) = (None::<Instant>, FeedFailures::default());
         loop {
             let address = self.address.clone();
             let response_timeout =
                 RESPONSE_TIMEOUT + failure_time.map_or(Duration::ZERO, |time| time.elapsed());
             let status = match timeout(response_timeout, self.read_from_member(&address)).await {
-                Ok(Ok(SubscribeResponse { commits, position, member_addresses })) => {
+                Ok(Ok(SubscribeResponse { commits, position, member_addresses, store_id })) => {
+                    if !store_id.is_empty() {
+                        self.options.expected_store_id.get_or_insert(store_id);
+                    }
                     self.commits = commits.into_iter();
                     self.consumed_position = std::mem::replace(&mut self.request.position, position);
-                    if self.request.prefers_leader && !member_addresses.is_empty() {
-                        self.reported_addresses = member_addresses;
-                    }
+                    self.record_members(member_addresses);
                     return Ok(());
                 }
                 Ok(Err(status)) => status,
@@ -113,30 +131,31 @@ impl ChangeFeed {
                     Status::deadline_exceeded(format!("no response arrived within {response_timeout:.1?}"))
                 }
             };
-            (self.responses, self.address) = (None, self.find_next_address());
             let error = decode_refusal(&status).unwrap_or_else(|| ClientError::NotSent {
                 endpoint: address.as_str().into(),
                 reason: describe_status(&status).into(),
             });
-            match error.get_code() {
-                // Another member may have the records.
-                Some(ErrorCode::HistoryExpired | ErrorCode::DataCorrupted | ErrorCode::StaleStore) => {
-                    refusals.insert(address, error.clone());
-                }
-                _ if !error.is_retryable() => return Err(error),
-                _ => {}
+            if let Some(members) = error.get_node_error().and_then(|error| error.members.as_ref()) {
+                self.record_members(members.voter_addresses.clone());
             }
-            let have_refused = |addresses: &[String]| {
-                !addresses.is_empty() && addresses.iter().all(|address| refusals.contains_key(address))
-            };
-            if have_refused(&self.configured_addresses)
-                || have_refused(&self.reported_addresses)
-                || failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout
+            (self.responses, self.address) = (None, self.find_next_address());
+            failures.record_failure(address, error)?;
+            if let Some(refusal) =
+                failures.find_final_refusal(&self.configured_addresses, &self.reported_addresses)
             {
-                return Err(refusals.into_values().next().unwrap_or(error));
+                return Err(refusal);
+            }
+            if failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout {
+                return Err(failures.into_timeout_error(&self.configured_addresses));
             }
             // Also after a follower's `NOT_LEADER`, because the leader may be unreachable.
             sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    fn record_members(&mut self, voter_addresses: Vec<String>) {
+        if self.request.prefers_leader && !voter_addresses.is_empty() {
+            self.reported_addresses = voter_addresses;
         }
     }
 

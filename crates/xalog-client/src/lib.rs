@@ -24,6 +24,7 @@ mod concurrency_limit;
 mod connection;
 mod error;
 mod failure_detector;
+mod feed_failures;
 mod host_cache;
 mod members;
 pub mod operation;

@@ -169,6 +169,37 @@ impl MemberSet {
         store_id: Option<&[u8]>,
         is_acceptable: impl Fn(u64) -> bool,
     ) -> Result<Leader, ClientError> {
+        self.search_for_leader(store_id, is_acceptable, &mut ProbeResults::new()).await
+    }
+
+    /// The store that [`Self::find_leader`] accepts. If no leader is reachable, that of most configured addresses.
+    pub async fn find_store_id(&self) -> Result<Vec<u8>, ClientError> {
+        let mut results = ProbeResults::new();
+        let error = match self.search_for_leader(None, |_| true, &mut results).await {
+            Ok(leader) => {
+                let store_id = get_stated_store_id(&results, &leader.address);
+                return Ok(store_id.expect("a leader has a history point").clone());
+            }
+            Err(error) => error,
+        };
+        let configured = &self.addresses.borrow().configured;
+        let stated_ids = configured.iter().filter_map(|address| get_stated_store_id(&results, address));
+        let is_majority =
+            |id: &&Vec<u8>| 2 * stated_ids.clone().filter(|other| other == id).count() > configured.len();
+        stated_ids.clone().find(is_majority).filter(|_| error.is_retryable()).cloned().ok_or(error)
+    }
+
+    /// The latest `member_addresses`.
+    pub fn list_reported_addresses(&self) -> Vec<String> {
+        self.addresses.borrow().reported.clone()
+    }
+
+    async fn search_for_leader(
+        &self,
+        store_id: Option<&[u8]>,
+        is_acceptable: impl Fn(u64) -> bool,
+        results: &mut ProbeResults,
+    ) -> Result<Leader, ClientError> {
         let probe_after = |delay: Option<Duration>, address: String, mut channel: Option<Channel>| async move {
             if let Some(delay) = delay {
                 sleep(delay).await;
@@ -185,7 +216,6 @@ impl MemberSet {
         let start_time = Instant::now();
         let mut deadline = sleep(self.options.connect_timeout).deadline();
         let (mut probes, mut polled_addresses) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut results = ProbeResults::new();
         let (mut leaders, mut check_deadline) = (BTreeMap::new(), None);
         loop {
             let addresses = self.list_addresses(store_id);
@@ -222,18 +252,18 @@ impl MemberSet {
                     probes.push(probe_after(Some(interval.max(MIN_POLL_INTERVAL)), address, channel));
                 }
                 _ if wake_time < deadline => {}
-                _ => return Err(self.combine_failures(&addresses, &results)),
+                _ => return Err(self.combine_failures(&addresses, results)),
             }
             let is_check_over = check_deadline.is_some_and(|time| time <= Instant::now());
             for (leader, info) in leaders.values() {
                 if store_id.is_some()
-                    || self.is_endpoint_store(&leader.address, info, &results, is_check_over)?
+                    || self.is_endpoint_store(&leader.address, info, results, is_check_over)?
                 {
                     self.record_members(info.member_addresses.clone());
                     return Ok(leader.clone());
                 }
             }
-            if let Some(refusal) = self.find_final_refusal(store_id, &results) {
+            if let Some(refusal) = self.find_final_refusal(store_id, results) {
                 return Err(refusal.clone());
             }
         }
@@ -252,14 +282,8 @@ impl MemberSet {
         let store_id = info.point.as_ref().map(|point| &point.store_id);
         let configured = &self.addresses.borrow().configured;
         let get_stated_id = |address: &String| {
-            let stated_id = match results.get(address) {
-                Some(Ok(info)) => info.point.as_ref().map(|point| &point.store_id),
-                Some(Err(error)) => {
-                    error.get_node_error().map(|error| &error.store_id).filter(|id| !id.is_empty())
-                }
-                None => None,
-            };
-            stated_id.or(store_id.filter(|_| info.member_addresses.contains(address)))
+            get_stated_store_id(results, address)
+                .or(store_id.filter(|_| info.member_addresses.contains(address)))
         };
         let stated_ids: Vec<_> = configured.iter().map(get_stated_id).collect();
         let count_addresses = |id| stated_ids.iter().filter(|stated_id| **stated_id == id).count();
@@ -331,6 +355,13 @@ impl MemberSet {
 
 /// The latest result of each address that a search has heard from.
 type ProbeResults = BTreeMap<String, Result<GetStoreInfoResponse, ClientError>>;
+
+fn get_stated_store_id<'a>(results: &'a ProbeResults, address: &str) -> Option<&'a Vec<u8>> {
+    match results.get(address)? {
+        Ok(info) => info.point.as_ref().map(|point| &point.store_id),
+        Err(error) => error.get_node_error().map(|error| &error.store_id).filter(|id| !id.is_empty()),
+    }
+}
 
 fn get_refusal<'a>(results: &'a ProbeResults, address: &str) -> Option<&'a ClientError> {
     results.get(address)?.as_ref().err().filter(|error| !error.is_retryable())

@@ -100,7 +100,7 @@ async fn confirm_leadership(source: &dyn HistorySource) -> Result<Option<u64>, S
 }
 
 impl<D: BatchDecoder> BatchStream<D> {
-    /// Starts after `position`, or else after the last record that the member knows to be confirmed.
+    /// Starts after `position`, or else after the leader's last confirmed record, which this member may still lack.
     pub async fn open(
         environment: Environment,
         source: Arc<dyn HistorySource>,
@@ -108,21 +108,29 @@ impl<D: BatchDecoder> BatchStream<D> {
         decoder: D,
     ) -> Result<Self, StreamError> {
         let (leader_sequence, shared_source) = (confirm_leadership(&*source).await?, source.clone());
+        let present_sequence = match leader_sequence {
+            None if position.is_none() => {
+                source.fetch_present_sequence().await.ok_or(StreamError::NoLeader)?
+            }
+            sequence => sequence.unwrap_or_default(),
+        };
         let log = environment.run_blocking(move || shared_source.get_confirmed_log()).await;
         let log = log.flatten().ok_or(StreamError::NoLeader)?;
         if let Some(requested) = position {
-            // Only a leader can tell that no member has the record.
-            if requested.sequence > log.sequence
+            let own = log.directory.get_manifest().get_history_position(requested.sequence.min(log.sequence));
+            // All members of a group have one timeline. Within it, only a leader can tell that none has the record.
+            if requested.timeline_id == own.timeline_id
+                && requested.sequence > log.sequence
                 && leader_sequence.is_none_or(|last| requested.sequence <= last)
             {
                 return Err(StreamError::NotReached(requested));
             }
-            let own = log.directory.get_manifest().get_history_position(requested.sequence.min(log.sequence));
             if own != requested {
                 return Err(StreamError::Diverged { requested, own });
             }
         }
-        let cursor = HistoryCursor::after_record(position.map_or(log.sequence, |position| position.sequence));
+        let sequence = position.map_or(log.sequence.max(present_sequence), |position| position.sequence);
+        let cursor = HistoryCursor::after_record(sequence);
         Ok(Self {
             environment,
             source,
@@ -164,7 +172,7 @@ impl<D: BatchDecoder> BatchStream<D> {
         self.error.take().map_or(Ok(()), Err)?;
         let mut log = self.source.get_confirmed_log().ok_or(StreamError::NoLeader)?;
         if std::mem::take(&mut self.skips_read) {
-            log.sequence = self.cursor.get_sequence();
+            log.sequence = log.sequence.min(self.cursor.get_sequence());
         }
         let (start_sequence, mut output, mut byte_count) =
             (self.cursor.get_sequence(), D::Output::default(), 0);

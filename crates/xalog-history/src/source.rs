@@ -8,6 +8,10 @@ pub trait HistorySource: Send + Sync {
     /// May block.
     fn get_confirmed_log(&self) -> Option<ConfirmedLog>;
     fn get_leading_engine(&self) -> Option<Engine>;
+    /// For a source that does not lead. `None` if it reaches no leader.
+    fn fetch_present_sequence(&self) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(async { None })
+    }
     /// May return early.
     fn wait_for_confirmation(&self, sequence: u64) -> BoxFuture<'_, ()>;
 }
@@ -19,6 +23,10 @@ impl HistorySource for GroupMember {
 
     fn get_leading_engine(&self) -> Option<Engine> {
         self.get_leading_engine()
+    }
+
+    fn fetch_present_sequence(&self) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(self.fetch_present_sequence())
     }
 
     fn wait_for_confirmation(&self, sequence: u64) -> BoxFuture<'_, ()> {

@@ -10,7 +10,7 @@ use futures::{TryStreamExt, stream};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::metadata::MetadataMap;
-use xalog_engine::{Environment, FeedPosition};
+use xalog_engine::{Environment, FeedPosition, StoreId};
 use xalog_history::{BatchStream, ChangeDecoder};
 use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse};
 
@@ -59,7 +59,10 @@ struct Subscription {
     authorizer: Authorizer,
     key_prefix: Vec<u8>,
     prefers_leader: bool,
+    /// The last ones that a response had.
     member_addresses: Vec<String>,
+    /// Until the first response takes it.
+    store_id: Vec<u8>,
     has_caught_up: bool,
     /// For the last response, until the connection asks for the next.
     large_page_permit: Option<OwnedSemaphorePermit>,
@@ -72,6 +75,7 @@ impl Subscription {
     async fn open(
         node: Arc<ServerState>,
         authorizer: Authorizer,
+        store_id: StoreId,
         request: SubscribeRequest,
     ) -> Result<(Self, ChangeStream), Error> {
         let SubscribeRequest { position, key_prefix, prefers_leader } = request;
@@ -92,14 +96,14 @@ impl Subscription {
             key_prefix.clone(),
         )
         .await?;
-        let member_addresses = node.member.list_voter_addresses();
         Ok((
             Self {
                 node,
                 authorizer,
                 key_prefix,
                 prefers_leader,
-                member_addresses,
+                member_addresses: Vec::new(),
+                store_id: store_id.0.into(),
                 has_caught_up: false,
                 large_page_permit: None,
                 _permit,
@@ -118,7 +122,13 @@ impl Subscription {
             return Err(create_not_leader_error(report));
         }
         let limits = &self.node.feed_limits;
-        let (page, stream) = stream.read_page(&limits.reads).await?;
+        let (page, stream) = stream.read_page(&limits.reads).await.map_err(|error| {
+            let mut error = Error::from(error);
+            if matches!(error.code(), ErrorCode::HistoryExpired | ErrorCode::DataCorrupted) {
+                error.members = Some(self.node.member.list_group_addresses().into());
+            }
+            error
+        })?;
         // After the wait, so that no commit from after a revocation is sent.
         self.authorizer.authorize_feed(&self.key_prefix)?;
         let byte_count = page.output.commits.0.len().min(LARGE_PAGE_BUDGET_BYTES);
@@ -133,9 +143,16 @@ impl Subscription {
             self.large_page_permit = Some(permit);
         }
         self.has_caught_up = page.has_caught_up;
-        let (position, member_addresses) =
-            (page.format_feed_position(), std::mem::take(&mut self.member_addresses));
-        let remainder = SubscribeResponse { commits: Vec::new(), position, member_addresses };
+        let mut remainder = SubscribeResponse {
+            position: page.format_feed_position(),
+            store_id: std::mem::take(&mut self.store_id),
+            ..SubscribeResponse::default()
+        };
+        let member_addresses = self.node.member.list_voter_addresses();
+        if member_addresses != self.member_addresses {
+            remainder.member_addresses.clone_from(&member_addresses);
+            self.member_addresses = member_addresses;
+        }
         Ok((vec![page.output.commits.0, remainder.encode_to_vec()], stream))
     }
 }
@@ -146,9 +163,14 @@ pub(crate) async fn serve_subscription(State(node): State<Arc<ServerState>>, cal
     let (parts, body) = call.into_parts();
     let open_subscription = async {
         let request = decode_request(body).await?;
-        node.wait_for_phase(&MetadataMap::from_headers(parts.headers)).await?;
+        let phase = node.wait_for_phase(&MetadataMap::from_headers(parts.headers)).await?;
+        // Without a store, the metadata has not been checked, and the member might open any store meanwhile.
+        let store_id = match phase.get_store_id() {
+            Some(store_id) => store_id,
+            None => phase.into_engine()?.get_store_id(),
+        };
         let authorizer = Authorizer::new(&node, ConnectionInfo::from_extensions(&parts.extensions).caller);
-        Subscription::open(node.clone(), authorizer, request).await.map_err(convert_to_status)
+        Subscription::open(node.clone(), authorizer, store_id, request).await.map_err(convert_to_status)
     };
     let state = match open_subscription.await {
         Ok(state) => state,

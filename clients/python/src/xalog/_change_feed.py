@@ -5,21 +5,22 @@ from __future__ import annotations
 import threading
 import time
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
 
 import grpc
 
 from xalog._connection import CLOSED_ERROR, Connection
-from xalog._errors import ConnectError, ErrorCode, XalogError, create_unavailable, decode_error, extract_error
+from xalog._errors import ConnectError, create_unavailable, decode_error, extract_error
+from xalog._feed_failures import FeedFailures
+from xalog._members import LeaderSearch
 from xalog._xid import Xid, decode_xid
 from xalog.v1 import feed_pb2
 
 # A member responds twice a second. Each further attempt waits longer, as a large commit may take that long.
 _RESPONSE_TIMEOUT = 2.0
 _RETRY_INTERVAL = 0.03
-# Another member may have the records.
-_MEMBER_ERROR_CODES = (ErrorCode.HISTORY_EXPIRED, ErrorCode.DATA_CORRUPTED, ErrorCode.STALE_STORE)
 
 
 @dataclass(slots=True)
@@ -63,14 +64,16 @@ class CommittedBranch:
 class _Subscription:
     """One call to one member. Its methods raise ConnectError."""
 
-    def __init__(self, connection: Connection, address: str, request: feed_pb2.SubscribeRequest) -> None:
+    def __init__(
+        self, connection: Connection, address: str, store_id: bytes, request: feed_pb2.SubscribeRequest
+    ) -> None:
         self._channel = connection.channels.open_channel(address)
         subscribe: grpc.UnaryStreamMultiCallable[bytes, feed_pb2.SubscribeResponse] = (
             self._channel.unary_stream(
                 "/xalog.v1.ChangeFeed/Subscribe", response_deserializer=feed_pb2.SubscribeResponse.FromString
             )
         )
-        metadata = (("xalog-store-id", connection.store_id.hex()),) if connection.store_id else ()
+        metadata = (("xalog-store-id", store_id.hex()),) if store_id else ()
         self._responses = subscribe(request.SerializeToString(), metadata=metadata)
 
     def read_response(self, timeout: float) -> feed_pb2.SubscribeResponse:
@@ -117,7 +120,29 @@ class ChangeFeed:
         self._commits: deque[feed_pb2.CommittedBranch] = deque()
         self._subscription: _Subscription | None = None
         self._is_closed = False
+        # With one address, the first response sets it.
+        self._store_id = connection.store_id
+        if self._request.prefers_leader and not self._store_id:
+            self._store_id = self._identify_store()
+        self._record_members(connection.members.reported_addresses)
         self._receive_response()
+
+    def _identify_store(self) -> bytes:
+        """Any one address may have passed from a replaced member to another store."""
+        connection, deadline = self._connection, time.monotonic() + self._timeout
+
+        def should_continue() -> bool:
+            return not connection.is_closed and time.monotonic() < deadline
+
+        while True:
+            try:
+                return LeaderSearch(connection.members, connection.channels, b"").find_store_id(
+                    should_continue
+                )
+            except ConnectError as failure:
+                error = CLOSED_ERROR if connection.is_closed else failure.error
+            if not (error.retryable and should_continue()):
+                raise decode_error(error, "+".join(self._configured_addresses))
 
     @property
     def position(self) -> str:
@@ -161,21 +186,34 @@ class ChangeFeed:
 
     def _read_from_member(self, timeout: float) -> None:
         try:
-            subscription = self._subscription or _Subscription(self._connection, self._address, self._request)
+            subscription = self._subscription or _Subscription(
+                self._connection, self._address, self._store_id or self._connection.store_id, self._request
+            )
             self._subscription = subscription
             response = subscription.read_response(timeout)
+            self._store_id = self._store_id or response.store_id
             self._consumed_position = self._request.position
             self._commits, self._request.position = deque(response.commits), response.position
         except BaseException:
             # An interruption may have dropped a response, which a new subscription receives again.
             self._end_subscription()
             raise
-        if self._request.prefers_leader and response.member_addresses:
-            self._reported_addresses = list(response.member_addresses)
+        self._record_members(response.member_addresses)
+
+    def _record_members(self, voter_addresses: Sequence[str]) -> None:
+        if self._request.prefers_leader and voter_addresses:
+            self._reported_addresses = list(voter_addresses)
+
+    def _find_next_address(self) -> str:
+        addresses = {*self._configured_addresses, *self._reported_addresses}
+        if self._request.prefers_leader:
+            # The client may have learned of members while this feed was not read.
+            addresses.update(self._connection.members.list_addresses(self._store_id))
+        return min(addresses, key=lambda address: (address <= self._address, address))
 
     def _receive_response(self) -> None:
         failure_time, failure_duration = None, 0.0
-        refusals: dict[str, XalogError] = {}
+        failures = FeedFailures(self._configured_addresses)
         while not self._is_closed:
             if self._connection.is_closed:
                 self._end_subscription()
@@ -184,20 +222,14 @@ class ChangeFeed:
                 self._read_from_member(_RESPONSE_TIMEOUT + failure_duration)
                 return
             except ConnectError as failure:
-                error = decode_error(failure.error, self._address)
-            if error.code in _MEMBER_ERROR_CODES:
-                refusals[self._address] = error
-            elif not error.retryable:
-                raise error
-            addresses = list(
-                dict.fromkeys(self._configured_addresses + self._reported_addresses + [self._address])
-            )
-            self._address = addresses[(addresses.index(self._address) + 1) % len(addresses)]
+                error = failure.error
+            failures.record_failure(self._address, error)
+            self._record_members(error.members.voter_addresses)
+            self._address = self._find_next_address()
             failure_time = failure_time or time.monotonic()
             failure_duration = time.monotonic() - failure_time
-            if failure_duration >= self._timeout or any(
-                members and refusals.keys() >= set(members)
-                for members in (self._configured_addresses, self._reported_addresses)
-            ):
-                raise next(iter(refusals.values()), error)
+            if refusal := failures.find_final_refusal(self._reported_addresses):
+                raise refusal
+            if failure_duration >= self._timeout:
+                raise failures.create_timeout_error()
             time.sleep(_RETRY_INTERVAL)

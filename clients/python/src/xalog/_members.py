@@ -106,6 +106,7 @@ class LeaderSearch:
         self._deadline = self._start_time + _SEARCH_TIMEOUT
         self._check_deadline = math.inf
         self._probes: dict[str, _Probe] = {}
+        self._leader_store_id = b""
         self._results: SimpleQueue[tuple[_Probe, grpc.Future[bytes]]] = SimpleQueue()
 
     def find_leader(self, min_incarnation: int, should_continue: Callable[[], bool]) -> grpc.Channel:
@@ -123,6 +124,7 @@ class LeaderSearch:
                         and (self._store_id or self._is_endpoint_store(probe.address, probe.response))
                     ):
                         self._members.reported_addresses = probe.response.member_addresses
+                        self._leader_store_id = probe.response.point.store_id
                         del self._probes[probe.address]
                         return probe.channel
                 if refusal := self._find_final_refusal():
@@ -131,6 +133,21 @@ class LeaderSearch:
         finally:
             for probe in self._probes.values():
                 probe.close_channel()
+
+    def find_store_id(self, should_continue: Callable[[], bool]) -> bytes:
+        """The store that find_leader accepts, or without a leader that of most configured addresses."""
+        try:
+            self.find_leader(0, should_continue).close()
+        except ConnectError as failure:
+            addresses = set(self._members.configured_addresses)
+            counts = Counter(
+                self._probes[address].get_stated_store_id() for address in addresses & self._probes.keys()
+            )
+            for store_id, count in counts.items():
+                if store_id and 2 * count > len(addresses) and failure.error.retryable:
+                    return store_id
+            raise
+        return self._leader_store_id
 
     def _send_if_due(self, probe: _Probe) -> None:
         if not self._channels.hosts.poll_first_lookup(probe.address):

@@ -3,19 +3,24 @@
 //! A leader knows it from its log. Every other member learns it from the leader's heartbeats, and requests it sooner
 //! while a subscription waits. Appends carry nothing, so a group without such a subscription pays nothing.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::Engine;
 use xalog_log::ConfirmedLog;
+use xalog_proto::GroupAddresses;
 
 use super::{Directory, GroupMember};
 use crate::{
-    control::RecordId,
+    control::{MemberKind, RecordId},
     error::{ReplicationError, Result},
     protocol::Link,
     tuning::{MEMBER_HEARTBEAT_TIMEOUT, TICK_INTERVAL},
 };
+
+/// No record has this sequence number. A request for it asks for the last record that any client may know of.
+const PRESENT_SEQUENCE: u64 = 0;
+const PRESENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Confirmation {
@@ -62,6 +67,33 @@ impl GroupMember {
         // A log that ends in another epoch may have a tail that the leader has discarded.
         (tip.incarnation == record.epoch && arrival_time.elapsed() < MEMBER_HEARTBEAT_TIMEOUT)
             .then(|| ConfirmedLog::new(directory, tip, record.sequence))
+    }
+
+    /// The members that may have records which this one lacks.
+    pub fn list_group_addresses(&self) -> GroupAddresses {
+        let machine = self.machine.lock();
+        let stored = machine.create_heartbeat().stored;
+        let members = stored.membership.members.iter();
+        let own_member = members.clone().find(|member| member.id == stored.id);
+        let learners = members.filter(|member| member.kind() == MemberKind::Learner);
+        GroupAddresses {
+            own_address: own_member.map(|member| member.address.clone()).unwrap_or_default(),
+            voter_addresses: machine.list_voter_addresses(),
+            learner_addresses: learners.map(|member| member.address.clone()).collect(),
+        }
+    }
+
+    /// Asks another member that leads for a confirmed record that no commit acknowledged before this call follows.
+    /// From then on, [`Self::get_confirmed_log`] returns only logs of that record's epoch or a later one.
+    pub async fn fetch_present_sequence(&self) -> Option<u64> {
+        // A waiting subscription holds `confirmation_link` until the next commit.
+        let peer = self.transport.connect_for_files(&self.get_report().leader?.address).ok()?;
+        let link = Link::new(peer, 0);
+        let request = timeout(PRESENT_REQUEST_TIMEOUT, link.wait_for_confirmation(PRESENT_SEQUENCE));
+        let record = request.await.ok()?.ok()?;
+        self.record_confirmation(record);
+        let (known_record, _) = self.confirmation.lock().leader_record?;
+        (known_record >= record).then_some(record.sequence)
     }
 
     /// Does not block, also during a stalled sync.
@@ -111,10 +143,18 @@ impl GroupMember {
     }
 
     pub(super) async fn answer_confirmation_request(&self, sequence: u64) -> Result<RecordId> {
-        if let Some(engine) = self.get_leading_engine() {
-            let _ =
-                timeout(MEMBER_HEARTBEAT_TIMEOUT, engine.get_log().watch_durable_sequence(sequence)).await;
+        let create_error = || ReplicationError::Unreachable("it does not lead".into());
+        let engine = self.get_leading_engine().ok_or_else(create_error)?;
+        let log = engine.get_log();
+        if sequence == PRESENT_SEQUENCE {
+            // A deposed leader lacks its successor's commits, and no quorum confirms its round.
+            let round = log.get_epoch_rounds().get_next_round();
+            log.request_epoch_round(round);
+            log.get_epoch_rounds().wait_for_confirmation(round).await?;
+            log.wait_until_durable(log.get_committed_sequence()).await?;
+        } else {
+            let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, log.watch_durable_sequence(sequence)).await;
         }
-        self.get_confirmed_record().ok_or_else(|| ReplicationError::Unreachable("it does not lead".into()))
+        self.get_confirmed_record().ok_or_else(create_error)
     }
 }

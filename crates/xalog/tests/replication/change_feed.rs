@@ -1,16 +1,19 @@
 //! The change feed of a real group, through the Rust client and the command line.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 use xalog_client::{
-    Branch, ChangeFeed, Client, Snapshot,
+    Branch, ChangeFeed, Client, ClientError, ClientOptions, Snapshot,
     operation::{delete, increment, put},
 };
 use xalog_proto::{ErrorCode, Operation, Scan};
 
-use crate::support::{LONG_TIMEOUT, build_client_options, group::TestGroup, run_xalog};
+use crate::support::{
+    LONG_TIMEOUT, TestNode, build_client_options, delaying_proxy::start_delaying_proxy, group::TestGroup,
+    run_xalog, wait_until,
+};
 
 fn start_branch(client: &Client, name: impl std::fmt::Display) -> Branch {
     Branch::new(client, format!("1:{name}:feed").parse().unwrap())
@@ -134,4 +137,138 @@ async fn a_consumer_that_does_not_read_delays_no_commit_and_misses_none() {
     for number in 0..12 {
         assert!(feed.read_commit().await.unwrap().changes[0].value() == vec![number; 4 << 20]);
     }
+}
+
+async fn subscribe_from(endpoint: &str, position: Option<&str>) -> Result<ChangeFeed, ClientError> {
+    ChangeFeed::subscribe(endpoint, build_client_options(), position, "").await
+}
+
+async fn read_first_key(feed: &mut ChangeFeed) -> String {
+    String::from_utf8(feed.read_commit().await.unwrap().changes.remove(0).key).unwrap()
+}
+
+#[tokio::test]
+async fn feed_reads_the_store_of_most_addresses_and_stays_with_it() {
+    let (mut group, other_node) = (TestGroup::start().await, TestNode::start());
+    let (client, other_client) = (group.create_client(), other_node.create_client());
+    let [first_address, second_address] = [1, 2].map(|index| group.members[index].get_endpoint());
+    let endpoint = format!("{}+{first_address}+{second_address}", other_node.process.get_endpoint());
+    commit_in_two_phases(&client, "earlier", vec![put("earlier", "")]).await;
+    let (position, _) = load_snapshot(&client).await;
+    let mut feeds = [subscribe_from(&endpoint, None).await, subscribe_from(&endpoint, Some(&position)).await]
+        .map(Result::unwrap);
+    for key in ["before", "after"] {
+        commit_in_two_phases(&other_client, key, vec![put("foreign", "")]).await;
+        commit_in_two_phases(&group.connect_to_leader().await, key, vec![put(key, "")]).await;
+        for feed in &mut feeds {
+            assert_eq!(read_first_key(feed).await, key);
+        }
+        group.members[0].kill().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn feed_of_one_address_refuses_the_next_store_at_that_address() {
+    let mut group = TestGroup::start_with(1, &[]).await;
+    let mut feed = subscribe_from(&group.get_endpoint(), None).await.unwrap();
+    group.lose_disk(0);
+    group.members[0].create_store().unwrap();
+    group.members[0].start().unwrap();
+    commit_in_two_phases(&group.create_client(), "foreign", vec![put("foreign", "")]).await;
+    assert_eq!(feed.read_commit().await.unwrap_err().get_code(), Some(ErrorCode::StaleStore));
+}
+
+#[tokio::test]
+async fn position_expires_only_once_every_voter_lacks_it() {
+    let mut group = TestGroup::create(3);
+    group.members[..2].iter_mut().for_each(|member| member.serve_arguments.push("--history-size=0".into()));
+    group.start_members().await;
+    let client = group.create_client();
+    commit_in_two_phases(&client, "earlier", vec![put("earlier", "")]).await;
+    let (position, _) = load_snapshot(&client).await;
+    commit_in_two_phases(&client, "first", vec![put("first", "")]).await;
+    let (endpoint, mut round) = (group.get_endpoint(), 0);
+    let mut expire_position = async |group: &TestGroup, index: usize| {
+        let is_expired = async || {
+            round += 1;
+            write_rows(&group.connect_to_leader().await, 40 * round..40 * (round + 1)).await;
+            group.run_command(group.wait_for_leader().await, &["clean"]).assert_success();
+            let result = subscribe_from(&group.members[index].get_endpoint(), Some(&position)).await;
+            result.is_err_and(|error| error.get_code() == Some(ErrorCode::HistoryExpired))
+        };
+        wait_until("the member lacks the position", is_expired).await;
+    };
+    expire_position(&group, 0).await;
+    expire_position(&group, 1).await;
+
+    // The refusals name the third voter.
+    let partial_endpoint = endpoint.rsplit_once('+').unwrap().0;
+    let expected_store_id = group.members[0].read_store_id().map(|store_id| store_id.0.into());
+    let options = ClientOptions { expected_store_id, ..build_client_options() };
+    let feed = ChangeFeed::subscribe(partial_endpoint, options.clone(), Some(&position), "").await;
+    assert_eq!(read_first_key(&mut feed.unwrap()).await, "first");
+
+    group.members[2].kill().unwrap();
+    group.wait_for_leader().await;
+    let short_options = ClientOptions { request_timeout: Duration::from_secs(2), ..options.clone() };
+    let error = ChangeFeed::subscribe(&endpoint, short_options, Some(&position), "").await.err().unwrap();
+    assert!(error.is_retryable(), "{error}");
+
+    // Neither an alias of a voter's address nor the unreachable address of a former member delays the refusal.
+    group.members[2].serve_arguments.push("--history-size=0".into());
+    group.members[2].start().unwrap();
+    expire_position(&group, 2).await;
+    let former_member = TestGroup::create(3);
+    let alias = start_delaying_proxy(group.members[2].get_endpoint(), Duration::ZERO);
+    let endpoint = format!("{partial_endpoint}+{alias}+{}", former_member.members[0].get_endpoint());
+    let error = ChangeFeed::subscribe(&endpoint, options, Some(&position), "").await.err().unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryExpired));
+}
+
+#[tokio::test]
+async fn feed_on_a_lagging_learner_starts_after_every_acknowledged_commit() {
+    let mut group = TestGroup::create_with_spares(1, 1);
+    let address = start_delaying_proxy(group.members[1].get_endpoint(), Duration::from_millis(100));
+    let arguments = [format!("--advertise={address}"), format!("--peer={}", group.get_endpoint())];
+    group.members[1].serve_arguments.extend(arguments);
+    group.start_members().await;
+    group.members[1].start().unwrap();
+    group.run_command(0, &["add-member", "--learner", &address]).assert_success();
+    let client = group.create_client();
+    for round in 0..3 {
+        commit_in_two_phases(&client, format!("past-{round}"), vec![put("past", "")]).await;
+        let mut feed = subscribe_from(&group.members[1].get_endpoint(), None).await.unwrap();
+        let mut resumed_feed =
+            subscribe_from(&group.get_endpoint(), Some(feed.get_position())).await.unwrap();
+        commit_in_two_phases(&client, format!("future-{round}"), vec![put("future", "")]).await;
+        assert_eq!(read_first_key(&mut feed).await, "future");
+        assert_eq!(read_first_key(&mut resumed_feed).await, "future");
+    }
+}
+
+#[tokio::test]
+async fn follower_refuses_a_position_of_another_timeline_beyond_its_log() {
+    let group = TestGroup::start().await;
+    let follower_endpoint = group.members[(group.wait_for_leader().await + 1) % 3].get_endpoint();
+    let error = subscribe_from(&follower_endpoint, Some("7-1-1000000")).await.err().unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryDiverged), "{error}");
+}
+
+#[tokio::test]
+async fn running_feed_resumes_on_members_that_joined_after_its_subscription() {
+    let mut group = TestGroup::create(5);
+    group.start_members().await;
+    group.ensure_leader(0).await;
+    let mut feed = subscribe_from(&group.get_endpoint(), None).await.unwrap();
+    for (old_index, new_index) in [(1, 3), (2, 4)] {
+        group.members[new_index].start().unwrap();
+        group.change_members(0, &["replace-member"], &[old_index, new_index]).assert_success();
+        group.members[old_index].kill().unwrap();
+        group.wait_until_redundant().await;
+        commit_in_two_phases(&group.connect_to_leader().await, new_index, vec![put("before", "")]).await;
+        assert_eq!(read_first_key(&mut feed).await, "before");
+    }
+    group.members[0].kill().unwrap();
+    commit_in_two_phases(&group.connect_to_leader().await, "after", vec![put("after", "")]).await;
+    assert_eq!(read_first_key(&mut feed).await, "after");
 }

@@ -18,14 +18,16 @@ class SubscribeRequest(_message.Message):
     def __init__(self, position: _Optional[str] = ..., key_prefix: _Optional[bytes] = ..., prefers_leader: _Optional[bool] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("commits", "position", "member_addresses")
+    __slots__ = ("commits", "position", "member_addresses", "store_id")
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     MEMBER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    STORE_ID_FIELD_NUMBER: _ClassVar[int]
     commits: _containers.RepeatedCompositeFieldContainer[CommittedBranch]
     position: str
     member_addresses: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, commits: _Optional[_Iterable[_Union[CommittedBranch, _Mapping]]] = ..., position: _Optional[str] = ..., member_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+    store_id: bytes
+    def __init__(self, commits: _Optional[_Iterable[_Union[CommittedBranch, _Mapping]]] = ..., position: _Optional[str] = ..., member_addresses: _Optional[_Iterable[str]] = ..., store_id: _Optional[bytes] = ...) -> None: ...
 
 class CommittedBranch(_message.Message):
     __slots__ = ("position", "xid", "commit_time_unix_ms", "changes")

@@ -595,7 +595,7 @@ class LockHolder(_message.Message):
     def __init__(self, client_name: _Optional[str] = ..., is_read: _Optional[bool] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit", "members")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -612,6 +612,7 @@ class Error(_message.Message):
     IS_CONGESTED_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -628,7 +629,18 @@ class Error(_message.Message):
     is_congested: bool
     holder: LockHolder
     limit: OverloadLimit
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ...) -> None: ...
+    members: GroupAddresses
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ..., members: _Optional[_Union[GroupAddresses, _Mapping]] = ...) -> None: ...
+
+class GroupAddresses(_message.Message):
+    __slots__ = ("own_address", "voter_addresses", "learner_addresses")
+    OWN_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    VOTER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    LEARNER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    own_address: str
+    voter_addresses: _containers.RepeatedScalarFieldContainer[str]
+    learner_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, own_address: _Optional[str] = ..., voter_addresses: _Optional[_Iterable[str]] = ..., learner_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot")

@@ -2,19 +2,20 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.v1.CommittedBranch;
-import io.xalog.v1.ErrorCode;
 import io.xalog.v1.SubscribeRequest;
 import io.xalog.v1.SubscribeResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HexFormat;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Yields a store's commits in order, each once, and resumes on another member after a failure. It has a connection of
@@ -28,9 +29,6 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     /** A member responds twice a second. Each further attempt waits longer, as a large commit may take that long. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long RETRY_INTERVAL_MILLIS = 30;
-    /** Another member may have the records. */
-    private static final Set<ErrorCode> MEMBER_ERROR_CODES = Set.of(ErrorCode.ERROR_CODE_HISTORY_EXPIRED,
-            ErrorCode.ERROR_CODE_DATA_CORRUPTED, ErrorCode.ERROR_CODE_STALE_STORE);
 
     private final XalogClient client;
     private final Connection connection;
@@ -40,6 +38,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private final SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
     private final Queue<CommittedBranch> commits = new ArrayDeque<>();
     private List<String> reportedAddresses = List.of();
+    /** Set before the first subscription, or for one address by the first response. */
+    private ByteString storeId = ByteString.EMPTY;
     private String address;
     private String consumedPosition;
     private volatile Subscription subscription;
@@ -118,14 +118,18 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
             throw XalogException.createUnavailable("the change feed is closed", false, null);
         }
         if (subscription == null) {
-            subscription =
-                    new Subscription(channelFactory.createChannel(address), client.getKnownStoreId(), request.build());
+            String expectedStoreId =
+                    storeId.isEmpty() ? client.getKnownStoreId() : HexFormat.of().formatHex(storeId.toByteArray());
+            subscription = new Subscription(channelFactory.createChannel(address), expectedStoreId, request.build());
         }
         return subscription;
     }
 
     private void receiveResponse() {
         try {
+            if (request.getPrefersLeader() && storeId.isEmpty()) {
+                storeId = identifyStore();
+            }
             readFromAnyMember();
         } catch (InterruptedException interruption) {
             endSubscription();
@@ -134,18 +138,52 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         }
     }
 
+    /** Any one address may have passed from a replaced member to another store. */
+    private ByteString identifyStore() throws InterruptedException {
+        Duration timeout = client.getNode().getRequestTimeout();
+        long startNanos = System.nanoTime();
+        BooleanSupplier shouldContinue =
+                () -> isOpen() && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0;
+        while (connection.getKnownStoreId().isEmpty() && isOpen()) {
+            MemberSet members = connection.getOpener().getMembers();
+            try (LeaderSearch search = new LeaderSearch(members, channelFactory, ByteString.EMPTY, timeout)) {
+                return search.findStoreId(shouldContinue);
+            } catch (XalogException failure) {
+                if (!failure.isRetryable() || !shouldContinue.getAsBoolean()) {
+                    throw connection.convertFailure(failure, false);
+                }
+            }
+        }
+        return connection.getKnownStoreId();
+    }
+
     private void readFromMember(Duration timeout) throws InterruptedException {
         SubscribeResponse response = ensureSubscription().readResponse(timeout);
+        storeId = storeId.isEmpty() ? response.getStoreId() : storeId;
         consumedPosition = request.getPosition();
         request.setPosition(response.getPosition());
         commits.addAll(response.getCommitsList());
-        if (request.getPrefersLeader() && response.getMemberAddressesCount() > 0) {
-            reportedAddresses = response.getMemberAddressesList();
+        recordMembers(response.getMemberAddressesList());
+    }
+
+    private void recordMembers(List<String> voterAddresses) {
+        if (request.getPrefersLeader() && !voterAddresses.isEmpty()) {
+            reportedAddresses = voterAddresses;
         }
     }
 
+    private String findNextAddress() {
+        NavigableSet<String> addresses = new TreeSet<>(configuredAddresses);
+        addresses.addAll(reportedAddresses);
+        if (request.getPrefersLeader()) {
+            // The client may have learned of members while this feed was not read.
+            addresses.addAll(connection.getOpener().getMembers().listAddresses(storeId));
+        }
+        return Objects.requireNonNullElse(addresses.higher(address), addresses.first());
+    }
+
     private void readFromAnyMember() throws InterruptedException {
-        Map<String, XalogException> refusals = new LinkedHashMap<>();
+        FeedFailures failures = new FeedFailures(configuredAddresses);
         Long failureNanos = null;
         Duration failureDuration = Duration.ZERO;
         while (isOpen()) {
@@ -154,20 +192,14 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 return;
             } catch (XalogException failure) {
                 endSubscription();
-                if (MEMBER_ERROR_CODES.contains(failure.getCode())) {
-                    refusals.put(address, failure);
-                } else if (!failure.isRetryable()) {
-                    throw failure;
-                }
-                List<String> addresses = Stream.of(configuredAddresses, reportedAddresses)
-                        .flatMap(List::stream).distinct().toList();
-                address = addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+                failures.recordFailure(address, failure);
+                recordMembers(failure.getError().getMembers().getVoterAddressesList());
+                address = findNextAddress();
                 failureNanos = failureNanos == null ? System.nanoTime() : failureNanos;
                 failureDuration = Duration.ofNanos(System.nanoTime() - failureNanos);
-                boolean haveAllRefused = Stream.of(configuredAddresses, reportedAddresses)
-                        .anyMatch(members -> !members.isEmpty() && refusals.keySet().containsAll(members));
-                if (haveAllRefused || failureDuration.compareTo(client.getNode().getRequestTimeout()) >= 0) {
-                    throw refusals.values().stream().findFirst().orElse(failure);
+                Optional<XalogException> refusal = failures.findFinalRefusal(reportedAddresses);
+                if (refusal.isPresent() || failureDuration.compareTo(client.getNode().getRequestTimeout()) >= 0) {
+                    throw refusal.orElseGet(failures::createTimeoutException);
                 }
                 Thread.sleep(RETRY_INTERVAL_MILLIS);
             }

@@ -9,6 +9,7 @@ import io.xalog.v1.GetStoreInfoResponse;
 import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -173,6 +174,7 @@ final class LeaderSearch implements AutoCloseable {
     private final BlockingQueue<Runnable> results = new LinkedBlockingQueue<>();
     /** Set by the first answer of a leader, if storeId is empty. */
     private long storeCheckDeadlineMillis = Long.MAX_VALUE;
+    private ByteString leaderStoreId;
 
     /**
      * An empty storeId accepts the store of most configured addresses. Within firstResultTimeout, the search timeout
@@ -199,6 +201,7 @@ final class LeaderSearch implements AutoCloseable {
                 if (probe.response != null && isAcceptable.test(probe.response.getPoint())
                         && (!storeId.isEmpty() || isEndpointStore(probe))) {
                     members.recordMembers(probe.response.getMemberAddressesList());
+                    leaderStoreId = probe.getStatedStoreId();
                     return probe.takeChannel();
                 }
             }
@@ -212,6 +215,21 @@ final class LeaderSearch implements AutoCloseable {
             }
         }
         throw combineFailures();
+    }
+
+    /** The store that {@link #findLeader} accepts. If no leader is reachable, that of most configured addresses. */
+    ByteString findStoreId(BooleanSupplier shouldContinue) throws InterruptedException {
+        try {
+            findLeader(point -> true, shouldContinue).close();
+            return leaderStoreId;
+        } catch (XalogException failure) {
+            List<ByteString> statedIds = members.getConfiguredAddresses().stream()
+                    .map(address -> probes.get(address).getStatedStoreId()).toList();
+            return statedIds.stream()
+                    .filter(id -> failure.isRetryable() && !id.isEmpty()
+                            && 2 * Collections.frequency(statedIds, id) > statedIds.size())
+                    .findFirst().orElseThrow(() -> failure);
+        }
     }
 
     private boolean hasTimedOut() {

@@ -104,6 +104,10 @@ final class StreamOpener {
         return handshakePoint.getIncarnation();
     }
 
+    MemberSet getMembers() {
+        return members;
+    }
+
     LeaderSearch startSearch() {
         return new LeaderSearch(members, channelFactory, storeId, Duration.ZERO);
     }

@@ -3,9 +3,11 @@ package io.xalog.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.testing.Polling;
 import io.xalog.testing.XalogGroup;
+import io.xalog.testing.XalogNode;
 import io.xalog.v1.CommittedBranch;
 import io.xalog.v1.ErrorCode;
 import java.time.Duration;
@@ -79,6 +81,50 @@ class ChangeFeedTest extends NodeFixture {
         ChangeFeed feed = closeAfterTest(client.subscribe(position, KEY));
         assertEquals(11, getCounter(feed.next()));
         assertEquals(12, getCounter(closeAfterTest(client.subscribe(feed.getPosition(), KEY)).next()));
+    }
+
+    @Test
+    void feedReadsTheStoreOfMostAddresses() throws Exception {
+        XalogGroup group = closeAfterTest(new XalogGroup(directory));
+        String endpoint = group.getEndpoint().replaceFirst("^[^+]+", node.getEndpoint());
+        XalogClient consumer = closeAfterTest(configureClient(endpoint).setRequestTimeout(LONG_TIMEOUT).build());
+        ChangeFeed feed = closeAfterTest(consumer.subscribe(null, KEY));
+        commitLocally(transaction -> transaction.increment(KEY, 100));
+        useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        Retries.callTransaction(LONG_TIMEOUT, this::incrementCounters);
+        assertEquals(1, getCounter(feed.next()));
+    }
+
+    @Test
+    void positionExpiresOnlyOnceEveryVoterLacksIt() throws Exception {
+        XalogGroup group =
+                closeAfterTest(new XalogGroup(directory, List.of("--history-size=0", "--segment-size=64KiB")));
+        useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        String position = closeAfterTest(client.subscribe()).getPosition();
+        Polling.waitUntil("the position has expired", () -> {
+            for (int index = 0; index < 10; index++) {
+                Retries.callTransaction(LONG_TIMEOUT, () -> {
+                    commitPut(KEY, new byte[32 << 10]);
+                    return null;
+                });
+            }
+            group.waitForLeader().cleanLog();
+            try {
+                client.subscribe(position, KEY).close();
+                return false;
+            } catch (HistoryUnavailableException expected) {
+                return true;
+            }
+        });
+        XalogNode leader = group.waitForLeader();
+        XalogNode follower = group.getMembers().stream().filter(member -> member != leader).findFirst().orElseThrow();
+        follower.kill();
+        XalogClient consumer =
+                closeAfterTest(configureClient(group.getEndpoint()).setRequestTimeout(Duration.ofSeconds(2)).build());
+        XalogException failure = assertThrows(XalogException.class, () -> consumer.subscribe(position, KEY));
+        assertTrue(failure.isRetryable(), failure::toString);
+        follower.start();
+        assertThrows(HistoryUnavailableException.class, () -> client.subscribe(position, KEY));
     }
 
     @Test

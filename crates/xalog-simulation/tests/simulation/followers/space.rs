@@ -113,22 +113,33 @@ fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
     build_runtime().block_on(async {
         let setup = start_fragmented_store(1).await;
         sleep(Duration::from_secs(5)).await;
-        setup.follower_disks[0].delete_file(Path::new(DATA_DIRECTORY).join("reserve"));
-        setup.follower_disks[0].take_free_space();
+        setup.network.lock().file_delay = Duration::from_secs(60);
         let engine = setup.get_engine().clone();
         tokio::spawn(async move { engine.clean_log().await });
         sleep(Duration::from_secs(10)).await;
         setup.stop_follower(0);
-        let xid = Xid { global_transaction_id: "pending".into(), ..Xid::default() };
-        let request = build_execute(xid, vec![build_delete(&[0xff; 8])], Completion::Commit);
-        for _ in 0..100 {
-            setup.get_engine().handle_request(request.clone(), &"client".into()).await;
-            setup.get_engine().request_batch();
-            sleep(Duration::from_millis(10)).await;
+        setup.network.lock().file_delay = Duration::ZERO;
+        setup.follower_disks[0].take_free_space();
+        for index in 0..30 {
+            let name = format!("pending {index}");
+            let xid = Xid { global_transaction_id: name.clone().into(), ..Xid::default() };
+            let request =
+                build_execute(xid, vec![build_put(name.as_bytes(), &[1; 20_000])], Completion::Commit);
+            let _ = timeout(
+                Duration::from_millis(100),
+                setup.get_engine().handle_durably(request, &"client".into()),
+            )
+            .await;
         }
         setup.start_follower(0);
         sleep(Duration::from_secs(60)).await;
         assert_eq!(setup.count_discards(), 0);
+        let follower = setup.list_followers().remove(0);
+        assert!(!setup.get_follower_report(0).is_admitted, "{follower:?}");
+        assert!(
+            follower.last_error.as_ref().is_some_and(|error| error.contains("free space")),
+            "{follower:?}"
+        );
         setup.audit_follower().await;
         setup.follower_disks[0].set_capacity(2 * CAPACITY);
         setup.wait_for_follower().await;

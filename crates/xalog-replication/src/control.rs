@@ -48,7 +48,7 @@ use self::{
     messages::ProcessClaim,
     peers::Peers,
 };
-use crate::tuning::STORE_RETRY_TICKS;
+use crate::tuning::{STALLED_FOLLOWER_TICKS, STORE_RETRY_TICKS, TICK_INTERVAL};
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -125,7 +125,7 @@ pub enum Event {
     Tick,
     /// Precedes each tick.
     HealthObserved(HealthSample),
-    /// Between ticks, while [`Machine::needs_probes`] holds.
+    /// Between ticks, while [`Machine::needs_probes`] holds, and for [`Machine::find_stop_objection_since`].
     ProbeDue,
     /// The reply is [`Machine::create_heartbeat`] after the step.
     HeartbeatReceived(Heartbeat),
@@ -307,7 +307,14 @@ impl Machine {
     fn apply_event(&mut self, event: Event) {
         match event {
             Event::Tick => self.advance_tick(),
-            Event::HealthObserved(sample) => self.observe_health(sample),
+            Event::HealthObserved(sample) => {
+                // No tick counts a pause of this process.
+                let silence = sample.tick_lateness + TICK_INTERVAL * self.timers.leaderless_tick_count;
+                if matches!(self.phase, Phase::Follower) && silence > TICK_INTERVAL * STALLED_FOLLOWER_TICKS {
+                    self.lag.record_interruption();
+                }
+                self.observe_health(sample)
+            }
             Event::ProbeDue => self.send_probes(),
             Event::HeartbeatReceived(heartbeat) => {
                 if let Some(latest) = self.peers.record_request(heartbeat, &self.stored.membership) {

@@ -39,7 +39,7 @@ use crate::{
     open_store::OpenStore,
     protocol::{Call, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport},
     transfer::TransferProgress,
-    tuning::{HEARTBEAT_INTERVAL, STARTUP_WAIT_TIMEOUT},
+    tuning::{HEARTBEAT_INTERVAL, MEMBER_HEARTBEAT_TIMEOUT, STARTUP_WAIT_TIMEOUT},
 };
 
 #[derive(Clone, Default)]
@@ -152,7 +152,15 @@ impl GroupMember {
     }
 
     fn report_event(self: &Arc<Self>, event: Event) {
-        self.machine.modify(|machine| self.run_step(machine, event)).expect("only a command fails");
+        self.report_numbered_event(event);
+    }
+
+    /// Returns the serial number of the step.
+    fn report_numbered_event(self: &Arc<Self>, event: Event) -> u64 {
+        self.machine.modify(|machine| {
+            self.run_step(machine, event).expect("only a command fails");
+            machine.get_serial_number()
+        })
     }
 
     /// Hands each action to its task while the machine is locked, so that none overtakes another.
@@ -254,9 +262,18 @@ impl GroupMember {
         self.voter_addresses.subscribe()
     }
 
-    /// See [`Machine::find_stop_objection`].
-    pub fn find_stop_objection(&self) -> Option<String> {
-        self.machine.lock().find_stop_objection()
+    /// Returns why the store might stop serving if this member stopped now. Only answers that follow this call count.
+    pub async fn fetch_stop_objection(self: &Arc<Self>) -> Option<String> {
+        if let Some(reason) = self.machine.lock().find_stop_objection() {
+            return Some(reason);
+        }
+        let serial_number = self.report_numbered_event(Event::ProbeDue);
+        let is_settled = move |machine: &Machine| {
+            machine.find_stop_objection().is_some()
+                || machine.find_stop_objection_since(serial_number).is_none()
+        };
+        let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, self.machine.wait_until(is_settled)).await;
+        self.machine.lock().find_stop_objection_since(serial_number)
     }
 
     /// A memory snapshot restores the admission, but not the later promises and records.

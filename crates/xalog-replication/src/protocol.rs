@@ -26,7 +26,8 @@ pub struct Replacement {
     pub new_address: String,
 }
 
-/// Each string is an address. The response to all but the first and the last is [`ControlResponse::Members`].
+/// Each string is an address. The response to all but `Heartbeat` and `WaitForConfirmation` is
+/// [`ControlResponse::Members`].
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub enum ControlRequest {
     #[prost(message, tag = 1)]
@@ -56,6 +57,9 @@ pub enum ControlRequest {
     /// For the change feed. A leader answers once the record with this sequence number is on a write quorum, or earlier.
     #[prost(uint64, tag = 16)]
     WaitForConfirmation(u64),
+    /// See [`crate::control::Command::StepDownWithoutQuorum`].
+    #[prost(message, tag = 17)]
+    StepDownWithoutQuorum(()),
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

@@ -18,10 +18,11 @@ pub(crate) struct AdminService(pub Arc<ServerState>);
 
 impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {
+        let stop_objection = self.0.member.fetch_stop_objection().await.unwrap_or_default();
         let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
         Response::new(NodeStatus {
             timeline: engine_status.as_ref().map(|status| status.timeline.clone()),
-            stop_objection: self.0.member.find_stop_objection().unwrap_or_default(),
+            stop_objection,
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             point: engine_status.as_ref().map(|status| HistoryPoint {
@@ -97,7 +98,7 @@ impl Admin for AdminService {
     ) -> Result<Response<Diagnostics>, Status> {
         let (node, phase) = (&self.0, self.0.get_phase());
         check_metadata(phase.get_store_id(), call.metadata())?;
-        let MemberList { members, is_from_leader } = node.member.list_members();
+        let MemberList { members, is_from_leader, .. } = node.member.list_members();
         Ok(Response::new(Diagnostics {
             is_from_leader,
             state: node.get_state(&phase).await.into(),

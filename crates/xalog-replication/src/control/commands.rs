@@ -24,6 +24,8 @@ pub enum Command {
         address: String,
         new_id: u64,
     },
+    /// Lets another member force a removal. It starts no election, because only one member may force it.
+    StepDownWithoutQuorum,
     /// The operator states that a follower's disk has lost nothing.
     ForceAdmission,
     FinalizeUpgrade,
@@ -46,6 +48,10 @@ pub(super) use reject;
 impl Machine {
     pub(super) fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
         let planned = match command {
+            Command::StepDownWithoutQuorum => {
+                self.step_down_without_quorum();
+                return Ok(());
+            }
             Command::ForceAdmission => return self.force_admission(),
             Command::ForceRemoval { address, new_id } => return self.force_removal(address, new_id),
             _ if self.get_engine_report().is_none() => {

@@ -21,14 +21,26 @@ pub(super) struct LagMonitor {
     recent_tip: Option<LeaderTip>,
     /// The log has not reached it yet.
     awaited_tip: Option<LeaderTip>,
+    /// Until the heartbeats that have waited during an interruption are processed. Their tips are old.
+    ignored_tick_count: u32,
 }
 
 impl LagMonitor {
     fn record_leader_tip(&mut self, tip: Option<Tip>) {
+        if self.ignored_tick_count > 0 {
+            return;
+        }
         for known_tip in
             [&mut self.recent_tip, &mut self.awaited_tip].into_iter().filter(|known| known.is_none())
         {
             *known_tip = tip.map(|tip| LeaderTip { tip, age_tick_count: 0 });
+        }
+    }
+
+    /// The follower has not heard its leader for [`STALLED_FOLLOWER_TICKS`], and so does not know its lag.
+    pub fn record_interruption(&mut self) {
+        if self.is_current {
+            *self = Self { ignored_tick_count: ELECTION_TIMEOUT_TICKS, ..Self::default() };
         }
     }
 
@@ -38,6 +50,7 @@ impl LagMonitor {
     }
 
     pub fn advance_tick(&mut self, own_tip: Option<Tip>, has_leader: bool) {
+        self.ignored_tick_count = self.ignored_tick_count.saturating_sub(1);
         self.recent_tip.take_if(|recent| {
             recent.age_tick_count += 1;
             recent.age_tick_count > MAX_LAG_TICKS

@@ -10,6 +10,13 @@ pub(super) struct ForcedRemoval {
 }
 
 impl Machine {
+    /// A leader that every quorum needs would otherwise stay.
+    pub(super) fn step_down_without_quorum(&mut self) {
+        if self.forced_removal.is_none() && !self.can_change_to(&self.stored.membership.voters) {
+            self.step_down("the operator forces a removal");
+        }
+    }
+
     /// Succeeds only once the stored membership lacks `address`, so the operator repeats the command until then.
     pub(super) fn force_removal(&mut self, address: String, new_id: u64) -> Result<(), CommandError> {
         let StoredState { id, membership, .. } = &self.stored;
@@ -17,9 +24,7 @@ impl Machine {
             return Ok(());
         }
         if self.forced_removal.is_none() {
-            if !self.can_change_to(&self.stored.membership.voters) {
-                self.step_down("the operator forces a removal");
-            }
+            self.step_down_without_quorum();
             self.require_intact_follower()?;
             let StoredState { id, membership, .. } = &self.stored;
             let is_responsive =

@@ -106,6 +106,26 @@ pub struct MemberList {
     /// Any other member may be cut off from healthy ones.
     #[prost(bool, tag = 2)]
     pub is_from_leader: bool,
+    /// Empty if the directory has no store yet, and from release 0.3.0.
+    #[prost(bytes = "vec", tag = 3)]
+    pub store_id: Vec<u8>,
+    /// Whether a write quorum has stored this membership, so that every later leader has it. `None` from release 0.3.0.
+    #[prost(bool, optional, tag = 4)]
+    pub is_on_quorum: Option<bool>,
+}
+
+impl MemberList {
+    pub fn contains_address(&self, address: &str) -> bool {
+        self.members.iter().any(|member| member.address == address)
+    }
+
+    /// `None` if nothing shows whether both are of one store.
+    pub fn has_same_store(&self, other: &Self) -> Option<bool> {
+        if !self.store_id.is_empty() && !other.store_id.is_empty() {
+            return Some(self.store_id == other.store_id);
+        }
+        self.members.iter().any(|member| other.contains_address(&member.address)).then_some(true)
+    }
 }
 
 impl Membership {
@@ -254,7 +274,8 @@ impl Machine {
             let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.stored.id == member.id);
             let last_error = heartbeat
                 .and_then(|heartbeat| heartbeat.find_format_objection(format))
-                .or_else(|| self.find_obstacle(member, heartbeat));
+                .or_else(|| self.find_obstacle(member, heartbeat))
+                .or_else(|| self.find_change_obstacle(member));
             let phase = match heartbeat {
                 None if last_error.is_none() && self.peers.find_responsive_at(&member.address).is_some() => {
                     MemberPhase::CatchingUp
@@ -288,23 +309,65 @@ impl Machine {
         MemberList {
             members: membership.members.iter().chain(&unlisted_peers).map(describe_member).collect(),
             is_from_leader: self.is_leader(),
+            store_id: self.stored.store_id.clone(),
+            is_on_quorum: Some(membership.is_write_quorum(|id| {
+                let peer = membership.find_by_id(id).and_then(|member| self.peers.find_latest(member));
+                id == self.stored.id || peer.is_some_and(|peer| self.has_own_view(peer))
+            })),
         }
     }
 
-    /// Returns why the store might stop serving if this member stopped now.
-    pub fn find_stop_objection(&self) -> Option<String> {
+    /// Returns why the leader cannot give `member` the vote, or take it, as its kind requires.
+    fn find_change_obstacle(&self, member: &Member) -> Option<String> {
         let membership = &self.stored.membership;
-        let is_counting = |id| {
-            self.find_responsive_peer(id).is_some_and(|peer| peer.has_caught_up && self.has_own_view(peer))
+        let is_waiting = match member.kind() {
+            MemberKind::Leaving => membership.is_voter(member.id),
+            MemberKind::Voter => !membership.is_stable_voter(member.id),
+            MemberKind::Joining | MemberKind::Learner => false,
         };
+        if !self.is_leader() || !is_waiting || self.can_change_to(&self.plan_voters(membership, true)) {
+            return None;
+        }
+        let silent_voter = self
+            .list_other_members()
+            .find(|voter| membership.is_voter(voter.id) && self.peers.find_responsive(voter).is_none())?;
+        Some(format!(
+            "the voters cannot change while {} does not answer the leader; if it is gone for good, see `xalog help remove-member`",
+            silent_voter.address
+        ))
+    }
+
+    /// Returns why the store might stop serving if this member stopped now, by the latest heartbeats.
+    pub fn find_stop_objection(&self) -> Option<String> {
+        self.find_stop_objection_since(0)
+    }
+
+    /// The same, by the members that have answered a heartbeat of the step with `serial_number` or a later one.
+    pub fn find_stop_objection_since(&self, serial_number: u64) -> Option<String> {
+        let membership = &self.stored.membership;
+        let voters = self.list_other_members().filter(|member| {
+            membership.voters.ids.contains(&member.id) && self.peers.find_responsive(member).is_some()
+        });
+        let voters = voters
+            .filter_map(|member| self.peers.find_later_than(member, serial_number))
+            .filter(|peer| peer.has_caught_up && self.has_own_view(peer));
+        // The quorum must reach the member that leads afterwards.
+        let count_linked_voters = |leader: &Heartbeat| {
+            let is_linked = |peer: &&Heartbeat| {
+                !leader.silent_ids.contains(&peer.stored.id) && !peer.silent_ids.contains(&leader.stored.id)
+            };
+            voters.clone().filter(is_linked).count()
+        };
+        let next_leaders =
+            voters.clone().filter(|peer| self.is_leader() || peer.role() == MemberRole::Leader);
+        let counting_count = next_leaders.map(count_linked_voters).max().unwrap_or(0);
         let has_leader = self.is_leader() || self.find_leader().is_some();
-        let counting_count = membership.voters.ids.iter().filter(|id| is_counting(**id)).count();
         let reason = match membership.old_voters {
             _ if !has_leader => "this member knows no leader".into(),
             Some(_) => "the voters are changing".into(),
-            None if membership.is_write_quorum(is_counting) => return None,
+            None if counting_count >= membership.voters.write_quorum as usize => return None,
             None => format!(
-                "a commit needs {} voters, and {counting_count} others count",
+                "a commit needs {} voters, and {counting_count} others count and reach each other",
                 membership.voters.write_quorum
             ),
         };

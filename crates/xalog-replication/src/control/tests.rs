@@ -461,3 +461,76 @@ fn a_learner_does_not_replace_an_address_that_is_not_listed() {
         cluster.wait_until(100, |cluster| cluster.is_healthy() && list_addresses(cluster) == ["1"]);
     }
 }
+
+#[test]
+fn a_member_is_safe_to_stop_only_by_later_answers_of_voters_that_reach_each_other() {
+    for (link, unsafe_index) in [((0, 2), 1), ((1, 2), 0)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.cut_links = vec![link, (link.1, link.0)];
+        cluster.run_ticks(2 * ELECTION_TIMEOUT_TICKS);
+        assert!(cluster.get_machine(unsafe_index).find_stop_objection().is_some(), "link {link:?}");
+    }
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run_ticks(2);
+    for is_running in [true, false] {
+        cluster.nodes[2].is_paused = !is_running;
+        let serial_number = cluster.get_machine(1).get_serial_number() + 1;
+        cluster.run_ticks(2);
+        assert_eq!(cluster.get_machine(1).find_stop_objection(), None);
+        assert_eq!(cluster.get_machine(1).find_stop_objection_since(serial_number).is_none(), is_running);
+    }
+}
+
+#[test]
+fn a_follower_that_returns_from_a_pause_or_a_partition_counts_only_once_it_has_caught_up() {
+    for is_paused in [true, false] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        match is_paused {
+            true => cluster.nodes[2].is_paused = true,
+            false => cluster.isolate_node(2),
+        }
+        cluster.nodes[2].log_phase = Some(LogPhase::Syncing);
+        cluster.run_ticks(2 * STALLED_FOLLOWER_TICKS);
+        (cluster.nodes[2].is_paused, cluster.cut_links) = (false, Vec::new());
+        cluster.run_ticks(1);
+        for _ in 0..STALLED_FOLLOWER_TICKS {
+            cluster.run_ticks(1);
+            assert!(!cluster.get_machine(2).has_caught_up(), "is_paused {is_paused}");
+        }
+        cluster.nodes[2].log_phase = None;
+        cluster.wait_until_healthy();
+    }
+}
+
+#[test]
+fn a_removal_that_only_the_leader_has_stored_is_not_on_a_quorum() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.run_command(cluster.create_addition(3, true)).unwrap();
+    cluster.wait_until_healthy();
+    cluster.isolate_node(0);
+    cluster.run_command(Command::RemoveMember { address: "3".into() }).unwrap();
+    cluster.run_ticks(2);
+    let list = cluster.get_machine(0).list_members();
+    assert_eq!((list.contains_address("3"), list.is_on_quorum), (false, Some(false)));
+    cluster.cut_links.clear();
+    cluster.wait_until(2, |cluster| cluster.get_machine(0).list_members().is_on_quorum == Some(true));
+}
+
+#[test]
+fn a_change_that_needs_a_silent_voter_names_it() {
+    let has_error = |cluster: &Cluster, index: usize, silent_index: usize| {
+        let error = cluster.list_members().get(index).and_then(|member| member.last_error.clone());
+        error.is_some_and(|error| error.contains(&format!("while {silent_index} does not answer")))
+    };
+    let mut cluster = Cluster::new(1, 2, 3);
+    cluster.kill_process(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.run_command(cluster.create_replacement(1, 2)).unwrap();
+    cluster.wait_until(100, |cluster| has_error(cluster, 2, 1));
+
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.cut_links = vec![(1, 2), (2, 1)];
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.run_command(Command::RemoveMember { address: "0".into() }).unwrap();
+    cluster.wait_until(100, |cluster| has_error(cluster, 0, 1) || has_error(cluster, 0, 2));
+}

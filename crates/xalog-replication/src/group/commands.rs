@@ -70,6 +70,7 @@ impl GroupMember {
                 new_id: self.environment.scheduler.generate_random(),
             }),
             ControlRequest::ForceAdmission(()) => Event::Command(Command::ForceAdmission),
+            ControlRequest::StepDownWithoutQuorum(()) => Event::Command(Command::StepDownWithoutQuorum),
             ControlRequest::FinalizeUpgrade(()) => Event::Command(Command::FinalizeUpgrade),
         };
         self.machine.modify(|machine| self.run_step(machine, event))?;
@@ -131,7 +132,7 @@ impl GroupMember {
 
     /// The other members, if this one leads.
     pub fn list_followers(&self) -> Vec<MemberSummary> {
-        let MemberList { members, is_from_leader } = self.list_members();
+        let MemberList { members, is_from_leader, .. } = self.list_members();
         members
             .into_iter()
             .filter(|member| is_from_leader && member.phase() != MemberPhase::Leading)
@@ -162,10 +163,7 @@ impl GroupMember {
     async fn give_stop_notice(self: &Arc<Self>) {
         let readiness = self.machine.wait_until(|machine| !machine.should_delay_stop_notice());
         let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, readiness).await;
-        let serial_number = self.machine.modify(|machine| {
-            self.run_step(machine, Event::Stopping).expect("only a command fails");
-            machine.get_serial_number()
-        });
+        let serial_number = self.report_numbered_event(Event::Stopping);
         let delivery = self.machine.wait_until(move |machine| !machine.awaits_leader_reply(serial_number));
         let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, delivery).await;
     }
@@ -183,7 +181,8 @@ impl GroupMember {
     /// be damaged, so a process tries this once for each segment.
     pub(crate) async fn transfer_for_damage(self: &Arc<Self>, segment: SegmentId) {
         // As a follower, this member may lose its admission to the damage, so the others must be a quorum.
-        if self.find_stop_objection().is_some() || !self.unrepaired_segments.lock().insert(segment) {
+        let is_needed = self.machine.lock().find_stop_objection().is_some();
+        if is_needed || !self.unrepaired_segments.lock().insert(segment) {
             return;
         }
         tracing::warn!(%segment, "transferring the leadership, because no follower has supplied a damaged batch");
@@ -236,7 +235,7 @@ impl GroupMember {
         address: Option<&str>,
         cause: TransferCause,
     ) -> Result<()> {
-        let MemberList { members, is_from_leader } = self.list_members();
+        let MemberList { members, is_from_leader, .. } = self.list_members();
         let find_phase =
             |address| members.iter().find(|member| member.address == address).map(MemberSummary::phase);
         let replicator = match (address.map(|address| (address, find_phase(address))), self.get_replicator())

@@ -71,7 +71,7 @@ enum CallKind {
 /// Has the fields of the [`Request`] that `kind` names. The tags below 32 belong to [`ControlRequest`].
 #[derive(Message)]
 struct CallMessage {
-    #[prost(oneof = "ControlRequest", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 15, 16")]
+    #[prost(oneof = "ControlRequest", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 15, 16, 17")]
     control: Option<ControlRequest>,
     #[prost(enumeration = "CallKind", tag = 32)]
     kind: i32,

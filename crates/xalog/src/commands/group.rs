@@ -13,7 +13,7 @@ use xalog_replication::{
 };
 
 use super::members::{
-    FailureTimer, NodeLink, find_leader, list_members, parse_member_address, require_one_address,
+    FailureTimer, GroupEndpoint, NodeLink, find_leader, parse_member_address, require_one_address,
 };
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
@@ -41,12 +41,10 @@ async fn retry_while_unavailable<T>(
 
 /// Sends `request` to the leader, once a member of `--endpoint` knows one that answers. Returns the
 /// leader's address and its list of members.
-async fn call_leader(
-    connection: &ConnectionArguments,
-    request: ControlRequest,
-) -> Result<(String, MemberList)> {
+async fn call_leader(group: &GroupEndpoint<'_>, request: ControlRequest) -> Result<(String, MemberList)> {
+    let connection = group.connection;
     let attempt = async || {
-        let (address, list) = list_members(connection).await?;
+        let (address, list) = group.list_members().await?;
         let Some(leader) = find_leader(&list).filter(|_| list.is_from_leader) else {
             return Err(
                 ReplicationError::Unreachable("the group has no leader; see `xalog members`".into()).into()
@@ -58,11 +56,11 @@ async fn call_leader(
 }
 
 /// Returns the address of the new leader.
-async fn transfer_leadership(connection: &ConnectionArguments, address: Option<String>) -> Result<String> {
+async fn transfer_leadership(group: &GroupEndpoint<'_>, address: Option<String>) -> Result<String> {
     let request = ControlRequest::TransferLeadership(address.clone().unwrap_or_default());
     let mut leader = String::new();
     for attempt_index in 0..MAX_TRANSFER_ATTEMPT_COUNT {
-        let (old_leader, members) = match call_leader(connection, request.clone()).await {
+        let (old_leader, members) = match call_leader(group, request.clone()).await {
             // A refusal would hide that the previous attempt has caused an election.
             Err(error)
                 if attempt_index > 0
@@ -75,7 +73,7 @@ async fn transfer_leadership(connection: &ConnectionArguments, address: Option<S
         };
         leader = match find_leader(&members) {
             Some(leader) => leader.into(),
-            None => call_leader(connection, ControlRequest::ListMembers(())).await?.0,
+            None => call_leader(group, ControlRequest::ListMembers(())).await?.0,
         };
         if address.as_ref().map_or(leader != old_leader, |address| *address == leader) {
             return Ok(leader);
@@ -97,7 +95,7 @@ pub struct TransferArguments {
 }
 
 pub async fn run_transfer(TransferArguments { to, connection }: TransferArguments) -> Result<()> {
-    let leader = transfer_leadership(&connection, to).await?;
+    let leader = transfer_leadership(&GroupEndpoint::new(&connection), to).await?;
     Ok(print_line(format_args!("{leader} is the leader"))?)
 }
 
@@ -106,9 +104,9 @@ fn find_member<'a>(list: &'a MemberList, address: Option<&str>) -> Option<&'a Me
 }
 
 /// Whether the leader lists the member at `address`.
-async fn is_listed(connection: &ConnectionArguments, address: &str) -> Result<bool> {
-    let (_, list) = call_leader(connection, ControlRequest::ListMembers(())).await?;
-    Ok(find_member(&list, Some(address)).is_some())
+async fn is_listed(group: &GroupEndpoint<'_>, address: &str) -> Result<bool> {
+    let (_, list) = call_leader(group, ControlRequest::ListMembers(())).await?;
+    Ok(list.contains_address(address))
 }
 
 /// For a command that was repeated, or whose `address` is misspelled.
@@ -122,16 +120,17 @@ fn describe_unlisted_address(address: &str, list: &MemberList) -> String {
 
 /// Sends `request`, and waits until `old_address` is not listed and `new_address` keeps up. Returns the members then.
 async fn change_members(
-    connection: &ConnectionArguments,
+    group: &GroupEndpoint<'_>,
     request: ControlRequest,
     old_address: Option<&str>,
     new_address: Option<&str>,
 ) -> Result<MemberList> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let (mut failure_timer, mut is_stored) = (FailureTimer::new(connection.timeout), false);
+    let (mut failure_timer, mut is_stored, mut is_final) =
+        (FailureTimer::new(group.connection.timeout), false, false);
     loop {
         let next_request = if is_stored { ControlRequest::ListMembers(()) } else { request.clone() };
-        let (_, list) = call_leader(connection, next_request).await?;
+        let (_, list) = call_leader(group, next_request).await?;
         let (old_member, new_member) = (find_member(&list, old_address), find_member(&list, new_address));
         // A leader may fail before another member has learned of the request.
         is_stored = match request {
@@ -149,21 +148,35 @@ async fn change_members(
             }),
             _ => new_member.is_some(),
         };
+        is_stored &= new_member.is_none_or(|member| member.role() != VotingRole::Leaving);
+        // No later leader lacks a request that a quorum has stored, so repeating it would undo another command.
+        if is_final && !is_stored {
+            let message = "another command has cancelled this change; see `xalog members`";
+            return Err(ReplicationError::Refused(message.into()).into());
+        }
+        is_final |= is_stored && list.is_on_quorum == Some(true);
         let is_behind = |member: &MemberSummary| {
             matches!(member.phase(), MemberPhase::Unreachable | MemberPhase::CatchingUp)
         };
-        if is_stored && old_member.is_none() && !new_member.is_some_and(is_behind) {
+        // A leader of release 0.3.0 does not tell.
+        let lacks_quorum = list.is_on_quorum == Some(false);
+        if is_stored && !lacks_quorum && old_member.is_none() && !new_member.is_some_and(is_behind) {
             return Ok(list);
         }
-        if let Some(MemberSummary { address, lag_record_count, last_error, .. }) = new_member.or(old_member) {
+        let subject = new_member.or(old_member);
+        if let Some(MemberSummary { address, lag_record_count, .. }) = subject {
             spinner.set_message(format!("waiting for {address}, which is {lag_record_count} records behind"));
-            if let Some(reason) = last_error
-                && failure_timer.record_error()
-            {
-                let message =
-                    format!("the change cannot end yet, but the leader keeps trying; {address}: {reason}");
-                return Err(ExitStatus::Retryable.with_message(message));
-            }
+        }
+        // The old member may be down, which matters only once the new one keeps up.
+        let blocker = new_member.filter(|member| is_behind(member)).or(old_member).or(subject);
+        let reason = blocker
+            .and_then(|member| Some(format!("{}: {}", member.address, member.last_error.as_ref()?)))
+            .or(lacks_quorum.then(|| "too few voters have stored it; see `xalog members`".into()));
+        if let Some(reason) = reason
+            && failure_timer.record_error()
+        {
+            let message = format!("the change cannot end yet, but the leader keeps trying; {reason}");
+            return Err(ExitStatus::Retryable.with_message(message));
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -193,7 +206,7 @@ pub async fn run_add(AddArguments { address, learner, connection }: AddArguments
             "a voter and counts; give each voter all others in --peer before its next start",
         ),
     };
-    change_members(&connection, request, None, Some(&address)).await?;
+    change_members(&GroupEndpoint::new(&connection), request, None, Some(&address)).await?;
     Ok(print_line(format_args!("{address} is {result}"))?)
 }
 
@@ -213,36 +226,50 @@ pub struct RemoveArguments {
     connection: ConnectionArguments,
 }
 
+/// Removes `address` in the ordinary way for as long as a leader can. Returns whether it was listed.
+async fn force_removal(group: &GroupEndpoint<'_>, address: &str) -> Result<bool> {
+    let connection = group.connection;
+    let survivor =
+        NodeLink::connect_to(connection, require_one_address(connection, "--accept-split-brain-risk")?)?;
+    let (_, first_list) = retry_while_unavailable(connection, async || group.list_members().await).await?;
+    let attempt = async || {
+        let (leader_address, list) = group.list_members().await?;
+        if list.is_from_leader {
+            let leader = NodeLink::connect_to(connection, &leader_address)?;
+            match leader.call(ControlRequest::RemoveMember(address.into())).await {
+                Ok(list) if !list.contains_address(address) && list.is_on_quorum != Some(false) => {
+                    return Ok(());
+                }
+                // The leader may not have noticed yet that it needs that member to end the change.
+                Ok(_) => {
+                    let message =
+                        format!("the leader has not finished the removal of {address}; see `xalog members`");
+                    return Err(ReplicationError::Unreachable(message).into());
+                }
+                // A leader of release 0.3.0 does not know this request, and must be `--endpoint` itself.
+                Err(error) if is_unavailable(&error) => {
+                    let _ = leader.call(ControlRequest::StepDownWithoutQuorum(())).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        survivor.call(ControlRequest::ForceRemoval(address.into())).await.map(drop)
+    };
+    retry_while_unavailable(connection, attempt).await?;
+    // A member that is starting lists nobody.
+    Ok(first_list.members.is_empty() || first_list.contains_address(address))
+}
+
 pub async fn run_remove(
     RemoveArguments { address, accept_split_brain_risk, connection }: RemoveArguments,
 ) -> Result<()> {
     let request = ControlRequest::RemoveMember(address.clone());
-    let was_listed = if accept_split_brain_risk {
-        let survivor = NodeLink::connect_to(
-            &connection,
-            require_one_address(&connection, "--accept-split-brain-risk")?,
-        )?;
-        let attempt = async || {
-            let (leader, list) = list_members(&connection).await?;
-            if list.is_from_leader {
-                match NodeLink::connect_to(&connection, &leader)?.call(request.clone()).await {
-                    Err(error) if is_unavailable(&error) => {}
-                    result => return result,
-                }
-            }
-            survivor.call(ControlRequest::ForceRemoval(address.clone())).await
-        };
-        let list = retry_while_unavailable(&connection, async || {
-            survivor.call(ControlRequest::ListMembers(())).await
-        })
-        .await?;
-        retry_while_unavailable(&connection, attempt).await?;
-        // A member that is starting lists nobody.
-        list.members.is_empty() || find_member(&list, Some(&address)).is_some()
-    } else {
-        is_listed(&connection, &address).await?
+    let group = GroupEndpoint::new(&connection);
+    let was_listed = match accept_split_brain_risk {
+        true => force_removal(&group, &address).await?,
+        false => is_listed(&group, &address).await?,
     };
-    let list = change_members(&connection, request, Some(&address), None).await?;
+    let list = change_members(&group, request, Some(&address), None).await?;
     if !was_listed {
         return Ok(print_line(format_args!("{}", describe_unlisted_address(&address, &list)))?);
     }
@@ -269,9 +296,10 @@ pub struct ReplaceArguments {
 pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
     let replacement = Replacement { old_address: old_address.clone(), new_address: new_address.clone() };
-    let was_listed = is_listed(&connection, &old_address).await?;
+    let group = GroupEndpoint::new(&connection);
+    let was_listed = is_listed(&group, &old_address).await?;
     let list = change_members(
-        &connection,
+        &group,
         ControlRequest::ReplaceMember(replacement),
         Some(&old_address),
         Some(&new_address),
@@ -321,10 +349,10 @@ pub struct FinalizeArguments {
 }
 
 pub async fn run_finalize(FinalizeArguments { connection }: FinalizeArguments) -> Result<()> {
-    let deadline = Instant::now() + connection.timeout;
+    let (group, deadline) = (GroupEndpoint::new(&connection), Instant::now() + connection.timeout);
     loop {
         // A leader may fail before another member has learned of the request, so each poll repeats it.
-        let (_, list) = call_leader(&connection, ControlRequest::FinalizeUpgrade(())).await?;
+        let (_, list) = call_leader(&group, ControlRequest::FinalizeUpgrade(())).await?;
         let format = list.members.iter().filter_map(|member| member.max_format).fold(0, u32::max);
         match list.members.iter().find(|member| member.active_format != Some(format)) {
             None => {

@@ -1,6 +1,6 @@
 //! Listing the members of a group, and what the commands that change them share.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -92,32 +92,82 @@ pub(super) fn find_leader(list: &MemberList) -> Option<&str> {
     list.members.iter().find(|member| member.phase() == MemberPhase::Leading).map(|member| &*member.address)
 }
 
-/// Asks every address of `--endpoint`, and the leaders that they name. Returns the leader's address and list, or another
-/// member's if no leader answers.
-pub(super) async fn list_members(connection: &ConnectionArguments) -> Result<(String, MemberList)> {
-    let ask_member = async |address: String| {
-        let list = NodeLink::connect_to(connection, &address)?.call(ControlRequest::ListMembers(())).await?;
-        anyhow::Ok((address, list))
-    };
-    let mut addresses =
-        BTreeSet::from_iter(xalog_client::split_endpoint(&connection.endpoint).map(String::from));
-    let mut answers = FuturesUnordered::from_iter(addresses.iter().cloned().map(ask_member));
-    let (mut lists, mut errors) = (Vec::new(), Vec::new());
-    loop {
-        let answer_timeout = if lists.is_empty() { Duration::MAX } else { LEADER_ANSWER_TIMEOUT };
-        match timeout(answer_timeout, answers.next()).await.ok().flatten() {
-            None => break,
-            Some(Err(error)) => errors.push(error),
-            Some(Ok((address, list))) if list.is_from_leader => return Ok((address, list)),
-            Some(Ok((address, list))) => {
-                let new_leader =
-                    find_leader(&list).map(String::from).filter(|leader| addresses.insert(leader.clone()));
-                answers.extend(new_leader.map(ask_member));
-                lists.push((address, list));
+/// The store of `--endpoint`. Another store may have taken the address of a replaced member.
+pub(super) struct GroupEndpoint<'a> {
+    pub connection: &'a ConnectionArguments,
+    /// The latest list from that store, which identifies it while its members change.
+    known_list: Mutex<Option<MemberList>>,
+}
+
+impl<'a> GroupEndpoint<'a> {
+    pub fn new(connection: &'a ConnectionArguments) -> Self {
+        Self { connection, known_list: Mutex::default() }
+    }
+
+    /// As for a client, most addresses of `--endpoint` must belong to the store of `list`. `answers` are by address.
+    fn is_own_list(&self, list: &MemberList, answers: &[(String, MemberList)]) -> bool {
+        if let Some(known_list) = &*self.known_list.lock().expect("no holder panics") {
+            return known_list.has_same_store(list) == Some(true);
+        }
+        let is_of_store = |address: &&str| {
+            let answer = answers.iter().find(|(source, _)| source == address);
+            answer
+                .and_then(|(_, answer)| answer.has_same_store(list))
+                .unwrap_or(list.contains_address(address))
+        };
+        let addresses = BTreeSet::from_iter(xalog_client::split_endpoint(&self.connection.endpoint));
+        self.connection.store_id.is_some()
+            || 2 * addresses.iter().copied().filter(is_of_store).count() > addresses.len()
+    }
+
+    /// Asks every address of `--endpoint`, and the leaders that they name. Returns the leader's address and list, or
+    /// another member's if no leader answers.
+    pub async fn list_members(&self) -> Result<(String, MemberList)> {
+        let ask_member = async |address: String| {
+            let list = NodeLink::connect_to(self.connection, &address)?
+                .call(ControlRequest::ListMembers(()))
+                .await?;
+            anyhow::Ok((address, list))
+        };
+        let mut addresses =
+            BTreeSet::from_iter(xalog_client::split_endpoint(&self.connection.endpoint).map(String::from));
+        let mut calls = FuturesUnordered::from_iter(addresses.iter().cloned().map(ask_member));
+        let (mut answers, mut errors) = (Vec::new(), Vec::new());
+        let find_best_answer = |answers: &[(String, MemberList)]| {
+            let own_answers = answers.iter().filter(|(_, list)| self.is_own_list(list, answers));
+            own_answers.max_by_key(|(_, list)| (list.is_from_leader, list.members.len())).cloned()
+        };
+        while !find_best_answer(&answers).is_some_and(|(_, list)| list.is_from_leader) {
+            let answer_timeout = if answers.is_empty() { Duration::MAX } else { LEADER_ANSWER_TIMEOUT };
+            match timeout(answer_timeout, calls.next()).await.ok().flatten() {
+                None => break,
+                Some(Err(error)) => errors.push(error),
+                Some(Ok((address, list))) => {
+                    let new_leader = find_leader(&list)
+                        .map(String::from)
+                        .filter(|leader| !list.is_from_leader && addresses.insert(leader.clone()));
+                    calls.extend(new_leader.map(ask_member));
+                    answers.push((address, list));
+                }
             }
         }
+        if let Some((address, list)) = find_best_answer(&answers) {
+            if !list.members.is_empty() {
+                *self.known_list.lock().expect("no holder panics") = Some(list.clone());
+            }
+            return Ok((address, list));
+        }
+        match answers.into_iter().max_by_key(|(_, list)| list.members.len()) {
+            None => Err(errors.swap_remove(0)),
+            Some(answer) if answer.1.members.is_empty() => Ok(answer),
+            Some((address, _)) => Err(ReplicationError::Unreachable(format!(
+                "{address} answers, but most addresses of --endpoint {} are not members of its store; update --endpoint, or \
+                 pass --store-id",
+                self.connection.endpoint
+            ))
+            .into()),
+        }
     }
-    lists.into_iter().max_by_key(|(_, list)| list.members.len()).ok_or_else(|| errors.swap_remove(0))
 }
 
 /// List the members of a group, as its leader sees them
@@ -133,7 +183,8 @@ pub struct ListArguments {
 }
 
 pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
-    let (source_address, MemberList { members, is_from_leader }) = list_members(&connection).await?;
+    let (source_address, MemberList { members, is_from_leader, .. }) =
+        GroupEndpoint::new(&connection).list_members().await?;
     let (mut rows, mut notes) = (Vec::new(), Vec::new());
     for member in members {
         let (role, state) = (format!("{:?}", member.role()).to_lowercase(), member.phase().get_name());

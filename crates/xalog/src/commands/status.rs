@@ -127,7 +127,11 @@ fn format_row(endpoint: &str, result: &Result<NodeStatus, ClientError>) -> [Stri
 }
 
 fn format_error_state(error: &ClientError) -> &'static str {
-    if error.get_node_error().is_some() { "refused" } else { "unreachable" }
+    if matches!(error, ClientError::InvalidArgument(_)) || error.get_node_error().is_some() {
+        "refused"
+    } else {
+        "unreachable"
+    }
 }
 
 fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStatus> {
@@ -189,14 +193,38 @@ async fn query_members(
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     let mut results = join_all(clients.iter().map(AdminClient::get_status)).await;
     let has_state = |state| results.iter().flatten().any(|status| status.state() == state);
-    if addresses.len() > 1
-        && has_state(NodeState::Following)
-        && !has_state(NodeState::Serving)
-        && let Ok(leader_address) = find_leader_address(endpoint, options).await
-        && !addresses.contains(&leader_address)
+    if addresses.len() == 1 || !(has_state(NodeState::Following) || has_state(NodeState::Serving)) {
+        return Ok((addresses, results));
+    }
+    // Another store may serve at the address of a replaced member, so only the leader that a client would use counts.
+    let leader_index = match find_leader_address(endpoint, options).await {
+        Ok(leader_address) => Some(match addresses.iter().position(|address| *address == leader_address) {
+            Some(index) => index,
+            None => {
+                results.push(AdminClient::new(&leader_address, options.clone())?.get_status().await);
+                addresses.push(leader_address);
+                addresses.len() - 1
+            }
+        }),
+        Err(_) if options.expected_store_id.is_some() => return Ok((addresses, results)),
+        Err(_) => None,
+    };
+    let get_store_id =
+        |result: &Result<NodeStatus, _>| Some(result.as_ref().ok()?.point.as_ref()?.store_id.clone());
+    let own_store_id = leader_index.and_then(|index| get_store_id(&results[index]));
+    for result in results
+        .iter_mut()
+        .filter(|result| result.as_ref().is_ok_and(|status| status.state() == NodeState::Serving))
     {
-        results.push(AdminClient::new(&leader_address, options.clone())?.get_status().await);
-        addresses.push(leader_address);
+        if let Some(store_id) =
+            get_store_id(result).filter(|store_id| Some(store_id) != own_store_id.as_ref())
+        {
+            let reason = format!(
+                "it serves store {}, which a client of {endpoint} would not use",
+                hex::encode(store_id)
+            );
+            *result = Err(ClientError::InvalidArgument(reason));
+        }
     }
     Ok((addresses, results))
 }

@@ -325,3 +325,72 @@ async fn a_node_without_a_free_file_descriptor_survives_its_first_add_member() {
     group.members[0].check_process().unwrap();
     check_store(&client).await;
 }
+
+#[tokio::test]
+async fn commands_ignore_another_store_at_one_address_of_the_endpoint() {
+    let (mut group, other_node) = (TestGroup::start().await, TestNode::start());
+    other_node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let [first, second, third] = [0, 1, 2].map(|index| group.members[index].get_endpoint());
+    let endpoint = format!("{}+{second}+{third}", other_node.process.get_endpoint());
+    let run_command = |arguments: &[&str]| run_xalog(&[arguments, &["--endpoint", &endpoint]].concat());
+    for _ in 0..10 {
+        let listing = run_command(&["members"]).stdout;
+        assert!(listing.contains(&first), "{listing}");
+    }
+    run_command(&["remove-member", &first]).assert_success();
+    let listing = group.run_command(1, &["members"]).stdout;
+    assert!(listing.contains(&second) && !listing.contains(&first), "{listing}");
+
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    run_command(&["members"]).assert_failure(6, "not members of its store");
+    let status = run_command(&["status"]);
+    assert!(status.exit_code != Some(0) && status.stdout.contains("would not use"), "{}", status.stdout);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_addition_fails_once_it_is_cancelled() {
+    let mut group = TestGroup::create_with_spares(2, 0);
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    // The link fails in each transfer of this row, so the copy never ends.
+    let client = group.connect_to_leader().await;
+    try_put(&client, "large", vec![1; 2 * failing_link::MAX_FORWARDED_BYTES]).await.unwrap();
+    let (address, endpoint) = (
+        failing_link::start_failing_link(group.members[1].get_endpoint()).await,
+        group.members[0].get_endpoint(),
+    );
+    let arguments = ["add-member", &address, "--endpoint", &endpoint, "--timeout=10m"].map(String::from);
+    let addition = tokio::task::spawn_blocking(move || run_xalog(&arguments.each_ref().map(String::as_str)));
+    // The command may miss a cancellation that directly follows its request.
+    let is_cancelled = async || {
+        if group.run_command(0, &["members"]).stdout.contains(&address) {
+            sleep(Duration::from_secs(1)).await;
+            group.run_command(0, &["remove-member", &address]).assert_success();
+            sleep(Duration::from_secs(1)).await;
+        }
+        addition.is_finished()
+    };
+    wait_until("the addition has ended", is_cancelled).await;
+    addition.await.unwrap().assert_failure(4, "has cancelled this change");
+}
+
+/// Every quorum needs the three survivors, so the leader stays without one.
+#[tokio::test]
+async fn a_follower_forces_a_removal_beside_a_leader_without_a_quorum() {
+    let mut group = TestGroup::start_with(4, &[]).await;
+    fill_store(&group.create_client()).await;
+    group.members[3].kill().unwrap();
+    group.wait_for_role(3, "demoted").await;
+    group.members[2].kill().unwrap();
+    group.change_members(1, &["remove-member", "--accept-split-brain-risk"], &[2]).assert_success();
+    check_store(&group.connect_to_leader().await).await;
+}
+
+#[tokio::test]
+async fn a_removal_is_forced_although_the_leader_has_not_noticed_the_silence_yet() {
+    let group = TestGroup::start_with(2, &[]).await;
+    fill_store(&group.create_client()).await;
+    group.members[1].pause().unwrap();
+    group.change_members(0, &["remove-member", "--accept-split-brain-risk"], &[1]).assert_success();
+    check_store(&group.connect_to_leader().await).await;
+}

@@ -1,6 +1,7 @@
 # In an imported transaction, a refused pool can commit a statement before its refusal
 
 Status: open
+Rank: 2
 Scripts: none
 
 - **Found by:** a model, by reading; the test reproduces it.

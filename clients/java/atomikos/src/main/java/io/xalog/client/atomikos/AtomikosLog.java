@@ -182,7 +182,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     /**
      * Atomikos calls this once the registered resources list no branch. A commit is deleted only if all its resources
-     * are nodes that have it. Any other stays for ever, unless its own thread finishes it.
+     * are nodes that have it. Any other stays for ever, unless its first commit calls succeed.
      */
     @Override
     public void forgetTransactionRecords(Collection<PendingTransactionRecord> records) {
@@ -265,7 +265,9 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         public void put(String id, PendingTransactionRecord record) throws LogWriteException {
             try {
                 if (record.state.isFinalState()) {
-                    log.removeRecord(KEY_PREFIX + id);
+                    if (!observer.hasUnconfirmedCommit(id)) {
+                        log.removeRecord(KEY_PREFIX + id);
+                    }
                 } else if (record.superiorId != null || !observer.hasDelegatedDecision(id)) {
                     List<String> names = observer.findResourceNames(id);
                     AtomikosRecord value = new AtomikosRecord(record, names == null ? findResourceNames(id) : names);

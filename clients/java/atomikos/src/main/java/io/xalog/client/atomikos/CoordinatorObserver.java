@@ -9,6 +9,7 @@ import com.atomikos.icatch.HeurMixedException;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.ManagerAdapter;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.UnsupportedResources;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
 
@@ -26,6 +28,8 @@ final class CoordinatorObserver implements FSMEnterListener {
     private final AtomikosLog log;
     /** By ID. Atomikos's own lookup blocks during its shutdown, which in turn waits for these transactions. */
     private final Map<String, BranchResources> coordinators = new ConcurrentHashMap<>();
+    /** The transactions that are repeating a commit which a resource other than xalog's has not confirmed. */
+    private final Set<String> unconfirmedCommitIds = ConcurrentHashMap.newKeySet();
 
     CoordinatorObserver(AtomikosLog log) {
         this.log = log;
@@ -65,6 +69,10 @@ final class CoordinatorObserver implements FSMEnterListener {
         findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
         if (event.getState().isOneOf(TxState.HEUR_HAZARD, TxState.HEUR_MIXED)) {
             UnknownCompletion.wrapSynchronizations(coordinator);
+            if (coordinator.isCommitted()
+                    && List.copyOf(coordinator.getParticipants()).stream().anyMatch(CoordinatorObserver::isPending)) {
+                unconfirmedCommitIds.add(coordinator.getCoordinatorId());
+            }
         }
         try {
             if (event.getState() == TxState.PREPARING) {
@@ -75,6 +83,19 @@ final class CoordinatorObserver implements FSMEnterListener {
         } catch (IOException exception) {
             throw new IllegalStateException(exception.getMessage(), exception);
         }
+    }
+
+    private static boolean isPending(Participant participant) {
+        return participant instanceof XAResourceTransaction branch && branch.getState() != TxState.TERMINATED
+                && !ManagerAdapter.isXalogResource(BranchResources.getResource(branch));
+    }
+
+    /**
+     * Whether the transaction's record must outlast its coordinator. Atomikos takes XAER_NOTA from a repeated commit
+     * for success, but a PostgreSQL primary also gives it if its standby still has the branch prepared.
+     */
+    boolean hasUnconfirmedCommit(String transactionId) {
+        return unconfirmedCommitIds.contains(transactionId);
     }
 
     /** Throws IllegalStateException if participant must not commit. */
@@ -89,6 +110,9 @@ final class CoordinatorObserver implements FSMEnterListener {
 
     @Override
     public void entered(FSMEnterEvent event) {
+        if (event.getState().isOneOf(TxState.TERMINATED, TxState.ABANDONED)) {
+            unconfirmedCommitIds.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());
+        }
         if (event.getState().isFinalStateForOltp()) {
             coordinators.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());
         }

@@ -97,7 +97,7 @@ final class DatabaseProcess {
     private Thread poolCloser;
     private SessionFactory hibernateFactory;
 
-    private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint) throws Exception {
+    private DatabaseProcess(Manager managerType, String jdbcUrl, String endpoint, String steps) throws Exception {
         source.setUrl(jdbcUrl);
         source.setApplicationName("process-" + ProcessHandle.current().pid());
         connection = source.getXAConnection();
@@ -109,6 +109,9 @@ final class DatabaseProcess {
             others = List.of(source.getXAConnection().getXAResource(), new SuspendableResource(),
                     new ForwardingResource(null), new Readable(connection.getXAResource()));
         }
+        if (steps.contains("enlist-unreplicated")) {
+            others = List.of(new UnreplicatedResource(source.getXAConnection().getXAResource()));
+        }
         manager = managerType.start(Path.of("log"), List.of(client), others);
         dbcpPool.setTransactionManager(manager);
         dbcpPool.setXaDataSourceInstance(source);
@@ -118,7 +121,8 @@ final class DatabaseProcess {
     /** Arguments: the manager, the JDBC URL, the endpoint and the steps. */
     public static void main(String[] arguments) {
         try {
-            DatabaseProcess process = new DatabaseProcess(Manager.valueOf(arguments[0]), arguments[1], arguments[2]);
+            DatabaseProcess process =
+                    new DatabaseProcess(Manager.valueOf(arguments[0]), arguments[1], arguments[2], arguments[3]);
             for (String step : arguments[3].split(" ")) {
                 process.runStep(step);
             }
@@ -161,6 +165,8 @@ final class DatabaseProcess {
                 XAResource target = connection.getXAResource();
                 transaction.enlistResource(new ForwardingResource(() -> target));
             }
+            case "enlist-unreplicated" ->
+                    transaction.enlistResource(new UnreplicatedResource(connection.getXAResource()));
             case "add-pool-listener" -> connection.addConnectionEventListener((ConnectionEventListener)
                     Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ConnectionEventListener.class},
                             (proxy, method, arguments) -> null));

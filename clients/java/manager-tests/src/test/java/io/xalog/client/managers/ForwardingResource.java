@@ -58,7 +58,7 @@ class ForwardingResource implements XAResource {
     }
 
     @Override
-    public Xid[] recover(int flags) {
+    public Xid[] recover(int flags) throws XAException {
         return new Xid[0];
     }
 

@@ -170,6 +170,15 @@ class ResourceSafetyTest extends DatabaseFixture {
         waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void commitThatOnlyTheOldPrimaryHasIsRepeatedAfterAFailover(Manager manager) throws Exception {
+        runSteps(manager, "begin write-node enlist-unreplicated insert commit-with-any-hazard report-status-and-wait",
+                "");
+        waitUntil("recovery decides the branch", () -> queryCount("pg_prepared_xacts") == 0);
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
     private void crashBetweenCommits() throws Exception {
         assertEquals("crashed",
                 runSteps("create-agroal-pool begin write-node crash-in-commit borrow-from-agroal insert commit"));

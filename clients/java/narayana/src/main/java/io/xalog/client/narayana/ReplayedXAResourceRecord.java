@@ -40,11 +40,16 @@ public final class ReplayedXAResourceRecord extends XAResourceRecord {
      */
     static int correctOutcome(XAResourceRecord record, int outcome) {
         BranchReport report = BranchReport.findReport(record);
-        if (report == BranchReport.UNKNOWN || report == BranchReport.NOT_FOUND && mayBeListed(record)) {
+        if (report == BranchReport.UNKNOWN || report == BranchReport.NOT_FOUND && mayReappear(record)) {
             record.clearHeuristicDecision();
             return TwoPhaseOutcome.FINISH_ERROR;
         }
         return outcome == TwoPhaseOutcome.HEURISTIC_ROLLBACK ? TwoPhaseOutcome.HEURISTIC_MIXED : outcome;
+    }
+
+    /** A PostgreSQL primary may have committed the branch without its standby, which lists it after a failover. */
+    private static boolean mayReappear(XAResourceRecord record) {
+        return BranchReport.isMissingInPostgres(record) || mayBeListed(record);
     }
 
     /** A replay takes XAER_NOTA for success, and would then roll back a branch that is still listed, as an orphan. */

@@ -1,6 +1,7 @@
 # A statement on a plain source that the starter cannot see commits alone
 
 Status: open
+Rank: 2
 Scripts: none
 
 - **Found by:** a model, while fixing [the visible cases](unchecked-data-source-splits-booking.md).

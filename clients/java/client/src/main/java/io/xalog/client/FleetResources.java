@@ -24,6 +24,11 @@ public final class FleetResources {
         return OneSyncCommit.findUnknownCommit(XalogXid.copyOf(managerXid)) != null;
     }
 
+    /** Whether any of this JVM's branches in the global transaction of managerXid has written. */
+    public static boolean hasWrites(Xid managerXid) {
+        return BranchTable.listBranches(XalogXid.copyOf(managerXid)).stream().anyMatch(Branch::hasWrites);
+    }
+
     /** A resource that repeats the decision of any fleet's branch, through the registered clients. */
     public static XAResource createReplayResource() {
         return new FleetXaResource(null);

@@ -1,11 +1,15 @@
 package io.xalog.spring;
 
+import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.PersistenceException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.hibernate.Session;
+import org.springframework.core.annotation.AnnotationUtils;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -33,10 +37,20 @@ final class BoundEntityManagers {
         });
     }
 
-    /** Whether the caller may hold managed entities. A rollback detaches them, and a retry would lose their changes. */
-    static boolean mayHaveEntities() {
-        return listUnjoinedManagers().values().stream()
+    /**
+     * Whether a call with arguments may use its caller's entities. A rollback detaches them and keeps their changes, so
+     * a retry would lose or repeat those.
+     */
+    static boolean mayHaveEntities(Object[] arguments) {
+        return Stream.of(arguments).anyMatch(BoundEntityManagers::isEntity) || listUnjoinedManagers().values().stream()
                 .anyMatch(manager -> !OptionalLibraries.HAS_HIBERNATE || !isEmptySession(manager));
+    }
+
+    private static boolean isEntity(Object argument) {
+        if (argument instanceof Collection<?> elements) {
+            return elements.stream().anyMatch(BoundEntityManagers::isEntity);
+        }
+        return argument != null && AnnotationUtils.findAnnotation(argument.getClass(), Entity.class) != null;
     }
 
     private static boolean isEmptySession(EntityManager manager) {

@@ -28,7 +28,7 @@ final class RetryInterceptor implements MethodInterceptor {
         if (status != Status.STATUS_NO_TRANSACTION && status != Status.STATUS_COMMITTED) {
             return invocation.proceed();
         }
-        if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities()) {
+        if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities(invocation.getArguments())) {
             return invocation.proceed();
         }
         // An invocation passes each interceptor once, so only a clone begins a new transaction.

@@ -80,6 +80,10 @@ final class TransactionChecks implements DisposableBean {
         if (unitCheck != null && registry.getResource(this) == null) {
             joinEntityManagers();
         }
+        if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()
+                && TransactionSynchronizationManager.isSynchronizationActive()) {
+            TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(registry));
+        }
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
             TransactionSynchronizationManager.registerSynchronization(new ConnectionCheck(verdicts, registry));

@@ -2,11 +2,13 @@ package io.xalog.spring;
 
 import static io.xalog.spring.BookingApplication.NO_HOOK;
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.client.XalogSession;
 import io.xalog.spring.JpaConfigurations.BookingRow;
 import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
@@ -44,12 +46,15 @@ import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.transaction.TransactionExecutionListener;
 import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Spring's ordinary ways to reach a database either join a booking or are refused. */
 class DatabaseSafetyTest extends StarterFixture {
@@ -107,6 +112,17 @@ class DatabaseSafetyTest extends StarterFixture {
             router.setTargetDataSources(Map.of());
             router.setDefaultTargetDataSource(new ManagedPool().createDataSource(environment, nodes));
             return router;
+        }
+    }
+
+    static class EntityBookings {
+        @RetryTransaction
+        @Transactional
+        public void bookRow(BookingRow row, XalogNodes nodes, Callable<?> hook) throws Exception {
+            row.markBooked();
+            nodes.getSession("inventory").getForUpdate(new byte[1]);
+            nodes.getSession("inventory").put(new byte[1], new byte[1]);
+            hook.call();
         }
     }
 
@@ -232,6 +248,45 @@ class DatabaseSafetyTest extends StarterFixture {
             });
         }
         assertOutcome(loadsEarly ? 0 : 1, loadsEarly ? "new" : "booked");
+    }
+
+    @Test
+    void bookingWithAnEntityAsItsArgumentIsNotRetried() {
+        try (var other = startContext(Map.of(), EntityBookings.class)) {
+            AtomicInteger attemptCount = new AtomicInteger();
+            assertThrows(UnexpectedRollbackException.class, () -> other.getBean(EntityBookings.class).bookRow(
+                    new BookingRow(), other.getBean(XalogNodes.class), () -> {
+                        if (attemptCount.incrementAndGet() == 1) {
+                            servers.get(0).restart();
+                        }
+                        return null;
+                    }));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readOnlyTransactionWithJpaCommitsOnlyWithoutAWrite(boolean writes) throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            TransactionTemplate template = new TransactionTemplate(other.getBean(JtaTransactionManager.class));
+            template.setReadOnly(true);
+            Executable transaction = () -> template.executeWithoutResult(status -> {
+                EntityManager manager = EntityManagerFactoryUtils.getTransactionalEntityManager(
+                        other.getBean(EntityManagerFactory.class));
+                XalogSession session = other.getBean(XalogNodes.class).getSession("inventory");
+                session.getForUpdate(sailing.getBytes(UTF_8));
+                if (writes) {
+                    manager.persist(new BookingRow());
+                    session.increment(sailing.getBytes(UTF_8), -1);
+                }
+            });
+            if (writes) {
+                assertRefused("readOnly = true has written to xalog", transaction);
+            } else {
+                transaction.execute();
+            }
+        }
+        assertOutcome(0);
     }
 
     @Test

@@ -1,0 +1,37 @@
+package io.xalog.spring;
+
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.FleetResources;
+import jakarta.transaction.Status;
+import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.util.List;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.Assert;
+
+/** Rolls back a read-only transaction that has written to a store, because Spring disables its flush. Requires JPA. */
+record ReadOnlyCheck(TransactionSynchronizationRegistry registry) implements TransactionSynchronization {
+    /** The other synchronizations release the EntityManagers. */
+    @Override
+    public int getOrder() {
+        return HIGHEST_PRECEDENCE;
+    }
+
+    /** Spring only logs an exception from here, so a JTA synchronization throws it. */
+    @Override
+    public void beforeCompletion() {
+        if (registry.getTransactionStatus() == Status.STATUS_ACTIVE && TransactionSynchronizationManager
+                .getResourceMap().values().stream().anyMatch(EntityManagerHolder.class::isInstance)) {
+            registry.registerInterposedSynchronization(
+                    new EntityManagerFactoryCheck.BeforeCompletion(ReadOnlyCheck::checkNoWrites));
+        }
+    }
+
+    private static void checkNoWrites() {
+        Assert.state(List.copyOf(TransactionImple.getTransaction().getResources().values()).stream()
+                .noneMatch(branch -> FleetResources.hasWrites(branch.xid())),
+                "a transaction with readOnly = true has written to xalog, and would commit without its JPA entities;"
+                        + " remove readOnly from the outermost @Transactional");
+    }
+}

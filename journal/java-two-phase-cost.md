@@ -14,10 +14,10 @@ With 8 threads in each JVM, three alternating rounds of 7 s gave:
 |---|---|---|---|
 | None | 3,257, 3,703, 3,559 | | |
 | Zeros ahead of the log's end | 3,844, 4,324, 4,153 | +17% | Yes |
-| Numbers reserved in advance | 4,147, 3,913, 4,336 | +17% | Yes |
+| Numbers reserved in advance | 4,147, 3,913, 4,336 | +17% | Until it [split a booking](bugs/log-copy-splits-later-booking.md) |
 | A removal waits for the next batch | 3,310, 3,696, 3,548 | 0% | No |
 | Zeros and deferred removals | 4,184, 3,993, 4,408 | +18% | |
-| Zeros and reservation | 4,823, 4,710, 4,733 | +33% | Yes |
+| Zeros and reservation | 4,823, 4,710, 4,733 | +33% | The zeros |
 | All three | 4,909, 4,726, 5,003 | +38% | |
 | All three, and all commits at once | 5,798, 6,199, 5,915 | +66% | No |
 
@@ -37,7 +37,9 @@ The commits before and after the change alternated three times, for 25 s after a
 
 With 64 threads the ranges overlap, so no gain is shown there, and the p99 is higher. The host was busiest during the run of 10,711. The targets of 7,000 and 20,000 are missed.
 
-## Why the reservation is safe
+## Why the reservation seemed safe
+
+It has been [removed](bugs/log-copy-splits-later-booking.md), and a decision now takes [two syncs](bugs/damaged-last-batch-splits-booking.md), so the figures above predate both.
 
 Recovery presumes a rollback only for a number in a range of its log. Each batch now extends the range by the numbers that the JVM was using in 10 ms, as measured over at least that time.
 
@@ -47,7 +49,7 @@ Recovery presumes a rollback only for a number in a range of its log. Each batch
 
 **An old copy of this run's log** is outside the fault model, and its exposure grows by a bounded amount. It could already split the transactions that were running when it was taken. It can now also split those that got the reserved numbers: 10 ms of load, beside bookings that themselves last 7 ms. If the load stops right after the copy, those may begin much later, but they are no more. As before, such a transaction must still be in doubt at the restore, and a xalog branch follows a xalog sibling that has committed. The log writes a changed range every 100 ms, so about 200 ms after the last transaction a copy has no reservation.
 
-The clock only sizes the reservation. `TransactionRangesTest` covers its size, its withdrawal and the race with a shrinking batch.
+The clock only sizes the reservation.
 
 The zeros change no format. A block of zeros was never a valid batch, and the synced length still reveals a lost one.
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +47,6 @@ public final class DecisionLog implements AutoCloseable {
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long SOURCE_INTERVAL_MILLIS = 100;
-    /** Guarded by the class. */
-    private static final Map<Path, FileChannel> LOCKED_FILES = new HashMap<>();
 
     /** A null value removes its key. */
     private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
@@ -57,7 +54,7 @@ public final class DecisionLog implements AutoCloseable {
 
     /** Both are null in a diskless log. */
     private final LogFile file;
-    private final FileChannel lockedFile;
+    private final LockedFile lockedFile;
     /** Has a record only once it is durable. Reads do no I/O, so no error can make a record appear absent. */
     private final Map<String, byte[]> records = new ConcurrentHashMap<>();
     private final BlockingQueue<Update> updates = new LinkedBlockingQueue<>();
@@ -74,7 +71,7 @@ public final class DecisionLog implements AutoCloseable {
     DecisionLog(LogFile file) throws IOException {
         this.file = file;
         createDirectory(file.getPath().getParent());
-        lockedFile = lockFile(file.getPath().resolveSibling(file.getPath().getFileName() + ".lock"));
+        lockedFile = LockedFile.lockFile(file.getPath().resolveSibling(file.getPath().getFileName() + ".lock"));
         try {
             for (byte[] payload : file.readBatches()) {
                 decodeChanges(payload);
@@ -122,22 +119,6 @@ public final class DecisionLog implements AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open the decision log " + path + ": " + exception, exception);
         }
-    }
-
-    /** Closing the result releases the lock. So does closing any other descriptor of the file in this process. */
-    static synchronized FileChannel lockFile(Path path) throws IOException {
-        Path realPath = path.toAbsolutePath().getParent().toRealPath().resolve(path.getFileName());
-        LOCKED_FILES.values().removeIf(channel -> !channel.isOpen());
-        if (LOCKED_FILES.containsKey(realPath)) {
-            throw new IOException("this JVM has already opened it");
-        }
-        FileChannel channel = PrivateFiles.openFile(path);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new IOException("another JVM has locked it; give each JVM its own name and log directory");
-        }
-        LOCKED_FILES.put(realPath, channel);
-        return channel;
     }
 
     private static void createDirectory(Path directory) throws IOException {
@@ -234,6 +215,8 @@ public final class DecisionLog implements AutoCloseable {
             for (Update update : batch) {
                 changes.putAll(update.changes());
             }
+            // No decision depends on the sources' changes alone.
+            boolean syncsLength = !changes.isEmpty();
             for (Consumer<Map<String, byte[]>> source : changeSources) {
                 source.accept(changes);
             }
@@ -242,7 +225,7 @@ public final class DecisionLog implements AutoCloseable {
                     file.rewriteFile(encodeChanges(records));
                 }
                 isAppendStarted = true;
-                file.appendBatch(encodeChanges(changes));
+                file.appendBatch(encodeChanges(changes), syncsLength);
             }
         } catch (IOException | RuntimeException | Error failure) {
             if (isAppendStarted) {

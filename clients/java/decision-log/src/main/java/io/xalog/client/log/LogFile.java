@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  * boundary, so a torn write cannot reach an earlier one. The first two hold the synced length, and the third a
  * snapshot; all three are synced before the file gets its name. The two lengths are overwritten in turn, so one of them
  * can be torn, and so can the last batch, beyond the synced length. Any other invalid or missing batch is damage.
+ * Damage beyond that length looks like a torn write, so nothing may rely on a batch before the length covers it.
  *
  * <p>A batch is a CRC-32C, the format marker, its own file offset, the payload's length and the payload.
  */
@@ -41,6 +42,8 @@ class LogFile {
     private int nextFillOffset;
     /** The block with the older synced length. */
     private int nextLengthOffset;
+    /** That block may cover a failed batch. */
+    private boolean mayHaveExcessLength;
 
     LogFile(Path path) {
         this.path = path.toAbsolutePath();
@@ -122,8 +125,8 @@ class LogFile {
         int newLength = SNAPSHOT_OFFSET + getBatchSize(snapshot);
         Files.deleteIfExists(newPath);
         try (FileChannel newChannel = PrivateFiles.openFile(newPath)) {
-            writeSyncedLength(newChannel, newLength);
-            writeSyncedLength(newChannel, newLength);
+            writeSyncedLength(newChannel, newLength, false);
+            writeSyncedLength(newChannel, newLength, false);
             writeBatch(newChannel, SNAPSHOT_OFFSET, snapshot);
             syncChannel(newChannel);
         }
@@ -135,20 +138,20 @@ class LogFile {
         nextFillOffset = snapshotLength + ZERO_FILL_BYTES;
     }
 
-    /** After a failure, the batch may survive a crash until it is discarded or the file is rewritten. */
-    void appendBatch(byte[] payload) throws IOException {
+    /**
+     * After a failure, the batch may survive a crash until it is discarded or the file is rewritten. With syncsLength,
+     * a second sync makes the batch's loss detectable even after a power loss.
+     */
+    void appendBatch(byte[] payload, boolean syncsLength) throws IOException {
         writeBatch(channel, syncedLength, payload);
         int newLength = syncedLength + getBatchSize(payload);
         if (newLength > nextFillOffset) {
             writeZeros(newLength);
         }
         syncChannel(channel);
-        try {
-            writeSyncedLength(channel, newLength);
-        } catch (IOException exception) {
-            // The batch is durable, and the earlier length is still a lower bound.
-            LOGGER.log(Level.WARNING, "cannot record the synced length of " + path + ": " + exception);
-        }
+        mayHaveExcessLength = true;
+        writeSyncedLength(channel, newLength, syncsLength);
+        mayHaveExcessLength = false;
         syncedLength = newLength;
     }
 
@@ -164,13 +167,20 @@ class LogFile {
     }
 
     /** The next batch's sync makes it durable before the other block is written. A failed write keeps its turn. */
-    private void writeSyncedLength(FileChannel target, int length) throws IOException {
+    private void writeSyncedLength(FileChannel target, int length, boolean isSynced) throws IOException {
         writeBatch(target, nextLengthOffset, ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+        if (isSynced) {
+            syncChannel(target);
+        }
         nextLengthOffset = BLOCK_SIZE - nextLengthOffset;
     }
 
     /** Needs no free space. After a failure only {@link #rewriteFile} helps, since a repeated sync proves nothing. */
     void discardFailedBatch() throws IOException {
+        if (mayHaveExcessLength) {
+            writeSyncedLength(channel, syncedLength, true);
+            mayHaveExcessLength = false;
+        }
         syncChannel(channel.truncate(syncedLength));
     }
 

@@ -6,7 +6,6 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -65,9 +64,9 @@ public final class RunHistory {
             }
             return;
         }
-        try (FileChannel lockedFile = DecisionLog.lockFile(idFile)) {
+        try (LockedFile lockedFile = LockedFile.lockFile(idFile)) {
             Map<String, byte[]> records = new HashMap<>(previousLog.readRecords());
-            addLogId(records, Channels.newInputStream(lockedFile).readAllBytes());
+            addLogId(records, Channels.newInputStream(lockedFile.getChannel()).readAllBytes());
             log.writeRecords(records);
             Files.move(idFile, importedIdFile, ATOMIC_MOVE);
         }

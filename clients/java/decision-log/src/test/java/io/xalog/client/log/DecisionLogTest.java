@@ -9,9 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.CodedInputStream;
 import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +29,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -207,7 +214,7 @@ class DecisionLogTest {
         assertTrue(message.contains("damaged at offset 0"), message);
     }
 
-    /** The synced length is only a lower bound, because its write may fail. The valid batch then shows the damage. */
+    /** The synced length is only a lower bound, because it may be torn. The valid batch then shows the damage. */
     @Test
     void damageBeyondTheSyncedLengthIsRefusedIfAValidBatchFollows() throws IOException {
         writeKeys();
@@ -234,6 +241,32 @@ class DecisionLogTest {
             String message = assertThrows(UncheckedIOException.class, this::readKeysFromCopy).getMessage();
             assertTrue(message.contains("damaged at offset " + prefix.length), message);
         }
+    }
+
+    /** A power loss leaves the content of the last sync. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToTheLastRecordIsRefusedAfterAPowerLoss(boolean isZeroed) throws IOException {
+        AtomicReference<byte[]> syncedContent = new AtomicReference<>();
+        byte[] content;
+        try (DecisionLog log = new DecisionLog(new LogFile(path) {
+            @Override
+            void syncChannel(FileChannel target) throws IOException {
+                syncedContent.set(Files.exists(path) ? Files.readAllBytes(path) : null);
+            }
+        })) {
+            log.writeRecords(Map.of("decision", VALUE));
+            content = syncedContent.get();
+        }
+        int batchOffset = content.length - LogFile.BLOCK_SIZE;
+        if (isZeroed) {
+            Arrays.fill(content, batchOffset, content.length, (byte) 0);
+        } else {
+            content[batchOffset + 20] ^= 1;
+        }
+        Files.write(path, content);
+        String message = assertThrows(IOException.class, this::openLog).getMessage();
+        assertTrue(message.contains("damaged at offset " + batchOffset), message);
     }
 
     @Test
@@ -289,6 +322,25 @@ class DecisionLogTest {
     }
 
     @Test
+    void failedSyncOfTheLengthLeavesNeitherTheRecordNorDamage() throws IOException {
+        AtomicInteger remainingSyncCount = new AtomicInteger();
+        try (DecisionLog log = new DecisionLog(new LogFile(path) {
+            @Override
+            void syncChannel(FileChannel target) throws IOException {
+                if (remainingSyncCount.decrementAndGet() == 0) {
+                    throw new IOException("injected failure");
+                }
+            }
+        })) {
+            remainingSyncCount.set(2);
+            assertThrows(IOException.class, () -> log.writeRecords(Map.of("failed", VALUE)));
+            assertEquals(Set.of(), readKeysFromCopy());
+            log.writeRecords(Map.of("later", VALUE));
+            assertEquals(Set.of("later"), readKeysFromCopy());
+        }
+    }
+
+    @Test
     void failedWriteIsNotReportedWhileItMayBeOnTheDisk() throws Exception {
         try (DecisionLog log = openLog()) {
             log.writeRecords(Map.of("first", VALUE));
@@ -340,13 +392,32 @@ class DecisionLogTest {
         try (DecisionLog log = openLog()) {
             String message = assertThrows(IOException.class, this::openLog).getMessage();
             assertTrue(message.contains("this JVM has already opened it"), message);
-            List<String> command =
-                    ChildProcess.buildJavaCommand(List.of(), OpenProcess.class, List.of(log.getPath().toString()));
-            try (ChildProcess jvm = new ChildProcess(command, path.resolveSibling("stderr"))) {
-                assertTrue(jvm.readUntil("result ").contains("another JVM has locked it"));
-            }
+            assertAnotherJvmIsRefused(log);
         }
         openLog().close();
+    }
+
+    @Test
+    void openInAnotherClassLoaderIsRefusedAndKeepsTheLock() throws Exception {
+        URL[] classPath = Stream.of(DecisionLog.class, CodedInputStream.class)
+                .map(type -> type.getProtectionDomain().getCodeSource().getLocation()).toArray(URL[]::new);
+        try (DecisionLog log = openLog();
+                URLClassLoader loader = new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader())) {
+            Method opener = loader.loadClass(DecisionLog.class.getName()).getMethod("openLog", Path.class);
+            Throwable failure = assertThrows(InvocationTargetException.class, () -> opener.invoke(null, path));
+            System.gc();
+            assertAnotherJvmIsRefused(log);
+            assertTrue(failure.getCause().getMessage().contains("this JVM has already opened it"));
+        }
+    }
+
+    private static void assertAnotherJvmIsRefused(DecisionLog log) throws Exception {
+        List<String> command =
+                ChildProcess.buildJavaCommand(List.of(), OpenProcess.class, List.of(log.getPath().toString()));
+        try (ChildProcess jvm = new ChildProcess(command, log.getPath().resolveSibling("stderr"))) {
+            String result = jvm.readUntil("result ");
+            assertTrue(result.contains("another JVM has locked it"), result);
+        }
     }
 
     static final class OpenProcess {

@@ -9,28 +9,25 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each test starts after the numbers 0 to 100 were used in 10 ms, so that those up to 200 are reserved. */
+/** Each test starts after a burst that has used the numbers 0 to 500. */
 class TransactionRangesTest {
     private static final String SERIES = "series";
 
-    private final AtomicLong clockNanos = new AtomicLong();
     private final Semaphore syncPermit = new Semaphore(1);
     private DecisionLog log;
     private TransactionRanges ranges;
 
     @BeforeEach
-    void useNumbers(@TempDir Path directory) throws IOException {
+    void useNumbers(@TempDir Path directory) throws Exception {
         log = new DecisionLog(new LogFile(directory.resolve("log")) {
             @Override
             void syncChannel(FileChannel target) throws IOException {
@@ -39,22 +36,17 @@ class TransactionRangesTest {
                 super.syncChannel(target);
             }
         });
-        ranges = new TransactionRanges(log, clockNanos::get);
-        ranges.syncTransaction(SERIES, 0);
-        ranges.syncTransaction(SERIES, 100);
-        advanceClock(10).join();
+        ranges = new TransactionRanges(log);
+        ranges.addTransaction(SERIES, 0);
+        // Gives the burst a measurable rate.
+        Thread.sleep(10);
+        ranges.syncTransaction(SERIES, 500);
     }
 
     @AfterEach
     void closeLog() {
         syncPermit.release();
         log.close();
-    }
-
-    /** Also starts a batch. */
-    private CompletableFuture<Void> advanceClock(long millis) {
-        clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
-        return log.flushUpdates();
     }
 
     /** The last number for which a restart on a copy of the log would presume a rollback. */
@@ -80,31 +72,26 @@ class TransactionRangesTest {
     }
 
     @Test
-    void onlyAReservedNumberNeedsNoSync() throws Exception {
-        assertEquals(200, findLastNumberInCopy());
-        syncPermit.acquire();
-        startSync(200).get(1, TimeUnit.MINUTES);
-        assertFalse(startSync(201).isDone());
+    void copyCoversNoTransactionThatBeginsLater() throws Exception {
+        assertEquals(500, findLastNumberInCopy());
     }
 
     @Test
-    void reservationShrinksWithTheRateAndEndsInAnIdleLog() throws Exception {
-        ranges.syncTransaction(SERIES, 150);
-        advanceClock(100).join();
-        assertEquals(155, findLastNumberInCopy());
-        advanceClock(100).join();
-        assertEquals(150, findLastNumberInCopy());
+    void onlyANumberInTheDurableRangeNeedsNoSync() throws Exception {
+        syncPermit.acquire();
+        startSync(500).get(1, TimeUnit.MINUTES);
+        assertFalse(startSync(501).isDone());
     }
 
     @Test
-    void numberThatARunningBatchWithdrawsIsWrittenAgain() throws Exception {
+    void numberThatARunningBatchLacksIsWrittenByTheNext() throws Exception {
         syncPermit.acquire();
-        advanceClock(100);
+        startSync(501);
         waitUntil("the batch is written", syncPermit::hasQueuedThreads);
-        FutureTask<Void> sync = startSync(150);
+        FutureTask<Void> sync = startSync(550);
         assertFalse(sync.isDone());
         syncPermit.release();
         sync.get();
-        assertEquals(150, findLastNumberInCopy());
+        assertEquals(550, findLastNumberInCopy());
     }
 }

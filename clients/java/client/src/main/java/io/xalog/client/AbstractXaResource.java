@@ -40,7 +40,8 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
         B branch = sessionBranches.findCurrentBranch();
         if (branch == null) {
             throw new IllegalStateException("the session is not associated with the current transaction: its"
-                    + " XAResource is not enlisted, or the transaction is suspended, finished or timed out");
+                    + " XAResource is not enlisted, or the transaction is suspended, finished or timed out, or this is"
+                    + " a worker thread, which needs a session that has served no other transaction");
         }
         return branch;
     }

@@ -295,6 +295,7 @@ final class Branch extends XaBranch {
         checkNotCompleting();
         try {
             checkCanCommit();
+            ManagerAdapter.checkRegistration(client, getXid());
             if (earlyVote != null || isReadOnly()) {
                 throw new IllegalStateException("XID " + getXid() + " is already being prepared");
             }
@@ -479,6 +480,7 @@ final class Branch extends XaBranch {
                 return;
             }
             markRolledBack();
+            recordRollbackDecision();
         }
         earlyRollback.set(startRollback());
     }

@@ -60,6 +60,11 @@ final class Connection {
         return stream != null && stream.acceptsRequests() ? stream : null;
     }
 
+    /** It may be closed. Returns null before the first handshake. */
+    MultiplexStream findLatestStream() {
+        return currentStream;
+    }
+
     /** Changes with each response, and with each new stream. */
     long getResponseCount() {
         MultiplexStream stream = currentStream;

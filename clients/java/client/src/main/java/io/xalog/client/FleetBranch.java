@@ -32,8 +32,10 @@ final class FleetBranch extends XaBranch {
     private boolean mayDeferLocks;
     /** The fleet's close waits for this branch. */
     private boolean isCounted;
-    /** Both are set before the first branch is added. */
+    /** These are set before the first branch is added. */
     private TransactionId id;
+    /** By the {@link LogicalClock}. */
+    private long idTime;
     private XalogXid orderedXid;
 
     private FleetBranch(XalogFleet fleet, XalogXid xid, Duration timeout) {
@@ -105,8 +107,9 @@ final class FleetBranch extends XaBranch {
         }
         checkCanCommit();
         if (id == null) {
-            id = fleet.getTransactionIds().createId();
-            orderedXid = id.encodeXid();
+            id = fleet.getSeriesOwnership().createId(client);
+            idTime = LogicalClock.advanceTime();
+            orderedXid = id.createUniqueXid();
         }
         branch = new Branch(client, this, orderedXid, mayDeferLocks);
         if (!BranchTable.addBranch(branch)) {
@@ -245,8 +248,17 @@ final class FleetBranch extends XaBranch {
     }
 
     private void releaseOrderedId() {
-        if (!branches.isEmpty()) {
-            fleet.getReleaser().addFinishedTransaction(id, branches);
+        if (!branches.isEmpty() && !id.series().isSingleUse()) {
+            fleet.getReleaser().addFinishedTransaction(
+                    id, () -> fleet.getSeriesOwnership().isProven(id.series(), idTime), branches);
+        }
+    }
+
+    /** For a commit whose only evidence is the stores' outcomes. */
+    void checkSeriesOwnership() {
+        if (fleet.getSeriesOwnership().mayBeShared(id.series(), idTime)) {
+            throw XalogException.createUnavailable(
+                    "the fleet has lost all its connections since XID " + getXid() + " began", false, null);
         }
     }
 
@@ -258,7 +270,12 @@ final class FleetBranch extends XaBranch {
             return new XalogException(
                     refusal.getError().toBuilder().setCode(ErrorCode.ERROR_CODE_ALREADY_DECIDED).build(), true, null);
         }
-        if ((code == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED || code == ErrorCode.ERROR_CODE_CLOCK_MISMATCH)
+        if (code == ErrorCode.ERROR_CODE_OUTCOME_RELEASED) {
+            // This fleet releases no running transaction, so another JVM has the series.
+            fleet.getTransactionIds().replaceSeries(id.series());
+        }
+        if ((code == ErrorCode.ERROR_CODE_OUTCOME_RELEASED || code == ErrorCode.ERROR_CODE_OUTCOME_EXPIRED
+                || code == ErrorCode.ERROR_CODE_CLOCK_MISMATCH)
                 && fleet.getTransactionIds().tryReplaceSeries(id.series())) {
             return new XalogException(refusal.getError().toBuilder().setRetryable(true).build(), true, null);
         }

@@ -1,12 +1,15 @@
 package io.xalog.client;
 
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -25,6 +28,7 @@ public abstract class ManagerAdapter {
     private final int formatId;
     private final DecisionLog log;
     private final RunHistory runs;
+    private final Set<XalogClient> registeredClients = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
     /** Starts a run on the log. */
     protected ManagerAdapter(int formatId, DecisionLog log) {
@@ -44,6 +48,11 @@ public abstract class ManagerAdapter {
 
     /** This thread's transaction, compared by identity. Null if it has none. */
     protected abstract Object getCurrentTransaction();
+
+    /** For a result of {@link #getCurrentTransaction}, if the manager does not tell its resources of a suspension. */
+    protected boolean isSuspended(Object transaction) {
+        return false;
+    }
 
     /** The state of this thread's transaction, compared by equals. Null if it has none. */
     protected abstract ManagedTransaction findManagedTransaction();
@@ -109,10 +118,12 @@ public abstract class ManagerAdapter {
     public final XAResource startRecovery(XalogClient client, String resourceName) {
         if (log.isDiskless()) {
             client.getNode().requireStoreWithoutMemory(client.toString());
+            registeredClients.add(client);
             return new XalogXaResource(client, XalogXaResource.NO_RECOVERY);
         }
         OpenClients.addClient(client);
         client.getNode().rememberStore(log, resourceName == null ? client.getEndpoint() : resourceName);
+        registeredClients.add(client);
         OrphanResolver resolver = new OrphanResolver(this, client.getNode());
         resolver.startResolution();
         return new XalogXaResource(client, (xid, encodedContext) -> {
@@ -128,6 +139,16 @@ public abstract class ManagerAdapter {
             // An imported log ID may be a copy of another manager's, so it does not replace the check of the name.
             return (encodedContext.isEmpty() || runs.isEarlierRun(context.runId())) && acceptsUnmarkedBranch(xid);
         });
+    }
+
+    /** Only {@link #startRecovery} makes a client refuse an old disk, and recovers its branches. */
+    static void checkRegistration(XalogClient client, XalogXid xid) {
+        ManagerAdapter adapter = findAdapter(xid);
+        if (adapter != null && !adapter.registeredClients.contains(client)) {
+            throw new IllegalStateException(client + " is not registered with the transaction manager, so it would"
+                    + " accept an old disk and its branches would not be recovered; pass this object to"
+                    + " NarayanaRecoveryHelper.registerClients or to an AtomikosResource");
+        }
     }
 
     final boolean isOrphan(XalogXid xid, BranchContext context) {

@@ -22,6 +22,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     private final NodeChannel channel;
     private final NodeCall<MultiplexRequest, MultiplexResponse> call;
+    private final long openTime = LogicalClock.advanceTime();
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
@@ -34,6 +35,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     // Written only by the listener methods, which run on one event loop.
     private volatile long syncedPosition;
     private volatile long responseCount;
+    private volatile long lastResponseTime;
     private volatile boolean isDeposed;
     private volatile boolean mayHaveOldVotes = true;
     private volatile Metadata closeTrailers;
@@ -90,6 +92,15 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         return responseCount;
     }
 
+    /** By the {@link LogicalClock}, as is {@link #getLastResponseTime}. */
+    long getOpenTime() {
+        return openTime;
+    }
+
+    long getLastResponseTime() {
+        return lastResponseTime;
+    }
+
     /** Lasts until the next response after checkedResponseCount. */
     void markSilent(long checkedResponseCount) {
         silentResponseCount = checkedResponseCount;
@@ -135,6 +146,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         // The position advances before the caller sees the response that it covers.
         syncedPosition = Math.max(syncedPosition, message.getSyncedPosition());
         responseCount++;
+        lastResponseTime = LogicalClock.getTime();
         if (message.getError().getCode() == ErrorCode.ERROR_CODE_NOT_LEADER) {
             isDeposed = true;
         }

@@ -97,6 +97,14 @@ final class NodeApi {
         return connection.getOpener().getLatestPoint();
     }
 
+    MultiplexStream findOpenStream() {
+        return connection.findOpenStream();
+    }
+
+    MultiplexStream findLatestStream() {
+        return connection.findLatestStream();
+    }
+
     /** Whether the stream is open and awaits no response, and its node would report an abandoned vote by itself. */
     boolean isIdle() {
         MultiplexStream stream = connection.findOpenStream();

@@ -21,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 final class OneSyncCommit {
     private static final int MAX_UNKNOWN_COUNT = 50_000;
     private static final long RESOLUTION_INTERVAL_MILLIS = 1000;
+    /** These bound the wait for a rollback's response, which can only reveal an operator's commit. */
+    private static final long PREPARED_ROLLBACK_TIMEOUT_MILLIS = 5000;
+    private static final long UNANSWERED_ROLLBACK_TIMEOUT_MILLIS = 1000;
     /** The latest commits that were reported as unknown, by both the manager's XID and the ordered one. */
     private static final Cache<XalogXid, OneSyncCommit> UNKNOWN_COMMITS =
             CacheBuilder.newBuilder().maximumSize(2 * MAX_UNKNOWN_COUNT).build();
@@ -88,6 +91,9 @@ final class OneSyncCommit {
         try {
             voters = parent.selectVoters();
             MarkedTransaction description = describeTransaction(voters);
+            if (voters.size() > 1) {
+                parent.checkSeriesOwnership();
+            }
             ByteString context = description.encodeContext();
             // Read-only votes alone leave nothing in doubt, so they can always be reported as rolled back.
             boolean isReadOnly = BranchTable.permitsReadOnlyVotes(parent.getXid());
@@ -161,19 +167,35 @@ final class OneSyncCommit {
     private CompletableFuture<Boolean> applyDecision(List<Branch> branches, boolean isCommit, Outcome report) {
         CompletableFuture<Boolean> mayRelease = CompletableFuture.completedFuture(report != Outcome.MIXED);
         MultiplexRequest decision = branches.isEmpty() ? null : MarkedTransaction.buildDecision(orderedXid, isCommit);
+        CompletableFuture<Boolean> isSplit = CompletableFuture.completedFuture(false);
         for (Branch branch : branches) {
             if (report == Outcome.ROLLED_BACK) {
                 branch.recordRollbackDecision();
             }
             boolean isFinished = branch.isReadOnly() || branch.getReportedState() == BranchState.BRANCH_STATE_COMMITTED;
             if (isCommit ? !isFinished : branch.mayHoldLocks()) {
-                CompletableFuture<Boolean> isAcknowledged =
-                        branch.getClient().getNode().deliverDecision(decision).thenApply(this::checkResponse);
-                mayRelease = isCommit ? mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd) : mayRelease;
+                CompletableFuture<MultiplexResponse> response = branch.getClient().getNode().deliverDecision(decision);
+                CompletableFuture<Boolean> isAcknowledged = response.thenApply(this::checkResponse);
+                if (isCommit) {
+                    mayRelease = mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd);
+                } else if (branch.isCompleting()) {
+                    isSplit = isSplit.thenCombine(detectOperatorCommit(branch, response), Boolean::logicalOr);
+                }
             }
         }
-        outcome.complete(report);
-        return mayRelease;
+        isSplit.thenAccept(hasCommit -> outcome.complete(hasCommit ? Outcome.MIXED : report));
+        return mayRelease.thenCombine(isSplit, (isFinished, hasCommit) -> isFinished && !hasCommit);
+    }
+
+    /** A silent store must not make the outcome unknown, so the wait ends well before {@link #waitForOutcome}. */
+    private CompletableFuture<Boolean> detectOperatorCommit(
+            Branch branch, CompletableFuture<MultiplexResponse> rollbackResponse) {
+        long timeoutMillis = branch.getReportedState() == BranchState.BRANCH_STATE_PREPARED
+                ? PREPARED_ROLLBACK_TIMEOUT_MILLIS : UNANSWERED_ROLLBACK_TIMEOUT_MILLIS;
+        return rollbackResponse
+                .thenApply(response -> response.getError().getState() == BranchState.BRANCH_STATE_COMMITTED)
+                .completeOnTimeout(false, Math.min(timeoutMillis, fleet.getRequestTimeout().toMillis() / 2),
+                        TimeUnit.MILLISECONDS);
     }
 
     /** Returns whether response acknowledges a commit. After an operator's decision, the evidence must stay. */

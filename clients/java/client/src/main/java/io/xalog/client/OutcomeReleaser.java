@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells the stores which of a fleet's outcomes they may discard. A resolver takes a released outcome beside a branch in
@@ -86,7 +87,18 @@ final class OutcomeReleaser {
         private final Map<XalogClient, StoreReleases> stores = new HashMap<>();
         /** The next sequence number at the previous round. Below it, only slow transactions split a range. */
         private long settledEnd;
+        /** From this sequence number on, another JVM may have used the series too. */
+        private long provenEnd;
+        /** Follows the latest finished transaction, whose proof may arrive with the response to its rollback. */
+        private long pendingEnd;
+        private BooleanSupplier isPendingEndProven;
         private long lastUseNanos;
+
+        void advanceProvenEnd() {
+            if (pendingEnd > provenEnd && isPendingEndProven.getAsBoolean()) {
+                provenEnd = pendingEnd;
+            }
+        }
     }
 
     private final Map<Series, SeriesReleases> allSeries = new HashMap<>();
@@ -97,9 +109,11 @@ final class OutcomeReleaser {
         allSeries.values().removeIf(releases -> nowNanos - releases.lastUseNanos > MAX_IDLE_NANOS);
         List<CompletableFuture<?>> rounds = new ArrayList<>();
         allSeries.forEach((series, releases) -> {
+            releases.advanceProvenEnd();
             for (StoreReleases store : releases.stores.values()) {
                 if (isLast || store.latestRound.isDone()) {
-                    store.startRound(releases.finished, isLast ? Long.MAX_VALUE : releases.settledEnd);
+                    store.startRound(releases.finished,
+                            isLast ? releases.provenEnd : Math.min(releases.provenEnd, releases.settledEnd));
                     rounds.add(store.latestRound);
                 }
             }
@@ -108,12 +122,20 @@ final class OutcomeReleaser {
         return CompletableFuture.allOf(rounds.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Requires that the transaction is rolled back or renamed, or that every branch has acknowledged its commit. */
-    synchronized void addFinishedTransaction(TransactionId id, List<Branch> branches) {
+    /**
+     * Requires that the transaction is rolled back or renamed, or that every branch has acknowledged its commit.
+     * isProven tells whether this JVM alone had the series when it drew id.
+     */
+    synchronized void addFinishedTransaction(TransactionId id, BooleanSupplier isProven, List<Branch> branches) {
         Series series = id.series();
         long sequence = id.sequence();
         SeriesReleases releases = allSeries.computeIfAbsent(series, key -> new SeriesReleases());
         releases.finished.add(Range.closedOpen(sequence, sequence + 1));
+        if (sequence >= releases.pendingEnd) {
+            releases.pendingEnd = sequence + 1;
+            releases.isPendingEndProven = isProven;
+            releases.advanceProvenEnd();
+        }
         releases.lastUseNanos = System.nanoTime();
         for (Branch branch : branches) {
             StoreReleases store = releases.stores.computeIfAbsent(

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +9,8 @@ import java.util.List;
  *
  * <p>XA permits one. Narayana, however, suspends a transaction without telling its resources, and no manager
  * tells them of another thread. So under an adapter there is one for each transaction, and an operation runs only in
- * that of the calling thread.
+ * that of the calling thread. A thread without a transaction may be a worker of any that the session has served, so it
+ * is accepted only while there has been one.
  */
 final class SessionBranches<B extends XaBranch> {
     /** transaction is null unless an adapter reports it. */
@@ -16,8 +18,9 @@ final class SessionBranches<B extends XaBranch> {
     }
 
     private final List<Entry<B>> entries = new ArrayList<>(1);
-    /** The session has been in several transactions since it was last in none. */
-    private boolean isShared;
+    /** Null before the first enlistment. */
+    private ByteString firstGlobalId;
+    private boolean isReused;
     /** The XID of a failed enlistment, until the next one succeeds. */
     private XalogXid refusedXid;
 
@@ -37,7 +40,9 @@ final class SessionBranches<B extends XaBranch> {
 
     synchronized void addBranch(B branch) {
         refusedXid = null;
-        isShared = !entries.isEmpty();
+        ByteString globalId = branch.getXid().message().getGlobalTransactionId();
+        firstGlobalId = firstGlobalId == null ? globalId : firstGlobalId;
+        isReused |= !globalId.equals(firstGlobalId);
         entries.add(new Entry<>(branch, getCurrentTransaction(branch.getXid()), Thread.currentThread()));
     }
 
@@ -59,16 +64,22 @@ final class SessionBranches<B extends XaBranch> {
                 entry.branch().markRollbackOnly(new IllegalStateException("its session was used after the failed"
                         + " enlistment in XID " + refusedXid + "; create a session for each transaction"));
             }
-            if (entry.transaction() == null) {
-                return entry.branch();
-            }
-            Object transaction = getCurrentTransaction(entry.branch().getXid());
-            boolean isWorkerThread = transaction == null && Thread.currentThread() != entry.enlistingThread();
-            if (transaction == entry.transaction() || isWorkerThread && !isShared) {
+            if (belongsToCallingThread(entry)) {
                 return entry.branch();
             }
         }
         return null;
+    }
+
+    private boolean belongsToCallingThread(Entry<B> entry) {
+        boolean isEnlistingThread = Thread.currentThread() == entry.enlistingThread();
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(entry.branch().getXid());
+        if (entry.transaction() == null) {
+            return isEnlistingThread || !isReused;
+        }
+        Object transaction = adapter == null ? null : adapter.getCurrentTransaction();
+        return transaction == entry.transaction() || transaction == null && !isEnlistingThread && !isReused
+                && adapter != null && !adapter.isSuspended(entry.transaction());
     }
 
     private static Object getCurrentTransaction(XalogXid xid) {

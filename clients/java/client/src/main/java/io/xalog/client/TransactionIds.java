@@ -21,7 +21,55 @@ final class TransactionIds {
     private static final long MIN_SERIES_AGE_MILLIS = TimeUnit.SECONDS.toMillis(10);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Series(long startUnixMillis, long highRandomBits, long lowRandomBits, AtomicLong nextSequence) {
+    /** The start time and the random bits that consecutive IDs share. */
+    static final class Series {
+        private final long startUnixMillis;
+        private final long highRandomBits;
+        private final long lowRandomBits;
+        private final AtomicLong nextSequence;
+        /** See {@link SeriesOwnership}. 0 precedes every stream, so that no proof can follow. */
+        private final AtomicLong provenTime = new AtomicLong();
+        private volatile boolean isSingleUse;
+
+        Series(long startUnixMillis, long highRandomBits, long lowRandomBits, AtomicLong nextSequence) {
+            this.startUnixMillis = startUnixMillis;
+            this.highRandomBits = highRandomBits;
+            this.lowRandomBits = lowRandomBits;
+            this.nextSequence = nextSequence;
+        }
+
+        long startUnixMillis() {
+            return startUnixMillis;
+        }
+
+        long highRandomBits() {
+            return highRandomBits;
+        }
+
+        long lowRandomBits() {
+            return lowRandomBits;
+        }
+
+        AtomicLong nextSequence() {
+            return nextSequence;
+        }
+
+        long getProvenTime() {
+            return provenTime.get();
+        }
+
+        void extendProof(long time) {
+            provenTime.accumulateAndGet(time, Math::max);
+        }
+
+        boolean isSingleUse() {
+            return isSingleUse;
+        }
+
+        TransactionId createId() {
+            return new TransactionId(this, nextSequence.getAndIncrement());
+        }
+
         ByteString encodeGlobalId(long sequence) {
             ByteBuffer id = ByteBuffer.allocate(4 * Long.BYTES);
             id.putLong(startUnixMillis).putLong(highRandomBits).putLong(lowRandomBits).putLong(sequence);
@@ -30,6 +78,10 @@ final class TransactionIds {
     }
 
     record TransactionId(Series series, long sequence) {
+        XalogXid createUniqueXid() {
+            return new XalogXid(FORMAT_ID, encodeXid().getGlobalTransactionId(), createNonce());
+        }
+
         XalogXid encodeXid() {
             Xid.Builder xid = Xid.newBuilder().setFormatId(FORMAT_ID);
             return new XalogXid(xid.setGlobalTransactionId(series.encodeGlobalId(sequence)).build());
@@ -44,27 +96,56 @@ final class TransactionIds {
         currentSeries = new AtomicReference<>(createSeries());
     }
 
+    /**
+     * A branch qualifier that tells a transaction from one with the same global ID in another JVM from the same memory
+     * image. The clock helps if a cloned kernel repeats its random numbers.
+     */
+    static byte[] createNonce() {
+        return ByteBuffer.allocate(Long.BYTES).putLong(drawRandomBits()).array();
+    }
+
+    private static long drawRandomBits() {
+        return RANDOM.nextLong() ^ System.nanoTime();
+    }
+
     private Series createSeries() {
-        return new Series(unixMillisClock.getAsLong(), RANDOM.nextLong(), RANDOM.nextLong(), new AtomicLong());
+        long creationTime = LogicalClock.advanceTime();
+        Series series = new Series(unixMillisClock.getAsLong(), drawRandomBits(), drawRandomBits(), new AtomicLong());
+        series.extendProof(creationTime);
+        return series;
+    }
+
+    Series getCurrentSeries() {
+        renewSeries(MAX_SERIES_AGE_MILLIS);
+        return currentSeries.get();
     }
 
     TransactionId createId() {
-        renewSeries(MAX_SERIES_AGE_MILLIS);
-        Series series = currentSeries.get();
-        return new TransactionId(series, series.nextSequence().getAndIncrement());
+        return getCurrentSeries().createId();
+    }
+
+    /** The only ID of a new series. Its outcomes are left to the watermark, because a range would be no smaller. */
+    TransactionId createSingleUseId() {
+        Series series = createSeries();
+        series.isSingleUse = true;
+        return series.createId();
+    }
+
+    void replaceSeries(Series series) {
+        currentSeries.compareAndSet(series, createSeries());
     }
 
     /** For a node that has refused the start time of series. Returns whether later IDs have another one. */
     boolean tryReplaceSeries(Series series) {
         renewSeries(MIN_SERIES_AGE_MILLIS);
-        return currentSeries.get() != series;
+        return !series.isSingleUse && currentSeries.get() != series;
     }
 
     /** The clock may have stepped back. */
     private void renewSeries(long maxAgeMillis) {
         Series series = currentSeries.get();
         if (Math.abs(unixMillisClock.getAsLong() - series.startUnixMillis()) > maxAgeMillis) {
-            currentSeries.compareAndSet(series, createSeries());
+            replaceSeries(series);
         }
     }
 }

@@ -91,7 +91,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     public LocalTransaction beginTransaction() {
         ByteBuffer id = ByteBuffer.allocate(LOCAL_PREFIX_SIZE + Long.BYTES);
         id.put(localPrefix).putLong(localSequence.incrementAndGet());
-        XalogXid xid = new XalogXid(LOCAL_FORMAT_ID, id.array(), null);
+        XalogXid xid = new XalogXid(LOCAL_FORMAT_ID, id.array(), TransactionIds.createNonce());
         return new LocalTransaction(new Branch(this, xid, branchTimeout, true));
     }
 

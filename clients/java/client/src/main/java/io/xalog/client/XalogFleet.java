@@ -36,6 +36,7 @@ public final class XalogFleet implements AutoCloseable {
     private final boolean usesDeferredLocking;
     private final TransactionIds transactionIds = new TransactionIds(System::currentTimeMillis);
     private final OutcomeReleaser releaser = new OutcomeReleaser();
+    private final SeriesOwnership seriesOwnership;
     private final Resolver resolver;
     private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
             1, task -> DaemonThreads.createThread("xalog-fleet", task), new ThreadPoolExecutor.DiscardPolicy());
@@ -63,6 +64,7 @@ public final class XalogFleet implements AutoCloseable {
         requestTimeout = clients.stream().map(client -> client.getNode().getRequestTimeout())
                 .max(Comparator.naturalOrder()).orElseThrow();
         usesDeferredLocking = clients.stream().anyMatch(XalogClient::usesDeferredLocking);
+        seriesOwnership = new SeriesOwnership(this.clients, transactionIds);
         resolver = new Resolver(this.clients);
         scheduleTask(0, this::scanStores);
         scheduleTask(RELEASE_INTERVAL_MILLIS, this::releaseOutcomes);
@@ -175,6 +177,10 @@ public final class XalogFleet implements AutoCloseable {
 
     TransactionIds getTransactionIds() {
         return transactionIds;
+    }
+
+    SeriesOwnership getSeriesOwnership() {
+        return seriesOwnership;
     }
 
     OutcomeReleaser getReleaser() {

@@ -304,6 +304,26 @@ class OneSyncCommitTest extends FleetFixture {
     }
 
     @Test
+    void operatorCommitBesideARefusedVoteIsAMixedOutcome() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.get(0).setFault(MultiplexRequest::hasRollback, Fault.DELAY_RESPONSE);
+        proxies.get(1).setFault(RequestProxy::isVote, Fault.DELAY_REQUEST);
+        Future<?> operator = runInBackground(() -> {
+            XalogXid orderedXid = waitForVote(0);
+            decideAsOperator(0, orderedXid, true);
+            observers.get(1).getNode().startRollback(orderedXid).response().get();
+            proxies.get(1).endFaults();
+            waitUntil("the owner has decided",
+                    () -> !proxies.get(0).listRequests(request -> request.getRollback().getIsVerified()).isEmpty());
+            proxies.get(0).endFaults();
+            return null;
+        });
+        assertXaError(XAException.XA_HEURMIX, () -> resource.commit(xid, true));
+        operator.get();
+    }
+
+    @Test
     void resolverThatLacksAStoreDecidesNothing() throws Exception {
         useFleet(LONG_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);
@@ -410,7 +430,10 @@ class OneSyncCommitTest extends FleetFixture {
     void bookingIsRetriedUnderANewSeriesOnceANodeRefusesTheStartTime() throws Exception {
         RequestProxy proxy = closeAfterTest(
                 new RequestProxy(startNode("short-retention", "--ordered-id-retention=20s").getEndpoint()));
-        fleet = closeAfterTest(new XalogFleet(client, closeAfterTest(configureClient(proxy.getEndpoint()).build())));
+        List<XalogClient> clients = List.of(client, closeAfterTest(configureClient(proxy.getEndpoint()).build()));
+        // A first connection would also start a new series.
+        clients.forEach(XalogClient::getStoreId);
+        fleet = closeAfterTest(new XalogFleet(clients));
         AtomicInteger commitCount = new AtomicInteger();
         waitUntil("the node has seen a second series", () -> {
             Retries.callTransaction(LONG_TIMEOUT, this::incrementAll);

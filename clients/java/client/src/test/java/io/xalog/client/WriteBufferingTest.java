@@ -12,6 +12,7 @@ import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
@@ -25,13 +26,14 @@ class WriteBufferingTest extends NodeFixture {
     /** The manager of these XIDs has only xalog's resources. */
     private static final int DEFERRING_FORMAT_ID = 2;
     private static DecisionLog log;
+    private static ManagerAdapter adapter;
 
     private final XalogXid deferringXid = createDeferringXid();
 
     @BeforeAll
     static void installAdapter(@TempDir Path logDirectory) throws Exception {
         log = DecisionLog.openLog(logDirectory.resolve("test.decisions"));
-        new ManagerAdapter(DEFERRING_FORMAT_ID, log) {
+        adapter = new ManagerAdapter(DEFERRING_FORMAT_ID, log) {
             @Override
             protected boolean tryDeferLocks(Xid branchXid, Runnable sender) {
                 return true;
@@ -61,12 +63,18 @@ class WriteBufferingTest extends NodeFixture {
             protected ManagedTransaction findManagedTransaction() {
                 return null;
             }
-        }.installAdapter();
+        };
+        adapter.installAdapter();
     }
 
     @AfterAll
     static void closeLog() {
         log.close();
+    }
+
+    private void useRegisteredClient(XalogNode target, boolean defersLocks) {
+        useClient(configureClient(target.getEndpoint()).setDeferredLocking(defersLocks));
+        adapter.startRecovery(client, UUID.randomUUID().toString());
     }
 
     private static XalogXid createDeferringXid() {
@@ -110,7 +118,7 @@ class WriteBufferingTest extends NodeFixture {
 
     @Test
     void deferredOperationFailsThePrepare() throws Exception {
-        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        useRegisteredClient(node, true);
         runBranch(deferringXid,
                 branch -> branch.submit(Operations.put(KEY, VALUE), Operations.add(OTHER_KEY, -1, 0)));
         assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranch(deferringXid).getState());
@@ -120,7 +128,7 @@ class WriteBufferingTest extends NodeFixture {
 
     @Test
     void fullBufferIsSentEarly() throws Exception {
-        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        useRegisteredClient(node, true);
         runBranch(deferringXid,
                 branch -> IntStream.range(0, 2500).forEach(index -> branch.put(encode("k" + index), VALUE)));
         assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(encode("k0")));
@@ -142,11 +150,13 @@ class WriteBufferingTest extends NodeFixture {
     @Test
     void readerKeepsItsLocksWhileAnotherBranchHasDeferredLocks() throws Exception {
         XalogNode secondNode = startNode("second");
+        useRegisteredClient(node, false);
         XalogSession firstReader = session;
-        XalogSession secondReader = createClient(secondNode).createSession();
-        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        useRegisteredClient(secondNode, false);
+        XalogSession secondReader = session;
+        useRegisteredClient(node, true);
         XalogSession firstWriter = session;
-        useClient(configureClient(secondNode.getEndpoint()).setDeferredLocking(true));
+        useRegisteredClient(secondNode, true);
         XalogSession secondWriter = session;
         Xid otherXid = createDeferringXid();
         startCopy(deferringXid, firstReader, secondWriter);
@@ -161,8 +171,9 @@ class WriteBufferingTest extends NodeFixture {
 
     @Test
     void readerKeepsItsLocksAfterTheWriterHasVoted() throws Exception {
+        useRegisteredClient(node, false);
         XalogSession reader = session;
-        useClient(configureClient(startNode("second").getEndpoint()).setDeferredLocking(true));
+        useRegisteredClient(startNode("second"), true);
         startCopy(deferringXid, reader, session);
         assertEquals(XA_OK, resource.prepare(deferringXid));
         assertEquals(XA_OK, reader.getXAResource().prepare(deferringXid));

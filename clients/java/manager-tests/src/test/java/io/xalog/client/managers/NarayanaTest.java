@@ -18,15 +18,18 @@ import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.NodeFixture;
+import io.xalog.client.RequestProxy;
 import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexRequest;
 import jakarta.transaction.HeuristicMixedException;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Synchronization;
@@ -91,6 +94,7 @@ class NarayanaTest extends TransactionManagerTest {
                 .build();
         thirdClient.getStoreId();
         defaultLockingClient = XalogClient.newBuilder(thirdNode.getEndpoint()).setLockTimeout(Duration.ZERO).build();
+        NarayanaRecoveryHelper.registerClients(thirdClient, defaultLockingClient);
     }
 
     @AfterAll
@@ -142,6 +146,7 @@ class NarayanaTest extends TransactionManagerTest {
         Duration timeout = Duration.ofMinutes(10);
         try (XalogGroup group = new XalogGroup(directory);
                 XalogClient client = XalogClient.newBuilder(group.getEndpoint()).setRequestTimeout(timeout).build()) {
+            NarayanaRecoveryHelper.registerClients(client);
             long commitCount = group.runThroughFailovers(() -> Retries.callTransaction(timeout, () -> {
                 manager.begin();
                 try {
@@ -157,6 +162,45 @@ class NarayanaTest extends TransactionManagerTest {
             }));
             assertEquals(commitCount, readCounters(key).get(0));
             assertEquals(commitCount, ByteBuffer.wrap(client.get(key)).getLong());
+        }
+    }
+
+    @Test
+    void operationThatItsSiblingsRollbackHasOvertakenIsRetryable(@TempDir Path directory) throws Exception {
+        try (XalogNode node = new XalogNode(directory);
+                RequestProxy proxy = new RequestProxy(node.getEndpoint());
+                XalogClient client = XalogClient.newBuilder(proxy.getEndpoint())
+                        .setRequestTimeout(Duration.ofMinutes(1)).build()) {
+            NarayanaRecoveryHelper.registerClients(client);
+            proxy.setFault(MultiplexRequest::hasExecute, RequestProxy.Fault.DELAY_REQUEST);
+            manager.begin();
+            enlistSession(0).add(key, 1);
+            XalogSession session = enlistSession(client);
+            Transaction transaction = manager.getTransaction();
+            nodes.get(0).getProcess().sendSignal("STOP");
+            FutureTask<Void> rollback = new FutureTask<>(() -> {
+                waitUntil("the operation is sent", () -> !proxy.listRequests(MultiplexRequest::hasExecute).isEmpty());
+                transaction.rollback();
+                return null;
+            });
+            FutureTask<Void> delivery = new FutureTask<>(() -> {
+                waitUntil("the rollback is sent", () -> !proxy.listRequests(MultiplexRequest::hasRollback).isEmpty());
+                // Its response shows that the proxy has forwarded the earlier requests.
+                client.getStoreId();
+                proxy.endFaults();
+                return null;
+            });
+            List.of(rollback, delivery).forEach(task -> new Thread(task).start());
+            try {
+                XalogException failure = assertThrows(XalogException.class, () -> session.add(key, 1));
+                assertTrue(failure.isRetryable(), failure.getMessage());
+            } finally {
+                resumeNodes();
+                manager.suspend();
+                rollback.get();
+                delivery.get();
+                NarayanaRecoveryHelper.unregisterClient(client);
+            }
         }
     }
 
@@ -545,6 +589,7 @@ class NarayanaTest extends TransactionManagerTest {
         try (XalogClient client =
                 XalogClient.newBuilder(nodes.get(0).getEndpoint()).setRequestTimeout(Duration.ofSeconds(4)).build()) {
             NodeFixture.waitUntilConnected(client);
+            NarayanaRecoveryHelper.registerClients(client);
             assertThrows(HeuristicMixedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
                 assertEquals(1, attemptCount.incrementAndGet());
                 manager.begin();

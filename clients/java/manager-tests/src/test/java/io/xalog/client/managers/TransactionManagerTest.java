@@ -11,10 +11,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.ConditionFailedException;
+import io.xalog.client.FleetSession;
 import io.xalog.client.Operations;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
+import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogSession;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogNode;
@@ -259,6 +261,63 @@ abstract class TransactionManagerTest {
         worker.join();
         manager.commit();
         assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    private static <T> T callOnNewThread(Callable<T> work) throws Exception {
+        FutureTask<T> task = new FutureTask<>(work);
+        new Thread(task).start();
+        return task.get();
+    }
+
+    @Test
+    void workerThreadCannotUseASessionInItsSecondTransaction() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        manager.rollback();
+        manager.begin();
+        try {
+            manager.getTransaction().enlistResource(session.getXAResource());
+            session.add(key, 1);
+            callOnNewThread(() -> assertThrows(IllegalStateException.class, () -> session.add(key, 10)));
+        } finally {
+            manager.commit();
+        }
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void noThreadCanUseTheSessionOfASuspendedTransaction() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        Transaction transaction = manager.suspend();
+        try {
+            callOnNewThread(() -> assertThrows(IllegalStateException.class, () -> session.add(key, 10)));
+        } finally {
+            manager.resume(transaction);
+            manager.commit();
+        }
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void unregisteredClientIsRefused() throws Exception {
+        try (XalogClient unregistered = XalogClient.newBuilder(nodes.get(1).getEndpoint()).build();
+                XalogFleet fleet = new XalogFleet(clients.get(0), unregistered)) {
+            FleetSession fleetSession = fleet.createSession();
+            for (XalogSession session : List.of(fleetSession.getSession(unregistered), unregistered.createSession())) {
+                manager.begin();
+                try {
+                    String message = assertThrows(IllegalStateException.class, () -> {
+                        manager.getTransaction().enlistResource(session.getXAResource());
+                        session.add(key, 1);
+                    }).getMessage();
+                    assertTrue(message.contains(unregistered.toString()), message);
+                } finally {
+                    manager.rollback();
+                }
+            }
+        }
     }
 
     @ParameterizedTest

@@ -72,6 +72,11 @@ final class NarayanaAdapter extends ManagerAdapter {
     }
 
     @Override
+    protected boolean isSuspended(Object transaction) {
+        return ((BasicAction) transaction).activeThreads() == 0;
+    }
+
+    @Override
     protected ManagedTransaction findManagedTransaction() {
         BasicAction action = BasicAction.Current();
         return action == null ? null : new NarayanaTransaction(action);

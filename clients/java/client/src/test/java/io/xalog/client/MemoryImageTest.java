@@ -1,0 +1,140 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.client.RequestProxy.Fault;
+import io.xalog.client.TransactionIds.Series;
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.MultiplexRequest;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A second fleet with a copy of the first one's series stands for a JVM that resumes from a memory image. */
+class MemoryImageTest extends FleetFixture {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+    private Series imageSeries;
+
+    @BeforeEach
+    void takeImage() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        Series series = getSeriesReference().get();
+        imageSeries =
+                new Series(series.startUnixMillis(), series.highRandomBits(), series.lowRandomBits(), new AtomicLong());
+    }
+
+    @SuppressWarnings("unchecked")
+    private AtomicReference<Series> getSeriesReference() throws ReflectiveOperationException {
+        Field field = TransactionIds.class.getDeclaredField("currentSeries");
+        field.setAccessible(true);
+        return (AtomicReference<Series>) field.get(fleet.getTransactionIds());
+    }
+
+    private void resumeImage() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        getSeriesReference().set(imageSeries);
+    }
+
+    private void commitPutOnBoth(byte[] key) throws XAException {
+        Xid branchXid = createXid();
+        runWork(branchXid, (first, second) -> {
+            first.put(key, VALUE);
+            second.put(key, VALUE);
+        });
+        resource.commit(branchXid, true);
+    }
+
+    private void restartStore(int storeIndex) throws Exception {
+        nodes.get(storeIndex).restart();
+        waitUntilConnected(fleet.getClients().get(storeIndex));
+    }
+
+    @Test
+    void resumedFleetCommitsItsOwnWrites() throws Exception {
+        commitPutOnBoth(KEY);
+        resumeImage();
+        commitPutOnBoth(OTHER_KEY);
+        fleet.close();
+        observers.forEach(observer -> assertArrayEquals(VALUE, observer.get(OTHER_KEY)));
+    }
+
+    @Test
+    void resumedFleetReleasesNoOutcomeOfTheOriginal() throws Exception {
+        proxies.get(1).setFault(MultiplexRequest::hasCommit, Fault.LOSE_REQUEST);
+        commitPutOnBoth(KEY);
+        XalogXid originalXid = waitForVote(1);
+        assertArrayEquals(VALUE, fleet.getClients().get(0).get(KEY));
+        resumeImage();
+        runWork(xid, (first, second) -> first.put(OTHER_KEY, VALUE));
+        resource.commit(xid, true);
+        // An ID that was drawn before the JVM noticed the loss of its streams.
+        Branch branch = new Branch(fleet.getClients().get(0), xid, LONG_TIMEOUT, true);
+        long idTime = LogicalClock.advanceTime();
+        fleet.getReleaser().addFinishedTransaction(imageSeries.createId(),
+                () -> fleet.getSeriesOwnership().isProven(imageSeries, idTime), List.of(branch));
+        fleet.close();
+        assertEquals(BranchState.BRANCH_STATE_COMMITTED, observers.get(0).getNode().getBranch(originalXid).getState());
+        proxies.get(1).endFaults();
+        assertFinalValue(VALUE);
+    }
+
+    /** The streams appear to be those of the image, and lose the vote. */
+    @Test
+    void unansweredCommitIsNotTakenForThatOfTheOriginal() throws Exception {
+        proxies.forEach(proxy -> proxy.setFault(MultiplexRequest::hasReleaseOutcomes, Fault.LOSE_REQUEST));
+        commitPutOnBoth(KEY);
+        resumeImage();
+        imageSeries.extendProof(LogicalClock.advanceTime());
+        proxies.forEach(proxy -> proxy.setFault(
+                request -> RequestProxy.isVote(request) || request.hasReleaseOutcomes(), Fault.LOSE_REQUEST));
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> commitPutOnBoth(OTHER_KEY));
+        assertNull(observers.get(0).get(OTHER_KEY));
+    }
+
+    @Test
+    void seriesLastsAsLongAsOneStreamLinksItToThePresent() throws Exception {
+        SeriesOwnership ownership = fleet.getSeriesOwnership();
+        Series series = getSeriesReference().get();
+        for (int storeIndex = 0; storeIndex < 2; storeIndex++) {
+            restartStore(storeIndex);
+            fleet.getClients().get(1 - storeIndex).get(KEY);
+            assertEquals(series, ownership.createId(fleet.getClients().get(storeIndex)).series());
+        }
+        nodes.forEach(XalogNode::kill);
+        waitUntil("the streams are closed",
+                () -> fleet.getClients().stream().allMatch(store -> store.getNode().findOpenStream() == null));
+        assertTrue(ownership.mayBeShared(series, LogicalClock.advanceTime()));
+        assertTrue(ownership.createId(fleet.getClients().get(0)).series().isSingleUse());
+        nodes.get(0).start();
+        waitUntilConnected(fleet.getClients().get(0));
+        assertNotEquals(series, ownership.createId(fleet.getClients().get(0)).series());
+    }
+
+    /** Two clients with one XID stand for two JVMs whose managers have resumed from one image. */
+    @Test
+    void knownBugUnansweredCommitUnderAManagersXidIsNotTakenForThatOfTheOriginal() throws Exception {
+        resource = session.getXAResource();
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        resource.commit(xid, true);
+        useClient(configureClient(proxies.get(0).getEndpoint()));
+        proxies.get(0).setFault(MultiplexRequest::hasExecute, Fault.LOSE_REQUEST);
+        Branch branch = new Branch(client, xid, LONG_TIMEOUT, true);
+        branch.submit(() -> List.of(Operations.put(OTHER_KEY, VALUE)));
+        KnownBugs.expectFailure("cloned-coordinator-repeats-xids",
+                () -> assertThrows(XalogException.class, branch::commitOnePhase));
+    }
+}

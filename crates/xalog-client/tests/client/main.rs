@@ -50,6 +50,24 @@ async fn reconnection_presents_the_newest_point_and_resends_nothing() {
 }
 
 #[tokio::test]
+async fn a_request_that_is_bound_to_a_stream_reaches_no_later_one() {
+    let mut node = ScriptedNode::start();
+    let options = ClientOptions { wait_for_ready: true, request_timeout: LONG_TIMEOUT, ..Default::default() };
+    let client = Client::new(&node.endpoint, options).unwrap();
+    let bound_client = client.bind_to_stream(client.get_stream_number());
+    let queued = bound_client.execute(create_execute("queued"));
+    drop(node.accept_stream().await);
+    let mut stream = node.accept_stream().await;
+    stream.accept_handshake(1).await;
+    let late = bound_client.execute(create_execute("late"));
+    let _next = client.bind_to_stream(client.get_stream_number()).execute(create_execute("next"));
+    assert_eq!(stream.receive_request().await.1, Request::Execute(create_execute("next")));
+    for response in [queued, late] {
+        assert!(matches!(response.await, Err(ClientError::NotSent { .. })));
+    }
+}
+
+#[tokio::test]
 async fn no_request_reaches_a_store_that_refuses_the_handshake() {
     let mut node = ScriptedNode::start();
     let options = ClientOptions { expected_store_id: Some(vec![9; 16]), ..Default::default() };

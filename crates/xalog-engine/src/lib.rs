@@ -47,7 +47,10 @@ pub use recovery::{
 };
 pub use reply::Reply;
 pub use request_origin::RequestOrigin;
-pub use snapshots::position::{FeedPosition, IncludedBranches, Inclusion, format_signed_position};
+pub use snapshots::{
+    creation::MAX_STORE_COUNT,
+    position::{FeedPosition, IncludedBranches, Inclusion, format_signed_position},
+};
 pub use space::{FollowerReserve, RESERVED_INODE_COUNT, SpaceDemand, use_reserve};
 pub use state::stream_presence::StreamPresence;
 pub use status::{

@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const DEFAULT_BRANCH_TIMEOUT_MS: u32 = 60_000;
 /// Memory and every checkpoint hold the `coordinator_context` of each prepared branch.
 pub const MAX_CONTEXT_LENGTH: usize = 4 << 10;
+/// A request of this size is charged from its arrival. Only the server's budgets count smaller ones until they run.
+pub const MIN_LARGE_REQUEST_BYTES: usize = 64 << 10;
 /// Memory holds a `heuristic_reason` until `Forget`.
 pub const MAX_REASON_LENGTH: usize = 1 << 10;
 /// A shard is locked during an append, so request threads should rarely share one. A checkpoint locks all.
@@ -86,6 +88,8 @@ pub const MAX_ADMISSION_WAITER_COUNT: usize = 8192;
 pub const WAITER_OVERHEAD: usize = 4096;
 /// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
 pub const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+/// How long a scan that has found no branch memory waits behind other such scans.
+pub const MAX_OVERCOMMIT_WAIT: Duration = Duration::from_secs(5);
 /// A client with [`MIN_PIPELINE_LENGTH`] waiters gets no more while its oldest has waited this long.
 pub const MAX_PIPELINE_DELAY: Duration = Duration::from_millis(500);
 pub const MIN_PIPELINE_LENGTH: usize = 64;

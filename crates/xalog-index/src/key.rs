@@ -19,7 +19,7 @@ const INLINE_SIZE: usize = 40;
 pub struct Key(SmallVec<[u8; INLINE_SIZE]>);
 
 impl Key {
-    pub(crate) fn get_heap_bytes(&self) -> usize {
+    pub fn get_heap_bytes(&self) -> usize {
         if self.0.spilled() { self.0.capacity() } else { 0 }
     }
 

@@ -36,6 +36,14 @@ pub struct ScanWitness {
     active_entries: Vec<(Key, Entry)>,
 }
 
+impl ScanWitness {
+    pub fn get_heap_bytes(&self) -> usize {
+        let keys = self.active_entries.iter().map(|(key, _)| key).chain([&self.range.0, &self.range.1]);
+        self.active_entries.capacity() * size_of::<(Key, Entry)>()
+            + keys.map(Key::get_heap_bytes).sum::<usize>()
+    }
+}
+
 struct Scan<'a> {
     index: &'a Index,
     /// The active memtable and the deleted ranges describe the present, so a scan of a view ignores them.

@@ -25,6 +25,8 @@ use crate::{
 };
 
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
+/// Longer than any key. A subscription keeps two copies of its prefix.
+const MAX_KEY_PREFIX_LENGTH: usize = 64 << 10;
 /// The most threads, and the most large commits, that the reads of all subscriptions take together.
 const MAX_READ_COUNT: usize = 2;
 /// Each subscription may hold a page of this size. Larger ones share [`LARGE_PAGE_BUDGET_BYTES`].
@@ -79,6 +81,13 @@ impl Subscription {
         request: SubscribeRequest,
     ) -> Result<(Self, ChangeStream), Error> {
         let SubscribeRequest { position, key_prefix, prefers_leader } = request;
+        if key_prefix.len() > MAX_KEY_PREFIX_LENGTH {
+            let message = format!(
+                "key_prefix length is {}, which exceeds the limit of {MAX_KEY_PREFIX_LENGTH}",
+                key_prefix.len()
+            );
+            return Err(create_error(ErrorCode::InvalidArgument, message));
+        }
         authorizer.authorize_feed(&key_prefix)?;
         let position = (!position.is_empty()).then(|| position.parse::<FeedPosition>()).transpose();
         let position =

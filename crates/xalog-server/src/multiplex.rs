@@ -41,7 +41,7 @@ use crate::{
     node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
-    replies::{ReplyBudget, copy_read},
+    replies::{ReplyBudget, copy_read, estimate_response_size},
     request_metrics::{Call, RequestRecorder},
     requests::{ReceivedRequest, Refusal, decode_stream},
     sessions::{SessionGate, SessionRegistry},
@@ -107,7 +107,7 @@ impl Session {
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
         HeldReply {
             header,
-            _reservation: self.reply_budget.reserve_reply(reply.response.encoded_len()),
+            _reservation: self.reply_budget.reserve_reply(estimate_response_size(&reply.response)),
             reply,
         }
     }
@@ -248,7 +248,7 @@ impl MultiplexStream {
         let first_poll = reply.poll_unpin(&mut context);
         let is_finished = first_poll.is_ready();
         if let Poll::Ready(result) = first_poll {
-            let (budget, size) = (&self.session.reply_budget, result.response.encoded_len());
+            let (budget, size) = (&self.session.reply_budget, estimate_response_size(&result.response));
             if !budget.exceeds_node_memory(size) {
                 self.spare_future = Some(reply);
                 let _reservation = budget.reserve_reply(size);

@@ -12,7 +12,7 @@ use xalog_proto::{Operation, Request};
 use crate::{
     budget::{Budget, Pool, Reservation},
     eviction::ReplyPool,
-    tuning::REQUEST_OVERHEAD,
+    tuning::{MAX_COPIED_READ_SIZE, REQUEST_OVERHEAD},
 };
 
 const MIB: usize = 1 << 20;
@@ -34,6 +34,16 @@ impl Default for Pools {
             other_waiters: Pool::new(MIB / 16, 4 * MIB, 64 * MIB),
         }
     }
+}
+
+/// The memory of the decoded `request`.
+pub(crate) fn estimate_request_size(request: &Request) -> usize {
+    let operation_count = match request {
+        Request::Execute(request) => request.operations.len(),
+        Request::Read(request) => request.operations.len(),
+        _ => 0,
+    };
+    request.encoded_len() + operation_count * size_of::<Operation>()
 }
 
 pub(crate) struct PendingBudgets {
@@ -66,18 +76,17 @@ impl PendingBudgets {
     }
 
     pub fn assign_budget(&self, request: &mut Request) -> WaiterCharge<'_> {
-        let size = request.encoded_len() + REQUEST_OVERHEAD;
-        let (operations, lock_timeout_ms) = match request {
-            Request::Execute(request) => (&request.operations, &mut request.lock_timeout_ms),
-            Request::Read(request) => (&request.operations, &mut request.lock_timeout_ms),
+        let request_size = estimate_request_size(request);
+        let size = request_size + REQUEST_OVERHEAD;
+        let (lock_timeout_ms, copy_size) = match request {
+            Request::Execute(request) => (&mut request.lock_timeout_ms, 0),
+            // See `copy_read`.
+            Request::Read(request) => (&mut request.lock_timeout_ms, request_size.min(MAX_COPIED_READ_SIZE)),
             _ => return WaiterCharge { budget: &self.other_waiters, size },
         };
         if !self.operation_waiters.has_capacity() {
             *lock_timeout_ms = Some(0);
         }
-        WaiterCharge {
-            budget: &self.operation_waiters,
-            size: size + operations.len() * size_of::<Operation>(),
-        }
+        WaiterCharge { budget: &self.operation_waiters, size: size + copy_size }
     }
 }

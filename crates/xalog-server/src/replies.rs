@@ -16,16 +16,34 @@ use crate::{
     budget::{Budget, Reservation},
     connection::CloseSignal,
     eviction::{ReplyPool, SendProgress},
+    pools::estimate_request_size,
     status_code::{create_buffer_error, create_error},
     tuning::{
-        MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE, PRESENCE_CHECK_INTERVAL,
-        SEND_BATCH_SIZE,
+        MAX_COPIED_READ_SIZE, MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE,
+        PRESENCE_CHECK_INTERVAL, REQUEST_OVERHEAD, SEND_BATCH_SIZE,
     },
 };
 
-/// Copies the one kind of request that [`ReplyBudget::wait_for_capacity`] may run again.
+/// Copies the one kind of request that [`ReplyBudget::wait_for_capacity`] may run again. The branch memory counts no
+/// copy, and a stream may keep one beyond its budget, so a large read runs only once.
 pub(crate) fn copy_read(request: &Request) -> Option<ReadRequest> {
-    if let Request::Read(read) = request { Some(read.clone()) } else { None }
+    match request {
+        Request::Read(read) if estimate_request_size(request) <= MAX_COPIED_READ_SIZE => Some(read.clone()),
+        _ => None,
+    }
+}
+
+/// The memory of `response` until it is encoded. A small row or result takes many times its encoded length.
+pub(crate) fn estimate_response_size(response: &Response) -> usize {
+    let results = match response {
+        Response::Execute(response) => &response.results[..],
+        Response::Read(response) => &response.results[..],
+        _ => &[],
+    };
+    let element_bytes =
+        size_of_val(results) + results.iter().map(|result| size_of_val(&result.rows[..])).sum::<usize>();
+    // `REQUEST_OVERHEAD` and the limit on the count of replies cover a few elements.
+    response.encoded_len() + element_bytes.saturating_sub(REQUEST_OVERHEAD)
 }
 
 /// The responses of one stream, or of the unary calls of one connection.
@@ -65,7 +83,7 @@ impl ReplyBudget {
     ) -> Reply {
         let refuse = |error| Reply::new(Response::Error(error), 0);
         loop {
-            let size = reply.response.encoded_len();
+            let size = estimate_response_size(&reply.response);
             if size < MIN_RESERVED_REPLY_SIZE {
                 return reply;
             }
@@ -77,9 +95,17 @@ impl ReplyBudget {
             if has_capacity {
                 self.pool.shortage_signal.notify_waiters();
             }
+            let refuse_read = || {
+                let message =
+                    format!("a response of {size} bytes does not fit: too many responses are unread");
+                refuse(create_buffer_error(message))
+            };
             let Some(read) = &read else {
-                let has_values = matches!(reply.response, Response::Execute(_));
+                let has_values = matches!(reply.response, Response::Execute(_) | Response::Read(_));
                 if self.memory.exceeds_hard_limit() || (has_values && exceeds_node_memory) {
+                    if matches!(reply.response, Response::Read(_)) {
+                        return refuse_read();
+                    }
                     let message =
                         format!("a response of {size} bytes was discarded: too many responses are unread");
                     return refuse(create_error(ErrorCode::Unavailable, message));
@@ -90,9 +116,7 @@ impl ReplyBudget {
             drop(reply);
             let may_wait = read.lock_timeout_ms != Some(0);
             let Some(reservation) = self.wait_to_reserve(size, may_wait).await else {
-                let message =
-                    format!("a response of {size} bytes does not fit: too many responses are unread");
-                return refuse(create_buffer_error(message));
+                return refuse_read();
             };
             // The reservation can pause the stream, so it is not held while the read waits for a lock: the
             // decision that frees the lock may be the stream's next request.

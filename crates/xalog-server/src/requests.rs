@@ -14,12 +14,13 @@ use axum::{
 use futures::{Stream, stream};
 use prost::{
     DecodeError, Message,
-    bytes::Bytes,
-    encoding::{WireType, decode_key, decode_varint},
+    bytes::{Buf, BufMut, Bytes},
+    encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
+use xalog_engine::MAX_STORE_COUNT;
 use xalog_proto::{Error, ErrorCode, MultiplexRequest};
 
 use crate::{
@@ -30,8 +31,8 @@ use crate::{
 
 const MAX_VARINT_LENGTH: usize = 10;
 
-// These have the field numbers of `xalog.proto`, and count operations without allocating. An operation
-// of 2 bytes takes 40 times as many once it is decoded.
+// These have the field numbers of `xalog.proto`, and count the elements of lists without allocating.
+// An operation of 2 bytes takes 40 times as many once it is decoded.
 
 #[derive(Message)]
 struct ExecuteOutline {
@@ -45,7 +46,37 @@ struct ReadOutline {
     operations: Vec<()>,
 }
 
+#[derive(Default)]
+struct AdvanceSnapshotOutline {
+    message_count: usize,
+}
+
+/// Not derived, because `()` would parse each element, which is not protobuf. It is never encoded.
+impl Message for AdvanceSnapshotOutline {
+    fn merge_field(
+        &mut self,
+        tag: u32,
+        wire_type: WireType,
+        bytes: &mut impl Buf,
+        context: DecodeContext,
+    ) -> Result<(), DecodeError> {
+        self.message_count += usize::from(tag == 1);
+        skip_field(wire_type, tag, bytes, context)
+    }
+
+    fn encode_raw(&self, _: &mut impl BufMut) {}
+
+    fn encoded_len(&self) -> usize {
+        0
+    }
+
+    fn clear(&mut self) {
+        self.message_count = 0;
+    }
+}
+
 #[derive(Message)]
+#[prost(skip_debug)]
 struct MultiplexOutline {
     #[prost(uint64, tag = "1")]
     request_id: u64,
@@ -53,6 +84,8 @@ struct MultiplexOutline {
     execute: ExecuteOutline,
     #[prost(message, required, tag = "7")]
     read: ReadOutline,
+    #[prost(message, required, tag = "21")]
+    advance_snapshot: AdvanceSnapshotOutline,
 }
 
 /// A request of a stream that is refused before it is decoded, and so without effect.
@@ -85,21 +118,24 @@ impl RequestLimits {
         })
     }
 
-    fn check_operation_count(&self, operation_count: usize) -> Result<(), Error> {
-        let limit = self.max_operation_count;
-        if operation_count <= limit {
+    fn check_outline(&self, outline: &MultiplexOutline) -> Result<(), Error> {
+        let operation_count = outline.execute.operations.len().max(outline.read.operations.len());
+        let counts = [
+            ("branch operation count", operation_count, self.max_operation_count),
+            ("the count of messages", outline.advance_snapshot.message_count, MAX_STORE_COUNT),
+        ];
+        let Some((name, count, limit)) = counts.into_iter().find(|(_, count, limit)| count > limit) else {
             return Ok(());
-        }
-        let message =
-            format!("branch operation count is {operation_count}, which exceeds the limit of {limit}");
+        };
+        let message = format!("{name} is {count}, which exceeds the limit of {limit}");
         Err(create_error(ErrorCode::InvalidArgument, message))
     }
 
     fn decode_large_request(&self, bytes: Bytes) -> Result<ReceivedRequest, DecodeError> {
-        let MultiplexOutline { request_id, execute, read } = MultiplexOutline::decode(&bytes[..])?;
-        match self.check_operation_count(execute.operations.len().max(read.operations.len())) {
+        let outline = MultiplexOutline::decode(&bytes[..])?;
+        match self.check_outline(&outline) {
             Ok(()) => MultiplexRequest::decode(bytes).map(Ok),
-            Err(error) => Ok(Err(Refusal { request_id, error: error.into() })),
+            Err(error) => Ok(Err(Refusal { request_id: outline.request_id, error: error.into() })),
         }
     }
 }
@@ -229,12 +265,16 @@ pub(crate) async fn receive_unary_request(
         if reader.fill_unread().await? {
             return Err(Status::internal("a unary call has more than one request"));
         }
-        let operations = match parts.uri.path().rsplit('/').next().filter(|_| is_large) {
-            Some("Execute") => run_decoder(bytes.clone(), ExecuteOutline::decode).await?.operations,
-            Some("Read") => run_decoder(bytes.clone(), ReadOutline::decode).await?.operations,
-            _ => Vec::new(),
-        };
-        limits.check_operation_count(operations.len()).map_err(convert_to_status)?;
+        let mut outline = MultiplexOutline::default();
+        match parts.uri.path().rsplit('/').next().filter(|_| is_large) {
+            Some("Execute") => outline.execute = run_decoder(bytes.clone(), Message::decode).await?,
+            Some("Read") => outline.read = run_decoder(bytes.clone(), Message::decode).await?,
+            Some("AdvanceSnapshot") => {
+                outline.advance_snapshot = run_decoder(bytes.clone(), Message::decode).await?
+            }
+            _ => {}
+        }
+        limits.check_outline(&outline).map_err(convert_to_status)?;
         let mut prefix = Vec::new();
         put_prefix(&mut prefix, length);
         Ok::<_, Status>(Body::from_stream(stream::iter([prefix.into(), bytes].map(Ok::<_, Infallible>))))
@@ -250,7 +290,7 @@ mod tests {
     use futures::StreamExt;
     use http_body_util::BodyExt;
     use tonic::Code;
-    use xalog_proto::{ExecuteRequest, Operation, ReadRequest, Request};
+    use xalog_proto::{AdvanceSnapshotRequest, ExecuteRequest, Operation, ReadRequest, Request};
 
     use super::*;
     use crate::framing::encode_stream;
@@ -331,6 +371,20 @@ mod tests {
         let expected = [refuse(1), refuse(2), Ok(create_execute(3, 10)), Ok(create_execute(4, 10))].map(Ok);
         for chunk_length in [1, 7, bytes.len()] {
             assert_eq!(decode_in_chunks(&bytes, chunk_length, 0).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn snapshot_messages_are_counted_before_they_are_decoded() {
+        for (message_count, is_allowed) in [(MAX_STORE_COUNT, true), (MAX_STORE_COUNT + 1, false)] {
+            let request = AdvanceSnapshotRequest { messages: vec![vec![0xff; 100]; message_count] };
+            let message =
+                MultiplexRequest { request_id: 5, request: Some(Request::AdvanceSnapshot(request)) };
+            let results =
+                decode_in_chunks(&join_messages(&[message.encode_to_vec()]), 1000, RECEIVE_LIMIT).await;
+            assert!(
+                results == [Ok(if is_allowed { Ok(message) } else { Err((5, ErrorCode::InvalidArgument)) })]
+            );
         }
     }
 

@@ -47,7 +47,7 @@ use crate::{
     resource_manager::ResourceManagerService,
     stall_monitor::monitor_stalls,
     transport::start_transport,
-    tuning::{CLOSE_TIMEOUT, DRAIN_TIMEOUT, LISTEN_BACKLOG, PROGRESS_INTERVAL},
+    tuning::{CLOSE_TIMEOUT, DRAIN_TIMEOUT, LISTEN_BACKLOG, MAX_ADMIN_REQUEST_SIZE, PROGRESS_INTERVAL},
 };
 
 pub struct ServerOptions {
@@ -130,7 +130,9 @@ fn build_routes(node: &Arc<ServerState>) -> AuthorizedRoutes {
         .merge(crate::archive_source::create_routes(node.clone()))
         .route(CALL_PATH, any(serve_replication).with_state(node.member.clone()));
     let routes = Routes::from(routes)
-        .add_service(AdminServer::new(AdminService(node.clone())))
+        .add_service(
+            AdminServer::new(AdminService(node.clone())).max_decoding_message_size(MAX_ADMIN_REQUEST_SIZE),
+        )
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"));

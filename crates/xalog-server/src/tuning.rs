@@ -64,12 +64,16 @@ pub const MERGE_TICK_COUNT: u32 = 15;
 pub const RECEIVE_LIMIT: usize = 2 * MAX_REQUEST_SIZE;
 /// Smaller requests, and so all decisions, need no share of [`RECEIVE_LIMIT`].
 pub const MIN_LARGE_REQUEST_SIZE: usize = 64 << 10;
+/// The elements of its lists are not counted first, and an empty one takes 40 times its size once it is decoded.
+pub const MAX_ADMIN_REQUEST_SIZE: usize = 1 << 20;
 /// Decoding more would delay the other connections of the thread for over a millisecond.
 pub const MAX_INLINE_DECODE_SIZE: usize = 2 << 20;
 /// A client that sends nothing of a large request for this long loses its share, and its call.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Approximate memory of a waiting request beyond its message: its task, future and timer.
 pub const REQUEST_OVERHEAD: usize = 4096;
+/// A larger `Read` is not kept for a second run, so it does not wait for the memory for its response.
+pub const MAX_COPIED_READ_SIZE: usize = 1 << 20;
 /// How long a call waits for recovery before it gets `UNAVAILABLE`.
 pub const RECOVERY_WAIT: Duration = Duration::from_secs(5);
 

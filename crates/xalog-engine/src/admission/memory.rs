@@ -9,6 +9,7 @@ use crossbeam_utils::CachePadded;
 use xalog_proto::OverloadLimit;
 
 use crate::{
+    admission::OvercommitQueue,
     format::records::PrepareRecord,
     options::Limits,
     request_error::RequestError,
@@ -34,6 +35,7 @@ pub struct Usage {
 pub struct Admission {
     /// Padded, because every branch reads its neighbours in [`crate::engine::Node`].
     pub usage: CachePadded<Usage>,
+    pub overcommit_queue: OvercommitQueue,
 }
 
 /// One workspace's share of the memory limit.

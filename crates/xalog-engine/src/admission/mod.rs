@@ -6,11 +6,14 @@ mod fair_queue;
 pub mod follower_space;
 mod large_record;
 mod memory;
+mod overcommit;
 mod queue;
+pub mod request_size;
 mod requests;
 mod write_rate;
 
 pub use self::{
     memory::{Admission, MemoryCharge},
+    overcommit::OvercommitQueue,
     queue::{AdmissionQueue, AdmissionTicket},
 };

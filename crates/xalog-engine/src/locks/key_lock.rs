@@ -1,6 +1,6 @@
 //! The holders and waiters of one key.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::FixedState;
 use tokio::{sync::oneshot, time::Instant};
@@ -29,9 +29,11 @@ struct Sharing {
     /// The holders after the oldest, by grant number. Every prepared branch of a node may share one key.
     later_holders: BTreeMap<u64, Holder>,
     grant_numbers: HashMap<BranchId, u64, FixedState>,
-    /// Each waits until no holder has a grant number below its own. They are in the order of that number.
-    observers: VecDeque<(u64, oneshot::Sender<ReleaseSequence>)>,
+    observers: BTreeMap<ObserverId, oneshot::Sender<ReleaseSequence>>,
 }
+
+/// A grant number and a request's owner, which waits until no holder has a lower one.
+pub type ObserverId = (u64, BranchId);
 
 pub struct KeyLock {
     pub key: Key,
@@ -154,26 +156,35 @@ impl KeyLock {
         true
     }
 
-    /// Returns `None` unless the key is held for writing. The grant arrives once its present holders are gone,
-    /// of which it also returns the oldest.
-    pub fn add_observer(&mut self) -> Option<(Grant, BranchId)> {
-        let holder = self.oldest_holder.as_ref().filter(|_| self.mode.is_write())?.owner.clone();
-        let (sender, grant) = oneshot::channel();
-        let observers = &mut self.sharing.get_or_insert_default().observers;
-        // Those of a stalled holder time out. This removes them in amortized constant time.
-        if observers.len() == observers.capacity() {
-            observers.retain(|(_, sender)| !sender.is_closed());
-            observers.reserve(observers.len());
-        }
-        observers.push_back((self.grant_count, sender));
-        Some((grant, holder))
+    /// Returns `None` unless the key is held for writing since `start_time` or earlier. The grant arrives once the
+    /// holders of that age are gone, of which it also returns the oldest.
+    pub fn add_observer(
+        &mut self,
+        owner: &BranchId,
+        start_time: Instant,
+    ) -> Option<(ObserverId, Grant, BranchId)> {
+        let is_awaited = |holder: &&Holder| holder.hold.grant_time <= start_time;
+        let holder = self.oldest_holder.as_ref().filter(|_| self.mode.is_write()).filter(is_awaited)?;
+        let sharing = self.sharing.get_or_insert_default();
+        let last_holder = sharing.later_holders.values().rfind(is_awaited).unwrap_or(holder);
+        let (id, (sender, grant)) = ((last_holder.grant_number + 1, owner.clone()), oneshot::channel());
+        sharing.observers.insert(id.clone(), sender);
+        Some((id, grant, holder.owner.clone()))
+    }
+
+    /// A key can stay locked for hours, so it keeps no allocation of a finished observer.
+    pub fn remove_observer(&mut self, id: &ObserverId) {
+        let Some(sharing) = &mut self.sharing else { return };
+        sharing.observers.remove(id);
+        self.sharing.take_if(|sharing| sharing.observers.is_empty() && sharing.later_holders.is_empty());
     }
 
     pub fn wake_observers(&mut self, release_sequence: ReleaseSequence) {
         let Some(sharing) = &mut self.sharing else { return };
         let oldest_number = self.oldest_holder.as_ref().map_or(u64::MAX, |holder| holder.grant_number);
-        while let Some((_, sender)) = sharing.observers.pop_front_if(|(number, _)| *number <= oldest_number) {
-            let _ = sender.send(release_sequence);
+        while let Some(entry) = sharing.observers.first_entry().filter(|entry| entry.key().0 <= oldest_number)
+        {
+            let _ = entry.remove().send(release_sequence);
         }
     }
 }

@@ -25,14 +25,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
-use xalog_index::Key;
+use tokio::{sync::oneshot, time::Instant};
+use xalog_index::{Direction, Key};
 use xalog_platform::prefetch::prefetch_for_write;
 
 pub use self::wait_queue::WaitLimit;
 use self::{
     bucket::{Bucket, KeyHash, ReleaseSequences},
-    key_lock::{Hold, KeyLock},
+    key_lock::{Hold, KeyLock, ObserverId},
     range_table::{KeyView, RangeTable},
     wait_queue::Waiter,
 };
@@ -81,6 +81,22 @@ pub enum Acquisition {
     Granted(ReleaseSequence),
     Queued(Grant, BranchId),
     Refused(BranchId),
+}
+
+/// Removes an observer from its key when it is dropped.
+pub struct ObserverGuard<'a> {
+    locks: &'a LockTable,
+    key: &'a Key,
+    id: ObserverId,
+}
+
+impl Drop for ObserverGuard<'_> {
+    fn drop(&mut self) {
+        let hash = KeyHash::from_key(self.key);
+        if let Some(lock) = self.locks.lock_bucket(hash).locks.find_lock(hash, self.key) {
+            lock.remove_observer(&self.id);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -256,15 +272,22 @@ impl LockTable {
         lock.expect("the key has an escrow lock").counter.get_or_insert_default().clone()
     }
 
-    /// Waits for the branches that now hold `key` for writing. Takes no lock, so there is nothing to release.
-    pub fn observe_writers(&self, key: &Key) -> Acquisition {
+    /// Waits for the branches that have held `key` for writing since `start_time` or earlier. Takes no lock, so there
+    /// is nothing to release. The guard must outlive the wait.
+    pub fn observe_writers<'a>(
+        &'a self,
+        key: &'a Key,
+        owner: &BranchId,
+        start_time: Instant,
+    ) -> (Acquisition, Option<ObserverGuard<'a>>) {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
-        let observer = locks.find_lock(hash, key).and_then(KeyLock::add_observer);
-        observer.map_or(
-            Acquisition::Granted(release_sequences.get_release_sequence(LockMode::Shared)),
-            |(grant, holder)| Acquisition::Queued(grant, holder),
-        )
+        match locks.find_lock(hash, key).and_then(|lock| lock.add_observer(owner, start_time)) {
+            Some((id, grant, holder)) => {
+                (Acquisition::Queued(grant, holder), Some(ObserverGuard { locks: self, key, id }))
+            }
+            None => (Acquisition::Granted(release_sequences.get_release_sequence(LockMode::Shared)), None),
+        }
     }
 
     /// Releases the owner's lock on the key and cancels its wait for it.
@@ -310,14 +333,21 @@ impl LockTable {
         )
     }
 
-    /// Returns the keys in `range` that have a writer, and the release sequence for reading the others.
-    pub fn list_writer_keys(&self, range: &KeyRange) -> (Vec<Key>, ReleaseSequence) {
+    /// Returns the first key of `range` in `direction` that has a writer and satisfies `predicate`, and the release
+    /// sequence for reading the keys without a writer.
+    pub fn find_writer_key(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        predicate: impl Fn(&Key) -> bool,
+    ) -> (Option<Key>, ReleaseSequence) {
         self.ranges.visit_range(
             range,
             || self.lock_each_bucket(),
             |partitions, sweep_sequence, needs_split| {
-                let (keys, release_sequence) = partitions.list_writer_keys(range, needs_split);
-                (keys, release_sequence.max(sweep_sequence))
+                let (key, release_sequence) =
+                    partitions.find_writer_key(range, direction, predicate, needs_split);
+                (key, release_sequence.max(sweep_sequence))
             },
         )
     }

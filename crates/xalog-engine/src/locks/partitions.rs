@@ -11,7 +11,7 @@ use std::{
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use smallvec::SmallVec;
-use xalog_index::Key;
+use xalog_index::{Direction, Key};
 
 use super::{ReleaseSequence, ranges::RangeLocks};
 use crate::format::{branch_id::BranchId, keys::KeyRange};
@@ -138,11 +138,17 @@ impl Partitions {
     }
 
     /// Also returns the partitions' release sequence.
-    pub fn list_writer_keys(&self, range: &KeyRange, needs_split: &mut bool) -> (Vec<Key>, ReleaseSequence) {
+    pub fn find_writer_key(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        predicate: impl Fn(&Key) -> bool,
+        needs_split: &mut bool,
+    ) -> (Option<Key>, ReleaseSequence) {
         let partitions = self.lock_range(range, needs_split);
-        let keys =
-            partitions.iter().flat_map(|partition| partition.list_writer_keys(range)).cloned().collect();
-        (keys, partitions.iter().map(|partition| partition.release_sequence).max().unwrap_or_default())
+        let keys = partitions.iter().flat_map(|partition| partition.list_writer_keys(range));
+        let key = direction.orient_items(keys).find(|key| predicate(key)).cloned();
+        (key, partitions.iter().map(|partition| partition.release_sequence).max().unwrap_or_default())
     }
 
     /// Returns the keys in `range` that have a writer.
@@ -221,7 +227,10 @@ impl Partitions {
 }
 
 impl Partition {
-    fn list_writer_keys<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Key> + use<'a> {
+    fn list_writer_keys<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = &'a Key> + use<'a> {
         self.writer_keys.range::<Key, _>(&range.start..&range.end)
     }
 }

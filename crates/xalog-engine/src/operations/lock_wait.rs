@@ -48,15 +48,15 @@ impl<'a> OperationExecutor<'a> {
         blocker.map_or(Ok(()), |blocker| Err(self.refuse_lock_conflict(blocker, mode)))
     }
 
-    /// Waits for the writers that `acquisition` observes, and returns whether one of them remains. Unless
-    /// `is_last_committed`, that is an error.
+    /// Waits for the branches that held `key` for writing at `start_time`, and returns whether one of them remains.
+    /// Unless `is_last_committed`, that is an error.
     pub async fn wait_for_key_writers(
         &mut self,
         key: &Key,
-        acquisition: Acquisition,
+        start_time: Instant,
         is_last_committed: bool,
     ) -> Result<bool, RequestError> {
-        let Some(blocker) = self.try_wait_for_lock(key, LockMode::Shared, acquisition).await? else {
+        let Some(blocker) = self.try_wait_for_writers(key, start_time).await? else {
             return Ok(false);
         };
         if !is_last_committed {
@@ -65,6 +65,16 @@ impl<'a> OperationExecutor<'a> {
         // Without a grant, it is unknown which decisions of earlier writers the read reveals.
         self.durable_at = self.node.log.get_end_position().sequence;
         Ok(true)
+    }
+
+    /// Returns the blocker if a branch that held `key` for writing at `start_time` does not finish in time.
+    pub async fn try_wait_for_writers(
+        &mut self,
+        key: &Key,
+        start_time: Instant,
+    ) -> Result<Option<Blocker>, RequestError> {
+        let (acquisition, _guard) = self.node.locks.observe_writers(key, self.owner, start_time);
+        self.try_wait_for_lock(key, LockMode::Shared, acquisition).await
     }
 
     /// Returns the blocker if `acquisition` is not granted in time.
@@ -77,6 +87,7 @@ impl<'a> OperationExecutor<'a> {
         let result = match acquisition {
             Acquisition::Granted(release_sequence) => Ok(release_sequence),
             Acquisition::Queued(grant, holder) if self.may_wait() => {
+                self.release_scan_memory()?;
                 let request = self.create_lock_request(key, mode);
                 Box::pin(request.trace_wait(holder, self.wait_for_grant(key, mode, grant))).await
             }

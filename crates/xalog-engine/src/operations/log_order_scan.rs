@@ -20,6 +20,7 @@ use crate::{
     node::Node,
     operations::{
         OperationExecutor,
+        scan_memory::estimate_result_memory,
         scan_plan::ScanQuery,
         snapshot_read::{Selection, SnapshotRead},
     },
@@ -162,7 +163,10 @@ fn read_page(
         bytes: Vec::with_capacity(MAX_SNAPSHOT_PAGE_BYTES),
         lengths: Vec::new(),
     };
-    let (cursor, mut bytes) = (page.read_records()?, Bytes::from(page.bytes));
+    let cursor = page.read_records()?;
+    // The rows keep the whole allocation, and are charged for their length.
+    page.bytes.shrink_to_fit();
+    let mut bytes = Bytes::from(page.bytes);
     let split_row = |(key_length, value_length)| KeyValue {
         key: bytes.split_to(key_length),
         value: bytes.split_to(value_length),
@@ -244,10 +248,19 @@ impl OperationExecutor<'_> {
             return Ok(build_result(OperationResult::default(), [cursor]));
         };
         let next_segment = segment_marks.next_segment.filter(|_| matches!(cursor, Cursor::Segments(_)));
-        let read_page =
-            move |read: &SnapshotRead, node: &Node, _| read_page(read, node, &segment_marks, start, position);
-        let (rows, next_cursor) = self.run_in_snapshot(&read, MAX_SNAPSHOT_PAGE_BYTES, read_page).await?;
-        self.add_response_bytes(rows.iter().map(|row| row.key.len() + row.value.len() + ROW_OVERHEAD).sum())?;
+        let (rows, next_cursor) = loop {
+            let marks = segment_marks.clone();
+            let read_page =
+                move |read: &SnapshotRead, node: &Node, _| read_page(read, node, &marks, start, position);
+            let (rows, next_cursor) = self.run_in_snapshot(&read, MAX_SNAPSHOT_PAGE_BYTES, read_page).await?;
+            let byte_count = rows.iter().map(|row| row.key.len() + row.value.len() + ROW_OVERHEAD).sum();
+            if self.try_charge_scan(estimate_result_memory(rows.len(), byte_count))? {
+                self.add_scan_result(rows.len(), byte_count)?;
+                break (rows, next_cursor);
+            }
+            drop(rows);
+            self.wait_for_overcommit().await?;
+        };
         if !matches!(next_cursor, Some(Cursor::Records(..))) {
             marks.finish_segment(start.segment);
         }

@@ -8,6 +8,7 @@ mod pending_operations;
 mod restartable_read;
 mod scan;
 mod scan_locks;
+mod scan_memory;
 mod scan_plan;
 mod scan_values;
 mod snapshot_read;
@@ -27,7 +28,7 @@ use crate::{
     },
     locks::{LockMode, contention::WaitParameters},
     node::Node,
-    operations::pending_operations::PendingOperations,
+    operations::{pending_operations::PendingOperations, scan_memory::ScanMemory},
     reads::{ReadPriority, RowRead},
     request_error::RequestError,
     state::{values::get_value_length, workspace::Workspace},
@@ -66,6 +67,7 @@ pub struct OperationExecutor<'a> {
     /// Memory that is charged to the workspace until the request ends.
     request_memory: usize,
     pending_operations: PendingOperations,
+    scan_memory: ScanMemory<'a>,
     /// See [`restartable_read`].
     is_restartable: bool,
     stalled_wait: Option<restartable_read::StalledWait>,
@@ -90,6 +92,7 @@ impl<'a> OperationExecutor<'a> {
             read_priority,
             request_memory: 0,
             pending_operations: PendingOperations::default(),
+            scan_memory: ScanMemory::default(),
             is_restartable: false,
             stalled_wait: None,
         }
@@ -100,22 +103,28 @@ impl<'a> OperationExecutor<'a> {
         &mut self,
         operations: Vec<Operation>,
     ) -> Result<Vec<OperationResult>, RequestError> {
+        self.pending_operations = PendingOperations::new(operations);
+        let results = self.run_pending_operations().await;
+        self.scan_memory = ScanMemory::default();
+        results
+    }
+
+    async fn run_pending_operations(&mut self) -> Result<Vec<OperationResult>, RequestError> {
+        let operation_count = self.pending_operations.get_remainder().len();
         {
             let mut workspace = self.lock_workspace()?;
-            workspace.operation_count += operations.len();
+            workspace.operation_count += operation_count;
             let limit = self.node.options.limits.max_branch_operation_count;
             RequestError::check_limit("branch operation count", workspace.operation_count, limit)?;
-            self.request_memory = estimate_request_memory(&operations);
+            self.request_memory = estimate_request_memory(self.pending_operations.get_remainder());
             self.charge_memory(&mut workspace, self.request_memory)?;
         }
-        let mut results = Vec::with_capacity(operations.len());
-        self.pending_operations = PendingOperations::new(operations);
-        for index in 0..self.pending_operations.operations.len() {
-            let operations = &mut self.pending_operations.operations;
+        let mut results = Vec::with_capacity(operation_count);
+        for index in 0..operation_count {
             if index > 0 && index % MAX_PREFETCHED_KEY_COUNT == 0 {
-                self.node.prefetch_operations(None, operations.as_slice());
+                self.node.prefetch_operations(None, self.pending_operations.get_remainder());
             }
-            let operation = operations.next().expect("the index is below the length");
+            let operation = self.pending_operations.start_operation(self.is_restartable);
             if index % YIELD_INTERVAL == YIELD_INTERVAL - 1 {
                 tokio::task::yield_now().await;
             }
@@ -128,6 +137,9 @@ impl<'a> OperationExecutor<'a> {
     }
 
     async fn run_operation(&mut self, operation: Operation) -> Result<OperationResult, RequestError> {
+        if !matches!(operation.kind, Some(Kind::Scan(_))) {
+            self.release_scan_memory()?;
+        }
         let value = match operation
             .kind
             .ok_or_else(|| RequestError::from_invalid_argument("operation has no kind"))?
@@ -190,8 +202,7 @@ impl<'a> OperationExecutor<'a> {
         key: Key,
         is_last_committed: bool,
     ) -> Result<OperationResult, RequestError> {
-        let has_undecided_write =
-            self.wait_for_key_writers(&key, self.node.locks.observe_writers(&key), is_last_committed).await?;
+        let has_undecided_write = self.wait_for_key_writers(&key, Instant::now(), is_last_committed).await?;
         let generation = self.node.state.index.get_generation();
         let (_, value) = self.read_committed_row(&key, true).await?;
         self.cover_repeated_lookups(generation);
@@ -279,22 +290,23 @@ impl<'a> OperationExecutor<'a> {
         self.charge_memory(workspace, KEY_COPY_COUNT * key_length + LOCK_OVERHEAD)
     }
 
-    pub fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
+    fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
+        self.count_response_bytes(byte_count)?;
+        self.charge_request_memory(byte_count)
+    }
+
+    fn count_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
         self.response_bytes += byte_count;
         RequestError::check_limit(
             "response size in bytes",
             self.response_bytes,
             self.node.options.limits.max_branch_bytes,
-        )?;
-        self.request_memory += byte_count;
-        self.charge_memory(&mut *self.lock_workspace()?, byte_count)
+        )
     }
 
-    pub fn subtract_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
-        self.lock_workspace()?.memory.subtract_bytes(byte_count, &self.node.admission);
-        self.response_bytes -= byte_count;
-        self.request_memory -= byte_count;
-        Ok(())
+    fn charge_request_memory(&mut self, byte_count: usize) -> Result<(), RequestError> {
+        self.request_memory += byte_count;
+        self.charge_memory(&mut *self.lock_workspace()?, byte_count)
     }
 
     /// The caller has charged the value's memory.

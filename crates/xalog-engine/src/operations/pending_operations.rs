@@ -1,29 +1,49 @@
 //! The operations of a request that have not started. When one operation needs the disk, the rows of the following
 //! ones are read beside it, so that the request waits for the disk once, and holds its locks for less time.
 
-use std::vec;
-
 use xalog_index::KeyUse;
 use xalog_proto::Operation;
 
 use crate::{node::Node, reads::RowRead, tuning::LOOKAHEAD_OPERATION_COUNT, xa::prefetch::find_key_use};
 
+/// Short requests are not reallocated.
+const MAX_SPARE_OPERATION_COUNT: usize = 16;
+
 #[derive(Default)]
 pub struct PendingOperations {
-    pub operations: vec::IntoIter<Operation>,
+    operations: Vec<Operation>,
+    started_count: usize,
     /// The number of trailing operations that no lookahead has covered.
     unread_count: usize,
 }
 
 impl PendingOperations {
-    pub fn new(operations: Vec<Operation>) -> Self {
-        Self { unread_count: operations.len(), operations: operations.into_iter() }
+    pub fn new(mut operations: Vec<Operation>) -> Self {
+        // The decoder's spare capacity is not charged.
+        operations.shrink_to(operations.len() + MAX_SPARE_OPERATION_COUNT);
+        Self { unread_count: operations.len(), operations, started_count: 0 }
+    }
+
+    pub fn get_remainder(&self) -> &[Operation] {
+        &self.operations[self.started_count..]
+    }
+
+    /// Returns the next operation. With `is_restartable` that is a copy, so the request exists only once.
+    pub fn start_operation(&mut self, is_restartable: bool) -> Operation {
+        let operation = &mut self.operations[self.started_count];
+        self.started_count += 1;
+        if is_restartable { operation.clone() } else { std::mem::take(operation) }
+    }
+
+    /// Returns all operations, each of which must have started with `is_restartable` or not at all.
+    pub fn take_operations(&mut self) -> Vec<Operation> {
+        std::mem::take(self).operations
     }
 
     /// Returns each row at most once. The reads take no lock and only fill the caches, so they omit a value that
     /// no cache would keep.
     pub fn list_unread_rows(&mut self, node: &Node) -> Vec<RowRead> {
-        let operations = self.operations.as_slice();
+        let operations = &self.operations[self.started_count..];
         let start = operations.len().saturating_sub(self.unread_count);
         let end = operations.len().min(LOOKAHEAD_OPERATION_COUNT);
         self.unread_count = operations.len() - end;

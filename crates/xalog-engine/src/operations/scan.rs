@@ -64,11 +64,9 @@ impl OperationExecutor<'_> {
     /// The other rows would not reach the scan's limit.
     async fn execute_plan(&mut self, plan: ScanPlan) -> Result<Option<OperationResult>, RequestError> {
         self.durable_at = self.durable_at.max(plan.max_version);
-        self.add_response_bytes(plan.byte_count)?;
         let resume_key = plan.get_user_resume_key();
-        let Some(rows) = self.read_planned_rows(plan.rows).await? else {
-            return self.subtract_response_bytes(plan.byte_count).map(|()| None);
-        };
+        let Some(rows) = self.read_planned_rows(plan.rows).await? else { return Ok(None) };
+        self.add_scan_result(rows.len(), plan.byte_count)?;
         Ok(Some(OperationResult {
             rows,
             resume_key,
@@ -82,13 +80,15 @@ impl OperationExecutor<'_> {
     async fn plan_locked_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
         let earlier_range_count = self.lock_workspace()?.ranges.len();
         loop {
-            let mut plan = self.plan_scan(query).await?;
+            let plan = self.plan_scan(query).await?;
             let covered_range = query.get_covered_range(&plan);
+            self.scan_memory.pending_plan = Some(Box::new(plan));
             let has_new_lock = self.lock_range(&covered_range).await?;
+            let Some(mut plan) = self.scan_memory.pending_plan.take() else { continue };
             if !has_new_lock || plan.is_current(&self.node.state.index) {
                 self.trim_range_locks(earlier_range_count, &covered_range)?;
                 self.lock_workspace()?.scan_gaps.add_gaps(std::mem::take(&mut plan.new_gaps));
-                return Ok(plan);
+                return Ok(*plan);
             }
         }
     }
@@ -99,24 +99,31 @@ impl OperationExecutor<'_> {
         query: &ScanQuery,
         is_last_committed: bool,
     ) -> Result<ScanPlan, RequestError> {
-        let (mut awaited_ranges, mut undecided_keys) = (RangeSet::default(), Vec::new());
+        let (mut awaited_ranges, mut undecided_key) = (RangeSet::default(), None);
         let mut plan = loop {
             let plan = self.plan_scan(query).await?;
-            // Only a lock lets later scans skip a gap. Without one, draining a queue would be quadratic.
-            if !plan.new_gaps.is_empty() {
+            // Only a lock lets later scans skip a gap. Without one, draining a queue would be quadratic. A
+            // `Read` deletes nothing.
+            if !plan.new_gaps.is_empty() && !is_last_committed {
+                drop(plan);
                 return self.plan_locked_scan(query).await;
             }
             let Some(range) = awaited_ranges.find_missing_range(&query.get_covered_range(&plan)) else {
                 break plan;
             };
-            undecided_keys.extend(self.wait_for_writers(&range, is_last_committed).await?);
-            if plan.is_current(&self.node.state.index) {
-                break plan;
+            self.scan_memory.pending_plan = Some(Box::new(plan));
+            // Every covered range starts at the scan's first bound, so only the first undecided key matters.
+            undecided_key =
+                undecided_key.or(self.wait_for_writers(&range, query.direction, is_last_committed).await?);
+            if let Some(plan) = self.scan_memory.pending_plan.take()
+                && plan.is_current(&self.node.state.index)
+            {
+                break *plan;
             }
             awaited_ranges.insert(range);
         };
         plan.has_undecided_write =
-            undecided_keys.iter().any(|key| query.get_covered_range(&plan).contains(key));
+            undecided_key.is_some_and(|key| query.get_covered_range(&plan).contains(&key));
         Ok(plan)
     }
 

@@ -1,6 +1,7 @@
 //! Takes the range locks of a scan.
 
-use xalog_index::Key;
+use tokio::time::Instant;
+use xalog_index::{Direction, Key};
 
 use crate::{
     format::keys::{KeyRange, to_user_key},
@@ -56,24 +57,35 @@ impl OperationExecutor<'_> {
     }
 
     /// Waits for the other branches that now hold a key in `range` for writing, and takes no range lock.
-    /// With `is_last_committed`, returns the keys whose writers outlast the lock timeout.
+    /// With `is_last_committed`, returns the first key in `direction` whose writers outlast the lock timeout.
+    ///
+    /// No row limit bounds the number of those keys, so it holds one at a time.
     pub async fn wait_for_writers(
         &mut self,
         range: &KeyRange,
+        direction: Direction,
         is_last_committed: bool,
-    ) -> Result<Vec<Key>, RequestError> {
-        let locks = &self.node.locks;
-        let (mut keys, release_sequence) = locks.list_writer_keys(range);
-        self.durable_at = self.durable_at.max(release_sequence);
-        self.lock_workspace().map(|workspace| keys.retain(|key| !workspace.keys.contains_key(key)))?;
-        let acquisitions: Vec<_> = keys.iter().map(|key| locks.observe_writers(key)).collect();
-        let mut undecided_keys = Vec::new();
-        for (key, acquisition) in keys.into_iter().zip(acquisitions) {
-            if self.wait_for_key_writers(&key, acquisition, is_last_committed).await? {
-                undecided_keys.push(key);
+    ) -> Result<Option<Key>, RequestError> {
+        let (start_time, mut remainder) = (Instant::now(), range.clone());
+        while remainder.start < remainder.end {
+            let (key, release_sequence) = {
+                let workspace = self.lock_workspace()?;
+                self.node
+                    .locks
+                    .find_writer_key(&remainder, direction, |key| !workspace.keys.contains_key(key))
+            };
+            self.durable_at = self.durable_at.max(release_sequence);
+            let Some(key) = key else { break };
+            if self.wait_for_key_writers(&key, start_time, is_last_committed).await? {
+                return Ok(Some(key));
             }
+            remainder = KeyRange::from_bounds(
+                &direction.get_bound_after(&key),
+                range.get_bounds(direction).1,
+                direction,
+            );
         }
-        self.upgrade_escrow_locks(range).await.map(|()| undecided_keys)
+        self.upgrade_escrow_locks(range).await.map(|()| None)
     }
 
     /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.

@@ -6,7 +6,7 @@ use xalog_index::{Direction, Entry, Index, Key, ScanPage, ScanWitness, Value};
 use crate::{
     format::keys::{KeyRange, to_successor, to_user_key},
     locks::{LockMode, escrow::COUNTER_LENGTH},
-    operations::{OperationExecutor, scan_values::PlannedRow},
+    operations::{OperationExecutor, scan_memory::estimate_result_memory, scan_values::PlannedRow},
     request_error::RequestError,
     state::{
         scan_gaps::ScanGaps,
@@ -34,6 +34,8 @@ pub struct ScanPlan {
     pub max_version: u64,
     pub has_undecided_write: bool,
     witnesses: Vec<ScanWitness>,
+    /// What the elements of `rows` and `witnesses` have allocated.
+    heap_bytes: usize,
     /// For [`ScanGaps`], once the plan is valid under its range lock.
     pub new_gaps: Vec<KeyRange>,
     /// Keys of the workspace that the scan examined and that are not rows.
@@ -44,10 +46,19 @@ impl ScanPlan {
     #[inline]
     pub fn add_row(&mut self, query: &ScanQuery, row: PlannedRow, value_length: usize) {
         self.byte_count += row.0.len() + value_length + ROW_OVERHEAD;
+        self.heap_bytes += row.0.get_heap_bytes();
         if self.rows.len() + 1 == query.row_limit || self.byte_count >= query.byte_limit {
             self.resume_key = Some(query.direction.get_bound_after(&row.0));
         }
         self.rows.push(row);
+    }
+
+    /// Includes the result, which exists beside the plan while its values are read.
+    pub fn estimate_memory(&self) -> usize {
+        self.rows.capacity() * size_of::<PlannedRow>()
+            + self.witnesses.capacity() * size_of::<ScanWitness>()
+            + self.heap_bytes
+            + estimate_result_memory(self.rows.len(), self.byte_count)
     }
 
     pub fn get_user_resume_key(&self) -> Option<Vec<u8>> {
@@ -119,6 +130,7 @@ impl Planner<'_> {
     fn add_page(&mut self, range: &KeyRange, row_limit: usize, page: ScanPage, workspace: &Workspace) {
         let direction = self.query.direction;
         self.plan.max_version = self.plan.max_version.max(page.max_version);
+        self.plan.heap_bytes += page.witness.get_heap_bytes();
         self.plan.witnesses.push(page.witness);
         self.plan.rows.reserve(page.entries.len());
         let (first_bound, last_bound) = range.get_bounds(direction);
@@ -178,7 +190,18 @@ impl Planner<'_> {
 }
 
 impl OperationExecutor<'_> {
+    /// The caller holds no earlier plan.
     pub async fn plan_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
+        loop {
+            match self.try_plan_scan(query).await? {
+                Some(plan) => return Ok(plan),
+                None => self.wait_for_overcommit().await?,
+            }
+        }
+    }
+
+    /// Returns `None` if the branch memory has no room for the plan.
+    async fn try_plan_scan(&mut self, query: &ScanQuery) -> Result<Option<ScanPlan>, RequestError> {
         let direction = query.direction;
         let position = query.range.get_bounds(direction).0.clone();
         let mut planner =
@@ -190,12 +213,17 @@ impl OperationExecutor<'_> {
                 Ok(node.state.index.scan_in_direction(&start, &end, direction, row_limit, mode)?)
             });
             let page = read.await?;
-            let workspace = self.lock_workspace()?;
-            planner.add_page(&range, row_limit, page, &workspace);
-            next_range = planner.find_next_range(&workspace.scan_gaps);
+            next_range = {
+                let workspace = self.lock_workspace()?;
+                planner.add_page(&range, row_limit, page, &workspace);
+                planner.find_next_range(&workspace.scan_gaps)
+            };
+            if !self.try_charge_scan(planner.plan.estimate_memory())? {
+                return Ok(None);
+            }
         }
         let plan = planner.finish_plan();
         self.node.counters.add_scan_skipped_keys(plan.skipped_key_count);
-        Ok(plan)
+        Ok(Some(plan))
     }
 }

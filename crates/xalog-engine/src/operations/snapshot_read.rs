@@ -177,11 +177,17 @@ impl OperationExecutor<'_> {
         let SnapshotPlan { scan, increments, observations, .. } = loop {
             let plan_rows = |read: &SnapshotRead, node: &Node, mode| read.plan_rows(&node.state.index, mode);
             let mut plan = self.run_in_snapshot(&read, 0, plan_rows).await?;
-            let Some(blocker) = plan.blocker.take() else { break plan };
-            self.wait_for_blocker(blocker).await?;
+            let blocker = plan.blocker.take();
+            if blocker.is_none() && self.try_charge_scan(plan.scan.estimate_memory())? {
+                break plan;
+            }
+            drop(plan);
+            match blocker {
+                Some(blocker) => self.wait_for_blocker(blocker).await?,
+                None => self.wait_for_overcommit().await?,
+            }
         };
         self.durable_at = self.durable_at.max(observations.durable_at);
-        self.add_response_bytes(scan.byte_count)?;
 
         let scan = Arc::new(scan);
         let shared_scan = scan.clone();
@@ -193,6 +199,7 @@ impl OperationExecutor<'_> {
         for (index, reservations) in increments {
             rows[index] = Some(add_increments(&scan.rows[index].0, rows[index].take(), &reservations)?);
         }
+        self.add_scan_result(rows.len(), scan.byte_count)?;
         Ok(OperationResult {
             rows: rows.into_iter().map(|row| row.expect("a snapshot's value does not move")).collect(),
             resume_key: scan.get_user_resume_key(),
@@ -234,6 +241,7 @@ impl OperationExecutor<'_> {
 
     async fn wait_for_blocker(&mut self, blocker: Blocker) -> Result<(), RequestError> {
         if let Some(decision) = blocker.decision.as_ref().filter(|_| self.may_wait()) {
+            self.release_scan_memory()?;
             let (_wait, start_time) = (start_wait(WaitKind::Lock), Instant::now());
             let result = timeout_at(self.start_lock_timeout(), decision.wait()).await;
             record_lock_wait(blocker.holder.clone(), start_time.elapsed());

@@ -45,9 +45,7 @@ use crate::{
     state::values::ReadFailure,
 };
 
-const MAX_STORE_COUNT: usize = 1024;
-/// Of all stores' messages together.
-const MAX_MESSAGE_BYTES: usize = 32 << 20;
+pub const MAX_STORE_COUNT: usize = 1024;
 /// A snapshot waits for a prepared branch until it is this old. A stalled branch thus delays no snapshot.
 const MAX_AWAITED_VOTE_AGE: Duration = Duration::from_millis(200);
 
@@ -87,11 +85,6 @@ type Contents = BTreeMap<[u8; 16], Content>;
 
 /// Also returns the snapshot ID in the message of `own_id`.
 fn decode_messages(messages: &[Vec<u8>], own_id: StoreId) -> Result<(u64, Contents), RequestError> {
-    RequestError::check_limit(
-        "the size of messages",
-        messages.iter().map(Vec::len).sum(),
-        MAX_MESSAGE_BYTES,
-    )?;
     let (mut own_snapshot_id, mut contents) = (None, Contents::new());
     for (index, bytes) in messages.iter().enumerate() {
         let Message { store_id, snapshot_id, content } = postcard::from_bytes(bytes).map_err(|_| {
@@ -158,6 +151,7 @@ impl Node {
         self: &Arc<Self>,
         request: AdvanceSnapshotRequest,
     ) -> Result<Reply, RequestError> {
+        let _permit = self.snapshots.message_budget.reserve_bytes(&request.messages)?;
         let (snapshot_id, contents) = decode_messages(&request.messages, self.log.get_store_id())?;
         let (parameters, step) =
             self.with_stage(snapshot_id, |stage| match std::mem::replace(stage, Stage::Running) {

@@ -3,11 +3,12 @@
 //! [`creation`] has the protocol, which takes a [`cut`]. [`evidence`] chooses which of the cut's branches in doubt
 //! are shown, and [`rows`] applies their writes. [`marks`] finds the rows for a scan in log order.
 
-mod creation;
+pub mod creation;
 mod cut;
 mod evidence;
 mod hold_budget;
 pub mod marks;
+mod message_budget;
 pub mod position;
 pub mod rows;
 mod stage;
@@ -26,7 +27,9 @@ use tokio::{
 use xalog_index::Index;
 use xalog_proto::ErrorCode;
 
-use self::{hold_budget::HoldBudget, marks::MarkTable, rows::Snapshot, stage::Stage};
+use self::{
+    hold_budget::HoldBudget, marks::MarkTable, message_budget::MessageBudget, rows::Snapshot, stage::Stage,
+};
 use crate::request_error::RequestError;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -91,6 +94,7 @@ pub fn refuse_expired(snapshot_id: u64, reason: &str) -> RequestError {
 pub struct SnapshotTable {
     leases: Mutex<Leases>,
     hold_budget: Arc<HoldBudget>,
+    message_budget: MessageBudget,
     scan_permits: Semaphore,
     pub marks: MarkTable,
 }
@@ -100,6 +104,7 @@ impl Default for SnapshotTable {
         Self {
             leases: Mutex::default(),
             hold_budget: Arc::default(),
+            message_budget: MessageBudget::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT),
             marks: MarkTable::default(),
         }

@@ -15,7 +15,7 @@ use xalog_proto::{
 };
 
 use crate::{
-    admission::MemoryCharge,
+    admission::{MemoryCharge, request_size::check_context_length},
     format::{
         branch_id::BranchId,
         records::{LogRecord, Outcome, PrepareRecord, encode_record},
@@ -108,8 +108,12 @@ impl Node {
         // A refused request runs no operation, and fails its branch: only a durable rollback excludes a vote.
         let denial =
             permissions.and_then(|permissions| authorize_operations(permissions, &request.operations).err());
+        let (request_charge, denial) = match self.charge_execute(&mut request) {
+            Ok(charge) => (Some(charge), denial),
+            Err(refusal) => (None, denial.or(Some(refusal))),
+        };
         if denial.is_some() {
-            request.operations.clear();
+            request.operations = Vec::new();
         }
         let has_new_series = || new_id.iter().chain([&id]).any(|id| self.xid_claims.is_eviction_due(id));
         if let Some(permissions) = permissions.filter(|_| denial.is_none() && has_new_series()) {
@@ -148,6 +152,7 @@ impl Node {
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
         let mut executor =
             OperationExecutor::new(self, &id, &branch.workspace, wait_parameters, read_priority);
+        drop(request_charge);
         let mut results = executor.run_operations(request.operations).await;
         if let Some(denial) = denial {
             results = Err(denial);
@@ -367,11 +372,7 @@ impl Node {
         coordinator_context: Vec<u8>,
         large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
-        RequestError::check_limit(
-            "coordinator_context length",
-            coordinator_context.len(),
-            MAX_CONTEXT_LENGTH,
-        )?;
+        check_context_length(&coordinator_context)?;
         self.known_timelines.admit_vote(self.get_writer(), shard)?;
         let mut workspace = branch.workspace.lock();
         let counters: SmallVec<_> =

@@ -52,6 +52,7 @@ use xalog_platform::file_system::ReadMode;
 use xalog_proto::{OutcomeExpiry, Request};
 
 use crate::{
+    admission::request_size::check_request_size,
     format::{branch_id::BranchId, records::Outcome},
     node::Node,
     reads::ReadPriority,
@@ -72,6 +73,7 @@ impl Node {
         mut request: Request,
         origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
+        check_request_size(&request)?;
         let permissions = origin.permissions;
         if let Some(permissions) = permissions {
             authorize_request(&self.xid_claims, permissions, &mut request)?;

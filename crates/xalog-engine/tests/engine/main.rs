@@ -25,6 +25,7 @@ mod misplaced_blocks;
 mod read_errors;
 mod regressions;
 mod rename;
+mod request_memory;
 mod requests;
 mod reserve;
 mod resolver_groups;

@@ -13,6 +13,7 @@ mod limits;
 mod linked_directories;
 mod memory;
 mod overload;
+mod request_memory;
 mod restarts;
 mod stalled_member;
 #[path = "../support/mod.rs"]

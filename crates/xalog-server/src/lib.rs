@@ -13,6 +13,7 @@ mod client_name;
 mod connection;
 mod diagnostics;
 mod eviction;
+mod expiring_stream;
 mod framing;
 mod group;
 mod health;

@@ -36,6 +36,7 @@ use crate::{
     client_name::ClientIdentity,
     connection::ConnectionInfo,
     diagnostics::DiagnosticsRecorder,
+    expiring_stream::expire_after_stop,
     framing::encode_stream,
     group::{HostRecorder, add_member_addresses, watch_members},
     node::{OpenEngine, ServerState},
@@ -47,7 +48,7 @@ use crate::{
     sessions::{SessionGate, SessionRegistry},
     status_code::{convert_to_status, create_error, create_stopping_error},
     task_spreader::TaskSpreader,
-    tuning::MAX_HELD_REPLY_COUNT,
+    tuning::{MAX_HELD_REPLY_COUNT, STREAM_DRAIN_TIMEOUT},
     unconfirmed_replies::UnconfirmedReplies,
 };
 
@@ -131,8 +132,10 @@ pub(crate) async fn open_stream(
     match node.wait_for_engine(&metadata).await {
         Ok(engine) => {
             let requests = decode_stream(body, node.request_limits.clone()).boxed();
+            let stop_token = engine.stop_token.clone();
             let responses = MultiplexStream::new(&node, engine, connection, &metadata, requests);
             let reply_budget = responses.session.reply_budget.clone();
+            let responses = expire_after_stop(responses, stop_token, STREAM_DRAIN_TIMEOUT);
             encode_stream(responses, move |batch| reply_budget.reserve_batch(batch))
         }
         Err(status) => status.into_http(),

@@ -9,10 +9,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
-use tokio_util::sync::CancellationToken;
-use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
+use parking_lot::{Mutex, RwLock};
+use tokio::{
+    runtime::{Builder, Handle},
+    time::sleep,
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use xalog_platform::{
+    task_group::TaskGroup,
+    thread_priority::{ThreadPriority, set_thread_priority},
+};
+
+use crate::tuning::BALANCING_INTERVAL;
 
 /// The settings of a request thread's runtime, which the caller of `run_server` should use too.
 pub fn create_runtime_builder() -> Builder {
@@ -41,7 +49,8 @@ pub(crate) struct RequestThread {
 }
 
 impl RequestThread {
-    fn start(stop_token: CancellationToken) -> io::Result<Self> {
+    /// Each thread holds a read lock of `polling_lock` while it runs tasks.
+    fn start(stop_token: CancellationToken, polling_lock: Arc<RwLock<()>>) -> io::Result<Self> {
         let idle_clock = Arc::<Mutex<IdleClock>>::default();
         let (park_clock, unpark_clock) = (idle_clock.clone(), idle_clock.clone());
         let runtime = create_runtime_builder()
@@ -54,7 +63,11 @@ impl RequestThread {
         let handle = runtime.handle().clone();
         thread::Builder::new().name("requests".into()).spawn(move || {
             set_thread_priority(ThreadPriority::Foreground);
+            let polling_guard = polling_lock.read();
             runtime.block_on(stop_token.cancelled());
+            drop(polling_guard);
+            // A task that has moved keeps this runtime's timers, and polling one after the runtime's end panics.
+            drop(polling_lock.write());
         })?;
         Ok(Self { runtime: handle, idle_clock })
     }
@@ -70,14 +83,70 @@ pub(crate) fn start_request_threads(
     thread_count: NonZeroUsize,
     stop_token: &CancellationToken,
 ) -> io::Result<Vec<RequestThread>> {
-    (0..thread_count.get()).map(|_| RequestThread::start(stop_token.clone())).collect()
+    let polling_lock = Arc::<RwLock<()>>::default();
+    (0..thread_count.get()).map(|_| RequestThread::start(stop_token.clone(), polling_lock.clone())).collect()
+}
+
+/// Drops `stop_guard` once `tasks` is empty. They have left the request threads, but still use their timers and sockets.
+pub(crate) async fn stop_after_tasks(tasks: TaskGroup, stop_guard: DropGuard) {
+    while !tasks.take_usage().is_empty {
+        sleep(BALANCING_INTERVAL).await;
+    }
+    drop(stop_guard);
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::sync::{
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    };
+
+    use tokio::sync::oneshot;
 
     use super::*;
+
+    /// Returns a task of `runtime` that has a timer of it, and polls that timer again after each move.
+    async fn start_timer_task(runtime: &Handle, stop_token: CancellationToken) -> TaskGroup {
+        let (tasks, (sender, has_started)) = (TaskGroup::new(runtime.clone()), oneshot::channel());
+        tasks.spawn(async move {
+            let timer = sleep(Duration::from_hours(1));
+            sender.send(()).unwrap();
+            stop_token.run_until_cancelled(timer).await;
+        });
+        has_started.await.unwrap();
+        tasks
+    }
+
+    #[tokio::test]
+    async fn the_threads_stop_only_after_a_moved_task_that_has_one_of_their_timers() {
+        let (stop_token, task_token) = (CancellationToken::new(), CancellationToken::new());
+        let threads = start_request_threads(NonZeroUsize::MIN, &stop_token).unwrap();
+        let tasks = start_timer_task(&threads[0].runtime, task_token.clone()).await;
+        tasks.move_to(&Handle::current());
+        let stop = tokio::spawn(stop_after_tasks(tasks, stop_token.clone().drop_guard()));
+        sleep(5 * BALANCING_INTERVAL).await;
+        assert!(!stop_token.is_cancelled());
+        task_token.cancel();
+        stop.await.unwrap();
+        assert!(stop_token.is_cancelled());
+    }
+
+    #[tokio::test]
+    async fn no_runtime_ends_while_another_thread_runs_a_task() {
+        let stop_token = CancellationToken::new();
+        let threads = start_request_threads(NonZeroUsize::new(2).unwrap(), &stop_token).unwrap();
+        let tasks = start_timer_task(&threads[0].runtime, CancellationToken::new()).await;
+        let ((unblock, unblocked), (sender, is_blocked)) = (mpsc::channel::<()>(), oneshot::channel());
+        threads[1].runtime.spawn(async move { (sender.send(()), unblocked.recv()) });
+        is_blocked.await.unwrap();
+        stop_token.cancel();
+        sleep(5 * BALANCING_INTERVAL).await;
+        assert!(!tasks.take_usage().is_empty);
+        drop(unblock);
+        let stop = stop_after_tasks(tasks, stop_token.drop_guard());
+        tokio::time::timeout(Duration::from_secs(60), stop).await.unwrap();
+    }
 
     #[test]
     fn tasks_that_another_thread_wakes_run_before_local_ones() {

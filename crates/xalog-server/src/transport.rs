@@ -20,7 +20,7 @@ use crate::{
     balancer::Balancer,
     connection::{Connection, ConnectionInfo},
     listener::BoundedListener,
-    request_threads::start_request_threads,
+    request_threads::{start_request_threads, stop_after_tasks},
     tuning::{
         CONNECTION_WINDOW_SIZE, GRPC_DESCRIPTOR_DIVISOR, KEEPALIVE_TIMEOUT, MAX_FRAME_SIZE,
         MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL, STREAM_WINDOW_SIZE,
@@ -92,7 +92,7 @@ async fn serve_connection(connection: Connection, routes: AuthorizedRoutes, drai
 }
 
 /// Starts the request threads, and returns their runtimes. The future accepts connections until `drain_token` is
-/// cancelled, waits for them to close, and stops the threads.
+/// cancelled, and waits for them to close. The threads then stop with the last of `commit_tasks`.
 pub(crate) fn start_transport(
     routes: AuthorizedRoutes,
     listener: TcpListener,
@@ -110,8 +110,9 @@ pub(crate) fn start_transport(
     }
     let transport = Transport { routes, acceptor, balancer, drain_token, connections: TaskTracker::new() };
     Ok((runtimes, async move {
-        let _stop_guard = stop_guard;
-        Arc::new(transport).run(listener, commit_tasks).await;
+        Arc::new(transport).run(listener, commit_tasks.clone()).await;
+        // Those end when the engine closes, which follows this future.
+        tokio::spawn(stop_after_tasks(commit_tasks, stop_guard));
     }))
 }
 

@@ -112,6 +112,8 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// At shutdown, the time for sending finished responses, and then for closing the engine.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After its incarnation, the time in which a stream's client may read its finished responses.
+pub const STREAM_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 // Groups
 

@@ -58,7 +58,13 @@ impl GroupMember {
             }
             ControlRequest::ReplaceMember(Replacement { old_address, new_address }) => {
                 self.refuse_alias(&old_address).await?;
-                let directory = self.inspect_directory(&new_address).await?;
+                // A learner that does not answer may be cut off for a moment, whereas an unknown address may be wrong.
+                let is_listed = self.machine.lock().list_members().contains_address(&new_address);
+                let directory =
+                    self.inspect_directory(&new_address).await.map_err(|error| match is_listed {
+                        true => ReplicationError::Unreachable(error.to_string()),
+                        false => error,
+                    })?;
                 Event::Command(Command::ReplaceMember { old_address, new_address, directory })
             }
             ControlRequest::RemoveMember(address) => {

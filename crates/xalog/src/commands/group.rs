@@ -118,6 +118,28 @@ fn describe_unlisted_address(address: &str, list: &MemberList) -> String {
     )
 }
 
+/// Whether the membership that lists `old_member` and `new_member` follows from `request`.
+fn is_request_stored(
+    request: &ControlRequest,
+    old_member: Option<&MemberSummary>,
+    new_member: Option<&MemberSummary>,
+) -> bool {
+    let is_stored = match request {
+        ControlRequest::RemoveMember(_) => {
+            old_member.is_none_or(|member| member.role() == VotingRole::Leaving)
+        }
+        ControlRequest::AddVoter(_) => new_member.is_some_and(|member| member.role() != VotingRole::Learner),
+        // A learner is listed before it is to replace a voter.
+        ControlRequest::ReplaceMember(_) => new_member.is_some_and(|member| {
+            member.role() != VotingRole::Learner
+                || old_member
+                    .is_none_or(|old| matches!(old.role(), VotingRole::Learner | VotingRole::Leaving))
+        }),
+        _ => new_member.is_some(),
+    };
+    is_stored && new_member.is_none_or(|member| member.role() != VotingRole::Leaving)
+}
+
 /// Sends `request`, and waits until `old_address` is not listed and `new_address` keeps up. Returns the members then.
 async fn change_members(
     group: &GroupEndpoint<'_>,
@@ -133,22 +155,7 @@ async fn change_members(
         let (_, list) = call_leader(group, next_request).await?;
         let (old_member, new_member) = (find_member(&list, old_address), find_member(&list, new_address));
         // A leader may fail before another member has learned of the request.
-        is_stored = match request {
-            ControlRequest::RemoveMember(_) => {
-                old_member.is_none_or(|member| member.role() == VotingRole::Leaving)
-            }
-            ControlRequest::AddVoter(_) => {
-                new_member.is_some_and(|member| member.role() != VotingRole::Learner)
-            }
-            // A learner is listed before it is to replace a voter.
-            ControlRequest::ReplaceMember(_) => new_member.is_some_and(|member| {
-                member.role() != VotingRole::Learner
-                    || old_member
-                        .is_none_or(|old| matches!(old.role(), VotingRole::Learner | VotingRole::Leaving))
-            }),
-            _ => new_member.is_some(),
-        };
-        is_stored &= new_member.is_none_or(|member| member.role() != VotingRole::Leaving);
+        is_stored = is_request_stored(&request, old_member, new_member);
         // No later leader lacks a request that a quorum has stored, so repeating it would undo another command.
         if is_final && !is_stored {
             let message = "another command has cancelled this change; see `xalog members`";
@@ -368,5 +375,23 @@ pub async fn run_finalize(FinalizeArguments { connection }: FinalizeArguments) -
             }
             Some(_) => sleep(POLL_INTERVAL).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listed_learner_does_not_show_that_it_replaces_a_voter() {
+        let request = ControlRequest::ReplaceMember(Replacement::default());
+        let is_stored = |old_role: VotingRole, new_role: VotingRole| {
+            let [old_member, new_member] = [old_role, new_role]
+                .map(|role| MemberSummary { role: role.into(), ..MemberSummary::default() });
+            is_request_stored(&request, Some(&old_member), Some(&new_member))
+        };
+        assert!(!is_stored(VotingRole::Voter, VotingRole::Learner));
+        assert!(is_stored(VotingRole::Voter, VotingRole::Joining));
+        assert!(is_stored(VotingRole::Learner, VotingRole::Learner));
     }
 }

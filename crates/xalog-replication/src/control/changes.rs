@@ -7,6 +7,8 @@ use super::{
 };
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
+/// The first format that has [`Member::predecessor_address`].
+const PREDECESSOR_FORMAT: u32 = 5;
 const TWO_HISTORIES_ADVICE: &str = "see \"Two histories of one store\" in docs/runbook.md";
 
 impl Machine {
@@ -145,7 +147,11 @@ impl Machine {
                 .find_responsive(member)
                 .is_some_and(|peer| peer.has_caught_up && self.has_own_view(peer))
             {
-                replaced_addresses.extend(member.replaced_address.take());
+                if let Some(address) = member.replaced_address.take() {
+                    member.predecessor_address =
+                        (self.get_required_format() >= PREDECESSOR_FORMAT).then(|| address.clone());
+                    replaced_addresses.push(address);
+                }
                 if member.kind() == MemberKind::Joining {
                     member.set_kind(MemberKind::Voter);
                 }

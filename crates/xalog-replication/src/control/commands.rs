@@ -132,6 +132,11 @@ impl Machine {
     ) -> Result<Membership, CommandError> {
         let membership = &self.stored.membership;
         let new_member = membership.find_by_address(new_address);
+        // A repeated command finds the replacement finished. Without a record of it, only a voter can stand in for anybody.
+        let has_replaced_old_member = |member: &Member| match &member.predecessor_address {
+            Some(address) => *address == old_address,
+            None => member.kind() == MemberKind::Voter,
+        };
         let kind = match membership.find_by_address(&old_address) {
             Some(Member { replaced_address: Some(address), .. }) => {
                 reject!(Refused, "{old_address} is still replacing {address}; replace that member instead")
@@ -139,10 +144,7 @@ impl Machine {
             Some(old) if old.kind() == MemberKind::Learner => MemberKind::Learner,
             Some(old) if old.kind() != MemberKind::Leaving => MemberKind::Joining,
             Some(_) if new_member.is_some() => return Ok(membership.clone()),
-            // A repeated command finds the replacement finished. A learner does not stand in for an unknown member.
-            None if new_member.is_some_and(|new| new.kind() == MemberKind::Voter) => {
-                return Ok(membership.clone());
-            }
+            None if new_member.is_some_and(has_replaced_old_member) => return Ok(membership.clone()),
             _ => reject!(Refused, "{old_address:?} is not a member of this group; see `xalog members`"),
         };
         let member = Member::new(new_address, directory.stored.id, kind);

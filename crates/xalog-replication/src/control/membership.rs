@@ -42,11 +42,20 @@ pub struct Member {
     /// The member that leaves once this one has caught up.
     #[prost(string, optional, tag = 4)]
     pub replaced_address: Option<String>,
+    /// From format 5 on: the member that this one has replaced, which tells a repeated command from a misspelled one.
+    #[prost(string, optional, tag = 5)]
+    pub predecessor_address: Option<String>,
 }
 
 impl Member {
     pub fn new(address: &str, id: u64, kind: MemberKind) -> Self {
-        Self { address: address.into(), id, kind: kind.into(), replaced_address: None }
+        Self {
+            address: address.into(),
+            id,
+            kind: kind.into(),
+            replaced_address: None,
+            predecessor_address: None,
+        }
     }
 }
 

@@ -317,11 +317,11 @@ pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let new_state = if is_learner { "a learner and has caught up" } else { "a member and counts" };
     let old_state = match (was_listed, is_learner) {
         (true, _) => format!("{old_address} is not a member"),
-        (false, false) => describe_unlisted_address(&old_address, &list),
         // A leader of release 0.3.0 does not refuse this.
-        (false, true) => {
+        (false, true) if list.is_on_quorum.is_none() => {
             return Err(ReplicationError::Refused(describe_unlisted_address(&old_address, &list)).into());
         }
+        (false, _) => describe_unlisted_address(&old_address, &list),
     };
     Ok(print_line(format_args!("{new_address} is {new_state}; {old_state}"))?)
 }

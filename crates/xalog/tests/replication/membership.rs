@@ -394,3 +394,17 @@ async fn a_removal_is_forced_although_the_leader_has_not_noticed_the_silence_yet
     group.change_members(0, &["remove-member", "--accept-split-brain-risk"], &[1]).assert_success();
     check_store(&group.connect_to_leader().await).await;
 }
+
+#[tokio::test]
+async fn the_replacement_of_a_learner_may_be_repeated_with_the_same_address_only() {
+    let mut group = TestGroup::create_with_spares(2, 2);
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    group.members[2].start().unwrap();
+    group.change_members(0, &["add-member", "--learner"], &[1]).assert_success();
+    for _ in 0..2 {
+        let output = group.change_members(0, &["replace-member"], &[1, 2]).assert_success();
+        assert!(output.contains("is a learner and has caught up"), "{output}");
+    }
+    group.change_members(0, &["replace-member"], &[3, 2]).assert_failure(4, "is not a member");
+}

@@ -29,7 +29,7 @@ use self::{
     locks::{Lock, has_common_counter, has_conflict, list_upgrades},
     rows::Rows,
 };
-pub use self::{branch::Phase, counters::parse_counter, rows::SCAN_RESPONSE_BYTES};
+pub use self::{branch::Phase, counters::parse_counter, rows::SCAN_RESPONSE_BYTES, snapshots::SnapshotModel};
 
 /// How long after its timeout an active branch may still hold locks.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(3);

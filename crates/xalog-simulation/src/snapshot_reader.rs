@@ -10,7 +10,13 @@ use xalog_proto::{
     ReleaseSnapshotRequest, Request, Response, Scan, operation::Kind,
 };
 
-use crate::{World, model::Model, process::Process, requests::build_read, workload::choose_one};
+use crate::{
+    World,
+    model::{Model, SnapshotModel},
+    process::Process,
+    requests::build_read,
+    workload::choose_one,
+};
 
 impl World {
     /// The error is a violation.
@@ -42,6 +48,25 @@ fn generate_read(random: &mut SmallRng, keys: &[Vec<u8>], snapshot_id: u64) -> O
     Operation { kind: Some(kind) }
 }
 
+fn check_read_refusal(
+    process: &Process<'_>,
+    snapshot: &SnapshotModel,
+    operation: &Operation,
+    response: Response,
+) -> Result<()> {
+    if let Response::Error(error) = &response
+        && error.code() == ErrorCode::LockConflict
+        && error
+            .blocking_xid
+            .as_ref()
+            .is_some_and(|xid| process.model.borrow().explains_conflict(snapshot, operation, xid))
+    {
+        process.coverage.borrow_mut().add_count("snapshot", "refuses a vote of unknown age", 1);
+        return Ok(());
+    }
+    check_refusal(process, response)
+}
+
 fn check_refusal(process: &Process<'_>, response: Response) -> Result<()> {
     let model = process.model.borrow();
     let may_expire = model.may_have_damaged_tables || model.tolerated_codes.contains(&ErrorCode::StorageFull);
@@ -59,6 +84,7 @@ fn check_refusal(process: &Process<'_>, response: Response) -> Result<()> {
 async fn scan_in_log_order(
     process: &Process<'_>,
     random: &mut SmallRng,
+    snapshot: &SnapshotModel,
     scan: &Scan,
 ) -> Result<Option<OperationResult>> {
     let (mut cursors, mut result) = (vec![Vec::new()], OperationResult::default());
@@ -66,10 +92,10 @@ async fn scan_in_log_order(
         let index = random.random_range(0..cursors.len());
         let log_order = Some(Box::new(LogOrderRequest { cursor: cursors[index].clone() }));
         let scan = Scan { limit: choose_one(random, &[0, 1, 3]), log_order, ..scan.clone() };
-        let request = build_read(vec![Operation { kind: Some(Kind::Scan(scan)) }]);
-        let page = match process.handle_request(request).await?.response {
+        let operation = Operation { kind: Some(Kind::Scan(scan)) };
+        let page = match process.handle_request(build_read(vec![operation.clone()])).await?.response {
             Response::Read(mut response) => response.results.remove(0),
-            response => return check_refusal(process, response).map(|()| None),
+            response => return check_read_refusal(process, snapshot, &operation, response).map(|()| None),
         };
         let progress = page.log_order.context("a scan in log order has no log_order result")?;
         if progress.requires_key_order {
@@ -87,12 +113,19 @@ async fn scan_in_log_order(
     Ok(Some(result))
 }
 
-pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) -> Result<Infallible> {
+/// `first_step` precedes every vote of `process`.
+pub async fn read_snapshots(
+    process: &Process<'_>,
+    keys: &[Vec<u8>],
+    seed: u64,
+    first_step: u64,
+) -> Result<Infallible> {
     let random = &mut SmallRng::seed_from_u64(seed);
+    let restart_step = process.has_outcome_retention.then_some(first_step);
     loop {
         let max_delay_ms = choose_one(random, &[3, 30, 300]);
         sleep(Duration::from_millis(random.random_range(1..=max_delay_ms))).await;
-        let mut snapshot = process.model.borrow().start_snapshot();
+        let mut snapshot = process.model.borrow().start_snapshot(restart_step);
         let reply = process.handle_request(Request::CreateSnapshot(CreateSnapshotRequest::default())).await?;
         process.print_trace(|| format!("{reply:?}"));
         process.model.borrow().finish_snapshot(&mut snapshot, reply.durable_at);
@@ -105,7 +138,7 @@ pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) 
         for _ in 0..random.random_range(1..30) {
             let operation = generate_read(random, keys, snapshot_id);
             if let Some(Kind::Scan(scan @ Scan { limit: 0, reverse: false, .. })) = &operation.kind
-                && let Some(result) = scan_in_log_order(process, random, scan).await?
+                && let Some(result) = scan_in_log_order(process, random, &snapshot, scan).await?
             {
                 process.model.borrow_mut().check_snapshot_read(&mut snapshot, &operation, &result)?;
             }
@@ -120,7 +153,7 @@ pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) 
                     let name = if keeps_segments { "read after cleaning" } else { "read" };
                     process.coverage.borrow_mut().add_count("snapshot", name, 1);
                 }
-                response => check_refusal(process, response)?,
+                response => check_read_refusal(process, &snapshot, &operation, response)?,
             }
             sleep(Duration::from_millis(random.random_range(0..=max_delay_ms))).await;
         }

@@ -1,25 +1,58 @@
 //! A snapshot shows the rows of one step between its request and its reply, in all of its reads.
 
 use anyhow::{Result, ensure};
-use xalog_proto::{Operation, OperationResult};
+use xalog_proto::{Operation, OperationResult, OutcomeExpiry, Xid};
 
 use super::{
     Fact, Model, Phase, Step,
+    branch::Branch,
     locks::Lock,
     rows::{Changes, Evaluation},
 };
 
 pub struct SnapshotModel {
     start_step: Step,
+    /// The step at the start of a process that has a retention period.
+    restart_step: Option<Step>,
     /// The steps that explain every read so far.
     possible_steps: Vec<Step>,
     /// Of the reply to `CreateSnapshot`.
     durable_at: u64,
 }
 
+impl Branch {
+    /// Whether it is prepared at both steps, and writes a key in `range`.
+    fn has_undecided_write(&self, steps: [Step; 2], range: &Lock) -> bool {
+        let is_prepared =
+            |step| self.list_phases_since(step).next().is_some_and(|(_, phase)| phase == Phase::Prepared);
+        let Changes { writes, increments } = &self.work.changes;
+        steps.into_iter().all(is_prepared)
+            && writes.keys().chain(increments.keys()).any(|key| range.contains_key(key))
+    }
+
+    /// A vote from before the restart is of unknown age, so the commit of a sibling may have expired.
+    fn refuses_read(&self, restart_step: Option<Step>, step: Step, range: &Lock) -> bool {
+        OutcomeExpiry::from_format_id(self.xid.format_id) == OutcomeExpiry::AfterRetention
+            && restart_step.is_some_and(|restart_step| self.has_undecided_write([restart_step, step], range))
+    }
+}
+
 impl Model {
-    pub fn start_snapshot(&self) -> SnapshotModel {
-        SnapshotModel { start_step: self.step, possible_steps: Vec::new(), durable_at: 0 }
+    pub fn get_step(&self) -> Step {
+        self.step
+    }
+
+    /// Whether the branch `xid` justifies a `LOCK_CONFLICT` of `operation`.
+    pub fn explains_conflict(&self, snapshot: &SnapshotModel, operation: &Operation, xid: &Xid) -> bool {
+        let range = Lock::from_operation(operation, None);
+        self.branch_indexes.get(xid).is_some_and(|&index| {
+            let mut steps = snapshot.possible_steps.iter();
+            steps.any(|&step| self.branches[index].refuses_read(snapshot.restart_step, step, &range))
+        })
+    }
+
+    pub fn start_snapshot(&self, restart_step: Option<Step>) -> SnapshotModel {
+        SnapshotModel { start_step: self.step, restart_step, possible_steps: Vec::new(), durable_at: 0 }
     }
 
     pub fn finish_snapshot(&self, snapshot: &mut SnapshotModel, durable_at: u64) {
@@ -35,7 +68,7 @@ impl Model {
     ) -> Result<()> {
         let (mut revealed_facts, mut last_error) = (None, Ok(()));
         snapshot.possible_steps.retain(|step| {
-            self.check_read_at(snapshot.start_step, *step, operation, result)
+            self.check_read_at(snapshot.start_step, snapshot.restart_step, *step, operation, result)
                 .map(|facts| _ = revealed_facts.get_or_insert(facts))
                 .map_err(|error| last_error = Err(error.context(format!("{operation:?} got {result:?}"))))
                 .is_ok()
@@ -48,20 +81,16 @@ impl Model {
     fn check_read_at(
         &self,
         start_step: Step,
+        restart_step: Option<Step>,
         step: Step,
         operation: &Operation,
         result: &OperationResult,
     ) -> Result<Vec<Fact>> {
         let range = Lock::from_operation(operation, result.resume_key.as_ref());
-        let has_undecided_write = self.branches.iter().any(|branch| {
-            let is_prepared = |step| {
-                branch.list_phases_since(step).next().is_some_and(|(_, phase)| phase == Phase::Prepared)
-            };
-            let Changes { writes, increments } = &branch.work.changes;
-            is_prepared(start_step)
-                && is_prepared(step)
-                && writes.keys().chain(increments.keys()).any(|key| range.contains_key(key))
-        });
+        let is_refused = self.branches.iter().any(|branch| branch.refuses_read(restart_step, step, &range));
+        ensure!(!is_refused, "a vote of unknown age must refuse the read");
+        let has_undecided_write =
+            self.branches.iter().any(|branch| branch.has_undecided_write([start_step, step], &range));
         ensure!(
             result.has_undecided_write == has_undecided_write,
             "has_undecided_write must be {has_undecided_write}"

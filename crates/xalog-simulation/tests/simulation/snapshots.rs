@@ -17,6 +17,7 @@ fn snapshots_show_one_instant_and_whole_transactions() {
     for (category, name) in [
         ("snapshot", "read after cleaning"),
         ("snapshot", "scan in log order"),
+        ("snapshot", "refuses a vote of unknown age"),
         ("coordination", "a snapshot flags a key"),
         ("coordination", "a snapshot refuses a key"),
         ("coordination", "a snapshot's counter is checked"),

@@ -3,7 +3,7 @@
 //! An object is [`MAGIC`], a checksum (8 bytes), a version (4) and the body. The checksum also covers the version and
 //! the object's name, so neither damage nor a misplaced object passes for anything else.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use object_store::{
@@ -11,6 +11,7 @@ use object_store::{
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{ArchiveError, Result, error::describe_with_cause, layout::parse_round_number};
@@ -24,6 +25,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) objects: Arc<dyn ObjectStore>,
+    /// `None` for a bucket.
+    pub(crate) directory: Option<PathBuf>,
 }
 
 fn compute_checksum(path: &Path, version: u32, body: &[u8]) -> u64 {
@@ -52,7 +55,8 @@ impl Archive {
         let to_error = |reason: &dyn std::fmt::Display| {
             ArchiveError::InvalidArgument(format!("cannot open the archive {url:?}: {reason}"))
         };
-        let objects: Arc<dyn ObjectStore> = match url.split_once("://").unwrap_or(("file", url)) {
+        let (scheme, location) = url.split_once("://").unwrap_or(("file", url));
+        let objects: Arc<dyn ObjectStore> = match (scheme, location) {
             ("file", directory) if !std::path::Path::new(directory).is_dir() => {
                 return Err(to_error(&"it is not an existing directory"));
             }
@@ -77,15 +81,30 @@ impl Archive {
             }
             _ => return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX")),
         };
-        Ok(Self { objects })
+        Ok(Self { objects, directory: (scheme == "file").then(|| location.into()) })
+    }
+
+    /// Creates the first directory of `path` without access for other users. `LocalFileSystem` leaves the modes to the
+    /// umask, which Linux ignores below a default ACL.
+    async fn create_private_directory(&self, path: &Path) -> Result<()> {
+        let Some((root, part)) = self.directory.as_ref().zip(path.parts().next()) else { return Ok(()) };
+        let directory = root.join(part.as_ref());
+        let create_directory = move || match directory.is_dir() {
+            true => Ok(()),
+            false => OsFileSystem.create_directory(&directory).map_err(ArchiveError::for_file(&directory)),
+        };
+        let result = tokio::task::spawn_blocking(create_directory).await;
+        result.map_err(|error| ArchiveError::for_file(root)(error.into()))?
     }
 
     pub(crate) async fn write_object(&self, path: &Path, body: Bytes) -> Result<()> {
+        self.create_private_directory(path).await?;
         Ok(self.objects.put(path, encode_object(path, VERSION, body)).await.map(drop)?)
     }
 
     /// Returns `false` if the object exists. After a lost response, that may be the caller's own.
     pub(crate) async fn create_object(&self, path: &Path, body: Bytes) -> Result<bool> {
+        self.create_private_directory(path).await?;
         match self.objects.put_opts(path, encode_object(path, VERSION, body), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),

@@ -16,7 +16,7 @@ use crate::{
 const YEAR_MS: u64 = 365 * 86_400_000;
 
 fn create_archive() -> Archive {
-    Archive { objects: Arc::new(InMemory::new()) }
+    Archive { objects: Arc::new(InMemory::new()), directory: None }
 }
 
 fn create_base(round_number: u64) -> Base {

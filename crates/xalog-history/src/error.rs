@@ -7,8 +7,8 @@ pub enum StreamError {
     #[error(transparent)]
     History(#[from] HistoryError),
     #[error(
-        "position {requested} is from another store or timeline, or from records that this store has lost; its nearest \
-         own position is {own}"
+        "position {requested} is from another store or timeline, or from records that this store has lost; this store \
+         is on timeline {:x}", .own.timeline_id
     )]
     Diverged { requested: HistoryPosition, own: HistoryPosition },
     #[error(

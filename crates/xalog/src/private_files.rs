@@ -1,13 +1,24 @@
 //! Keeps rows from the machine's other users. The group keeps whatever access the caller's umask gives it.
 
-use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs, io,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
 
 use rustix::{fs::Mode, process::umask};
 use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
 
-/// Covers every file that a command or a library creates. It must precede the first thread.
+/// Covers every file that a command or a library creates, except below a default ACL. It must precede the first thread.
 pub fn restrict_umask() {
     umask(umask(Mode::RWXO) | Mode::RWXO);
+}
+
+/// Below a default ACL, Linux ignores the umask, and only the requested mode limits the access to a new file.
+pub fn build_private_file_options() -> fs::OpenOptions {
+    let mut options = fs::File::options();
+    options.write(true).mode(0o660);
+    options
 }
 
 fn remove_world_access(path: &Path) -> io::Result<()> {

@@ -111,7 +111,7 @@ impl Fleet {
     }
 
     async fn describe_decision(&self) -> String {
-        let archive = Archive { objects: Arc::new(InMemory::new()) };
+        let archive = Archive { objects: Arc::new(InMemory::new()), directory: None };
         for round in &self.rounds {
             archive.create_round(round).await.unwrap();
         }

@@ -13,11 +13,13 @@ use xalog_engine::{
     Environment,
     offline::{OfflineStore, SalvageOptions, SalvagedValue, replace_lost_manifest},
 };
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
 use super::verify::{ExpectedContent, choose_thread_count, format_fault, open_overlaid_store};
 use crate::{
     exit_status::ExitStatus,
     output::{create_byte_progress_bar, insert_json_bytes, print_line, print_table},
+    private_files::build_private_file_options,
 };
 
 /// Write every readable row of a damaged store or backup to files for `xalog import`
@@ -49,7 +51,8 @@ struct OutputFile {
 
 impl OutputFile {
     fn create(directory: &Path, name: &'static str) -> io::Result<Mutex<Self>> {
-        let writer = BufWriter::new(File::create_new(directory.join(name))?);
+        let writer =
+            BufWriter::new(build_private_file_options().create_new(true).open(directory.join(name))?);
         Ok(Mutex::new(Self { name, writer, line_count: 0 }))
     }
 }
@@ -81,7 +84,9 @@ pub fn run(Arguments { data_directory, output_directory, threads, json }: Argume
     let (store, _) = open_overlaid_store(&overlay, &data_directory, ExpectedContent::AnyStore)?;
 
     let sort_directory = partial_directory.join("sort");
-    fs::create_dir_all(&sort_directory).with_context(|| format!("cannot create {partial_directory:?}"))?;
+    OsFileSystem
+        .create_directory(&sort_directory)
+        .with_context(|| format!("cannot create {partial_directory:?}"))?;
     let create_file = |name| OutputFile::create(&partial_directory, name);
     let (current, possibly_old) = (create_file("current.jsonl")?, create_file("possibly-old.jsonl")?);
     let (unreadable, in_doubt) = (create_file("unreadable.jsonl")?, create_file("in-doubt.txt")?);

@@ -8,7 +8,10 @@ use std::{
     process::{Command, Stdio},
 };
 
-use rustix::{fs::Mode, process::umask};
+use rustix::{
+    fs::{Mode, XattrFlags},
+    process::umask,
+};
 use xalog_harness::process::spawn_dependent_child;
 
 use crate::support::*;
@@ -49,7 +52,33 @@ fn check_contents(directory: &Path) -> Vec<String> {
 #[tokio::test(flavor = "multi_thread")]
 async fn stores_history_backups_archives_exports_and_decision_logs_are_private() {
     let directory = create_directory();
-    let path = directory.path();
+    create_every_kind_of_file(directory.path()).await;
+    let names = check_contents(directory.path());
+    assert!(names.iter().any(|name| xalog_log::is_history_file_name(name)), "{names:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_are_private_below_a_default_acl_that_admits_other_users() {
+    const ACL_VERSION: u32 = 2;
+    // The tag and the permissions of the owner, the group and others, and an unused ID.
+    let entries =
+        [[0x01, 7], [0x04, 5], [0x20, 5]].map(|[tag, mode]| [tag, 0, mode, 0, 0xff, 0xff, 0xff, 0xff]);
+    let (directory, acl) =
+        (create_directory(), [&ACL_VERSION.to_le_bytes(), entries.as_flattened()].concat());
+    rustix::fs::setxattr(directory.path(), "system.posix_acl_default", &acl, XattrFlags::empty()).unwrap();
+    create_every_kind_of_file(directory.path()).await;
+    // The archive's own directory is the operator's.
+    for parent in [directory.path(), &directory.path().join("archive")] {
+        for entry in parent.read_dir().unwrap().map(Result::unwrap) {
+            assert!(!has_world_access(&entry.path()), "{entry:?}");
+        }
+    }
+    for name in ["fleet-export", "salvaged"] {
+        assert!(!check_contents(&directory.path().join(name)).is_empty());
+    }
+}
+
+async fn create_every_kind_of_file(path: &Path) {
     let run_command =
         |command_line: &str| CommandResult::from(build_command(path, command_line).output().unwrap());
     run_command("init --data-directory=data").assert_success();
@@ -76,12 +105,12 @@ async fn stores_history_backups_archives_exports_and_decision_logs_are_private()
         format!("export --endpoint={endpoint} rows.jsonl"),
         format!("export --endpoints={endpoint} fleet-export"),
         "restore --backup-directory=backup --data-directory=restored".into(),
+        "salvage --data-directory=backup salvaged".into(),
+        "plan-restore --archive=archive --until=latest --staging-directory=. plan.json".into(),
     ] {
         run_command(&command_line).assert_success();
     }
     server.kill().and_then(|()| server.wait()).unwrap();
-    let names = check_contents(path);
-    assert!(names.iter().any(|name| xalog_log::is_history_file_name(name)), "{names:?}");
 }
 
 #[tokio::test]

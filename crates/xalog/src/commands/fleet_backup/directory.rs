@@ -4,6 +4,7 @@
 //! fails anywhere leaves the previous cut whole, and its files for the next run.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -17,7 +18,7 @@ use xalog_engine::ownership::LOST_AND_FOUND_NAME;
 use xalog_log::metadata_file;
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
-use crate::{exit_status::ExitStatus, output::escape_bytes};
+use crate::{exit_status::ExitStatus, output::escape_bytes, private_files::build_private_file_options};
 
 const MANIFEST_FILE_NAME: &str = "fleet.json";
 const TEMPORARY_MANIFEST_FILE_NAME: &str = "fleet.tmp";
@@ -47,6 +48,9 @@ pub struct ArchiveEntry {
     /// Stores that joined the archive after the round. They may have branches of the discarded transactions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later_store_ids: Vec<String>,
+    /// By store ID, the position after which the original store's change feed has the commits that the cut lacks.
+    #[serde(default)]
+    pub feed_positions: BTreeMap<String, String>,
 }
 
 /// Independent of the order of fields and of white space.
@@ -145,14 +149,14 @@ fn parse_cut_number(name: &str) -> Option<u64> {
 
 /// Copies the files where the file system has no hard links.
 fn link_directory(source: &Path, destination: &Path) -> io::Result<()> {
-    fs::create_dir_all(destination)?;
+    OsFileSystem.create_directory(destination)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let path = destination.join(entry.file_name());
         if entry.path().is_dir() {
             link_directory(&entry.path(), &path)?;
         } else if fs::hard_link(entry.path(), &path).is_err() {
-            let mut file = File::create_new(&path)?;
+            let mut file = build_private_file_options().create_new(true).open(&path)?;
             io::copy(&mut File::open(entry.path())?, &mut file)?;
             file.sync_all()?;
         }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    io::Write,
     path::{self, Path, PathBuf},
     time::Duration,
 };
@@ -31,6 +32,7 @@ use crate::{
     },
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
+    private_files::build_private_file_options,
     restore_time::{RestoreTime, parse_restore_time},
 };
 
@@ -155,7 +157,9 @@ fn build_manifest(
     RestorePlan { cuts, transactions }: RestorePlan,
     findings: &CutFindings,
 ) -> FleetManifest {
-    let stores = round.stores.iter().zip(cuts).map(|(store, cut)| StoreEntry {
+    let store_cuts = round.stores.iter().zip(&cuts);
+    let feed_positions = store_cuts.clone().map(|(store, cut)| (store.store_id.to_string(), cut.to_string()));
+    let stores = store_cuts.map(|(store, cut)| StoreEntry {
         endpoint: store.endpoint.clone(),
         store_id: store.store_id.to_string(),
         incarnation: cut.incarnation,
@@ -180,6 +184,7 @@ fn build_manifest(
             url,
             round_id: format!("{:016x}", round.id),
             later_store_ids: findings.later_stores.iter().map(|store| store.store_id.to_string()).collect(),
+            feed_positions: feed_positions.collect(),
         }),
     }
 }
@@ -205,9 +210,16 @@ fn list_sources(archive: &Archive, round: &Round) -> BTreeMap<String, ArchivedSt
 fn print_plan(manifest: &FleetManifest, sources: &BTreeMap<String, ArchivedStore>) -> Result<()> {
     let rows = manifest.stores.iter().map(|StoreEntry { endpoint, store_id, last_record, .. }| {
         let size = ByteSize(sources[store_id].get_total_bytes());
-        [escape_bytes(endpoint.as_bytes()), store_id.clone(), last_record.to_string(), size.to_string()]
+        let position = manifest.archive.as_ref().map(|entry| entry.feed_positions[store_id].clone());
+        [
+            escape_bytes(endpoint.as_bytes()),
+            store_id.clone(),
+            last_record.to_string(),
+            size.to_string(),
+            position.unwrap_or_default(),
+        ]
     });
-    print_table(["ENDPOINT", "STORE_ID", "LAST_RECORD", "SIZE"], &Vec::from_iter(rows))?;
+    print_table(["ENDPOINT", "STORE_ID", "LAST_RECORD", "SIZE", "FEED_POSITION"], &Vec::from_iter(rows))?;
     // A wrong time zone shows in the age.
     let age = humantime::parse_rfc3339(&manifest.cut_time)?.elapsed().unwrap_or_default();
     let age = humantime::format_duration(Duration::from_secs(age.as_secs()));
@@ -287,7 +299,9 @@ pub async fn run_plan(
     // `restore` may run in another directory.
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
     let manifest = build_manifest(url, &round, restore_plan, &findings);
-    fs::write(&plan, manifest.encode()?).with_context(|| format!("cannot write {plan:?}"))?;
+    let bytes = manifest.encode()?;
+    let file = build_private_file_options().create(true).truncate(true).open(&plan);
+    file.and_then(|mut file| file.write_all(&bytes)).with_context(|| format!("cannot write {plan:?}"))?;
     print_plan(&manifest, &list_sources(&archive, &round))
 }
 

@@ -6,7 +6,6 @@ mod parts;
 use std::{
     collections::BTreeMap,
     ffi::OsString,
-    fs,
     io::Write,
     os::unix::ffi::OsStringExt,
     path::PathBuf,
@@ -20,6 +19,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use xalog_client::{Client, ClientError, ClientOptions, create_snapshot_ids};
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use xalog_proto::{CreateSnapshotRequest, ErrorCode, GetStoreInfoRequest, Operation, ReleaseSnapshotRequest};
 
 use self::{
@@ -261,7 +261,7 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
     }
     let clients = connect_stores(&transfer).await?;
     let (paths, progress_path) = if is_fleet {
-        fs::create_dir_all(&path).with_context(|| format!("cannot create {path:?}"))?;
+        OsFileSystem.create_directory(&path).with_context(|| format!("cannot create {path:?}"))?;
         (
             clients.keys().map(|store_id| get_store_path(&path, store_id)).collect(),
             path.join("export.progress"),

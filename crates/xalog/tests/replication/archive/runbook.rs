@@ -60,7 +60,16 @@ async fn bad_writes_are_undone_from_a_side_copy_while_production_keeps_later_wri
         ("STORE", group.get_endpoint()),
         ("STORE_ID", group.members[0].read_store_id().unwrap().to_string()),
     ]);
-    (0..3).for_each(|_| procedure.run_next_block());
+    (0..2).for_each(|_| procedure.run_next_block());
+    let plan: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(procedure.directory.join("plan.json")).unwrap()).unwrap();
+    let position = plan["archive"]["feed_positions"][&procedure.variables["STORE_ID"]].as_str().unwrap();
+    let changes = group.run_command(0, &["changes", "--from", position, "--limit=2"]).assert_success();
+    let changes = Vec::from_iter(changes.lines().map(|line| line.split_once("\tput\t").unwrap().1));
+    assert_eq!(changes, ["customer/1\tbad", "booking/1\tlater"]);
+    procedure
+        .run_block(&format!(r#"xalog plan-restore --until "$UNTIL" plan.json | grep -- " {position}$""#));
+    procedure.run_next_block();
     assert_eq!(procedure.blocks.next(), None);
     let expected_rows =
         [("booking/1", "later"), ("customer/1", "good")].map(|(key, value)| (key.into(), value.into()));

@@ -12,6 +12,7 @@ use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use crate::{
     commands::transfer::{append_suffix, get_parent_directory},
     exit_status::ExitStatus,
+    private_files::build_private_file_options,
 };
 
 const EXTENSION: &str = "jsonl";
@@ -52,7 +53,7 @@ fn get_partial_path(path: &Path) -> PathBuf {
 impl OutputFile {
     pub fn open(path: &Path) -> Result<Self> {
         let partial_path = get_partial_path(path);
-        let file = File::options().create(true).append(true).open(&partial_path);
+        let file = build_private_file_options().create(true).append(true).open(&partial_path);
         let file = file.with_context(|| format!("cannot create {partial_path:?}"))?;
         file.try_lock().with_context(|| format!("another export is writing {partial_path:?}"))?;
         let metadata = file.metadata()?;

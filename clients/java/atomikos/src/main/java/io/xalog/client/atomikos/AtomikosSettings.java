@@ -1,13 +1,13 @@
 package io.xalog.client.atomikos;
 
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.provider.ConfigProperties;
 import com.atomikos.recovery.OltpLogFactory;
 import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -105,8 +105,9 @@ final class AtomikosSettings {
             List<String> recordedNames = checkRecordedNames(file, names);
             List<String> newNames = names.stream().filter(name -> !recordedNames.contains(name)).toList();
             if (!newNames.isEmpty()) {
-                file.getParent().toFile().mkdirs();
-                Files.write(file, newNames, CREATE, APPEND, SYNC);
+                PrivateFiles.createDirectories(file.getParent());
+                PrivateFiles.openFile(file).close();
+                Files.write(file, newNames, APPEND, SYNC);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot update " + file + ": " + exception, exception);

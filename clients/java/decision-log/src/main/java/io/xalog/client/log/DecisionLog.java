@@ -70,7 +70,7 @@ public final class DecisionLog implements AutoCloseable {
 
     DecisionLog(LogFile file) throws IOException {
         this.file = file;
-        createDirectory(file.getPath().getParent());
+        PrivateFiles.createDirectories(file.getPath().getParent());
         lockedFile = LockedFile.lockFile(file.getPath().resolveSibling(file.getPath().getFileName() + ".lock"));
         try {
             for (byte[] payload : file.readBatches()) {
@@ -118,14 +118,6 @@ public final class DecisionLog implements AutoCloseable {
             return isDisklessJvm() ? new DecisionLog() : new DecisionLog(new LogFile(path));
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open the decision log " + path + ": " + exception, exception);
-        }
-    }
-
-    private static void createDirectory(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            createDirectory(directory.getParent());
-            Files.createDirectories(directory);
-            LogFile.syncDirectory(directory.getParent());
         }
     }
 

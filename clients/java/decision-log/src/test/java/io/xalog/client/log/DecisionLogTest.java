@@ -89,6 +89,14 @@ class DecisionLogTest {
         }
     }
 
+    @Test
+    void otherUsersHaveNoAccessToNewDirectories() throws IOException {
+        DecisionLog.openLog(path).close();
+        for (Path directory : List.of(path.getParent(), path.getParent().getParent())) {
+            assertEquals("---", PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)).substring(6));
+        }
+    }
+
     /** The keys that a restart would find if the process died now. */
     private Set<String> readKeysFromCopy() throws IOException {
         Path copyPath = Files.copy(path, path.resolveSibling("copy"), REPLACE_EXISTING);

@@ -12,7 +12,7 @@ use x509_parser::{
     x509::AttributeTypeAndValue,
 };
 
-use crate::warnings::is_warning_due;
+use crate::warnings::{WarningSource, is_warning_due};
 
 /// Returns `None` unless `attribute` is valid text. Beyond ASCII, issuers disagree on the character set of a
 /// TeletexString, so such a value is undecodable too.
@@ -99,7 +99,7 @@ impl Caller {
 
     /// Logs one refusal of `call_name` in each interval for a host and a subject. `reason` may differ each time.
     pub fn log_denial(&self, call_name: &str, reason: &str) {
-        if is_warning_due(self.address.ip(), &format!("denied {call_name} {:?}", self.subject)) {
+        if is_warning_due(WarningSource::Denials(self.subject.clone()), self.address.ip(), call_name) {
             tracing::warn!(call = call_name, subject = self.subject, client = %self.address, reason, "permission denied");
         }
     }
@@ -132,7 +132,7 @@ impl Caller {
 
     /// [`Self::log_operator_call`] for a call that one command repeats many times, at the rate of warnings.
     pub fn log_repeated_operator_call(&self, call_name: &str) {
-        if is_warning_due(self.address.ip(), &format!("{call_name} {:?}", self.subject)) {
+        if is_warning_due(WarningSource::OperatorCalls(self.subject.clone()), self.address.ip(), call_name) {
             self.log_operator_call(call_name);
         }
     }

@@ -186,3 +186,30 @@ async fn forget_and_the_list_of_mirrors_are_logged() {
         assert!(events.iter().any(|event| event["call"] == expected_call), "{events:?}");
     }
 }
+
+#[tokio::test]
+async fn refusals_of_one_subject_keep_no_line_of_another_out_of_the_log() {
+    let authority = Authority::generate();
+    let node = start_node(&authority.issue_certificate("127.0.0.1"));
+    let tls = Some(authority.issue_certificate("stranger"));
+    create_client(&node, tls.clone()).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let transport =
+        ClientOptions { tls, ..build_client_options() }.build_transport(&node.process.get_endpoint());
+    let channel = transport.unwrap().connect_lazy();
+    let call_unknown_method = async |index| {
+        let mut client = tonic::client::Grpc::new(channel.clone());
+        client.ready().await.unwrap();
+        let path = format!("/example.v1.Service/Method{index}").try_into().unwrap();
+        let result =
+            client.unary(tonic::Request::new(()), path, tonic_prost::ProstCodec::<(), ()>::default());
+        assert_eq!(result.await.unwrap_err().code(), tonic::Code::PermissionDenied);
+    };
+    futures::future::join_all((0..300).map(call_unknown_method)).await;
+    run_with_tls(&node, &authority.issue_certificate("billing"), &["branches"]).assert_failure(4, "OU=");
+    run_with_tls(&node, &authority.issue_with_unit("alice", "xalog-operator"), &["members"]).assert_success();
+    wait_for_log_event(&node.process, "permission denied", "CN=billing").await;
+    wait_for_log_event(&node.process, "operator call", "ListMembers").await;
+    // The limit applies to each interval of 10 s.
+    let has_omitted_lines = list_log_events(&node.process, "permission denied").len() <= 300;
+    assert_eq!(has_omitted_lines, !list_log_events(&node.process, "omitting further log lines").is_empty());
+}

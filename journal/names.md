@@ -27,7 +27,7 @@ A model tester put a silent name server before a working one, and killed a leade
 
 A reader of a hosts file may be case-sensitive, and would pass another spelling to DNS, so the client varies a name only after two spellings have agreed. The cache's keys are no documented behaviour; `HostLookupTest` checks them, and a JVM that changed them would only bring the delay back.
 
-An underscore was refused in three places: `java.net.URI`, the JDK's SNI names and its comparison with the certificate. `NodeTrustManager` leaves the chain to the JDK, and compares only such names itself. Its first version accepted `*.test` for `node_1.test`, which rustls refuses; two labels must now follow a wildcard. It never reads the common name. For a name without an underscore, the JDK still accepts a matching common name if the certificate has no DNS name. `TlsTest` has these cases.
+An underscore was refused in three places: `java.net.URI`, the JDK's SNI names and its comparison with the certificate. `NodeTrustManager` leaves the chain to the JDK, and compares only such names itself. Its first version accepted `*.test` for `node_1.test`, which rustls refuses; two labels must now follow a wildcard. It never reads the common name. It now compares every name, because [the JDK accepts a common name](bugs/java-accepts-common-name.md). `TlsTest` has these cases.
 
 ### Cold JVMs
 

@@ -1,3 +1,4 @@
+import subprocess
 from dataclasses import replace
 
 import pytest
@@ -77,3 +78,30 @@ def test_a_new_connection_uses_renewed_files_and_survives_deleted_ones(node, con
     files.key.unlink()
     node.restart(client)
     assert client.get(b"a") is None
+
+
+def test_removed_authority_is_refused_while_the_clients_own_key_is_unusable(node, connect, files):
+    client = connect(node.endpoint, tls=files)
+    files.key.unlink()
+    trustme.CA().cert_pem.write_to_path(files.ca)
+    with pytest.raises(xalog.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        client.get(b"a")
+
+
+@pytest.mark.parametrize("separator", ["", "\n  "])
+def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, separator):
+    files.ca.write_text(trustme.CA().cert_pem.bytes().decode().strip() + separator + files.ca.read_text())
+    assert connect(node.endpoint, tls=files).get(b"a") is None
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/python-accepts-common-name.md")
+def test_common_name_does_not_replace_the_alternative_names(start_node, connect, authority, files, tmp_path):
+    authority.private_key_pem.write_to_path(tmp_path / "ca.key")
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
+    command += " -keyout node.key -out node.pem -CAkey ca.key -addext basicConstraints=CA:FALSE -CA"
+    subprocess.run([*command.split(), files.ca], cwd=tmp_path, check=True)
+    node = start_node(
+        "--tls-certificate", tmp_path / "node.pem", "--tls-key", tmp_path / "node.key", "--tls-ca", files.ca
+    )
+    with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname verification|peer name"):
+        connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=files).get(b"a")

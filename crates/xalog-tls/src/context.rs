@@ -67,9 +67,15 @@ pub(crate) struct Credentials {
     is_trusted: bool,
 }
 
-/// Windows tools save PEM with a byte order mark, or as UTF-16.
-fn decode_pem(bytes: &[u8]) -> Vec<u8> {
-    encoding_rs::UTF_8.decode(bytes).0.replace('\u{feff}', "").into()
+/// Returns the ASCII text of `bytes`, with each section and line at the start of a line, where the parser expects them.
+///
+/// Windows tools save PEM with a byte order mark or as UTF-16, also when they append to UTF-8. Joined files may lack
+/// the newline between them.
+fn decode_pem(bytes: &[u8]) -> String {
+    let text =
+        String::from_iter(bytes.iter().filter(|byte| matches!(byte, 1..=127)).map(|byte| char::from(*byte)));
+    let text = text.replace("-----BEGIN ", "\n-----BEGIN ");
+    Vec::from_iter(text.split(['\r', '\n']).map(str::trim)).join("\n")
 }
 
 /// Returns the certificates and their earliest expiry time.
@@ -78,12 +84,23 @@ fn parse_certificates(
     pem: &[u8],
 ) -> Result<(Vec<CertificateDer<'static>>, i64), TlsError> {
     let (mut certificates, mut expiry_times) = (Vec::new(), Vec::new());
-    for certificate in CertificateDer::pem_slice_iter(&decode_pem(pem)) {
+    let text = decode_pem(pem);
+    for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
         let certificate = certificate.map_err(|error| create_invalid_error(part, error))?;
         let parsed =
             parse_x509_certificate(&certificate).map_err(|error| create_invalid_error(part, error))?;
         expiry_times.push(parsed.1.validity().not_after.timestamp());
         certificates.push(certificate);
+    }
+    // Each section has two markers. The parser skips one with another label, such as TRUSTED CERTIFICATE.
+    let section_count = text.matches("CERTIFICATE-----").count().div_ceil(2);
+    if section_count > certificates.len() {
+        let reason = format!(
+            "only {} of its {section_count} certificates are between -----BEGIN CERTIFICATE----- and \
+             -----END CERTIFICATE-----; `openssl x509` converts other forms",
+            certificates.len()
+        );
+        return Err(create_invalid_error(part, reason));
     }
     match expiry_times.into_iter().min() {
         Some(expiry_time) => Ok((certificates, expiry_time)),
@@ -92,7 +109,7 @@ fn parse_certificates(
 }
 
 fn parse_key(pem: &[u8]) -> Result<PrivateKeyDer<'static>, TlsError> {
-    PrivateKeyDer::from_pem_slice(&decode_pem(pem)).map_err(|error| match error {
+    PrivateKeyDer::from_pem_slice(decode_pem(pem).as_bytes()).map_err(|error| match error {
         pem::Error::NoItemsFound => create_invalid_error(
             "key",
             "expected PEM with -----BEGIN PRIVATE KEY-----; `openssl pkey` converts an encrypted or DER key",
@@ -131,7 +148,9 @@ impl Credentials {
         let key = parse_key(&options.key_pem)?;
         let (ca_certificates, ca_expiry_time) = parse_certificates("ca", &options.ca_pem)?;
         let mut authorities = RootCertStore::empty();
-        authorities.add_parsable_certificates(ca_certificates);
+        for certificate in ca_certificates {
+            authorities.add(certificate).map_err(|error| create_invalid_error("ca", error))?;
+        }
         let authorities = Arc::new(authorities);
         #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
         let provider = Arc::new(ring::default_provider());

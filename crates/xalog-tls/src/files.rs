@@ -1,6 +1,11 @@
 //! Credentials in files, which are reloaded when they change.
 
-use std::{fs, io, path::PathBuf, thread, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use crate::context::{Credentials, TlsContext, TlsError, TlsOptions};
 
@@ -13,11 +18,28 @@ pub struct TlsFiles {
     pub ca_path: PathBuf,
 }
 
+fn read_file(part: &'static str, path: &Path) -> Result<Vec<u8>, TlsError> {
+    fs::read(path).map_err(|error| TlsError::Unreadable { part, path: path.into(), error })
+}
+
+/// Returns whether `options` differ from `loaded_options`, which they then replace.
+fn load_options(
+    context: &TlsContext,
+    loaded_options: &mut TlsOptions,
+    options: TlsOptions,
+) -> Result<bool, TlsError> {
+    if options == *loaded_options {
+        return Ok(false);
+    }
+    let credentials = Credentials::parse(&options)?;
+    credentials.check_replacement_of(&context.credentials.read())?;
+    *context.credentials.write() = credentials;
+    *loaded_options = options;
+    Ok(true)
+}
+
 impl TlsFiles {
     pub fn read_options(&self) -> Result<TlsOptions, TlsError> {
-        let read_file = |part, path: &PathBuf| {
-            fs::read(path).map_err(|error| TlsError::Unreadable { part, path: path.clone(), error })
-        };
         Ok(TlsOptions {
             certificate_pem: read_file("certificate", &self.certificate_path)?,
             key_pem: read_file("key", &self.key_path)?,
@@ -36,26 +58,41 @@ impl TlsFiles {
         Ok(context)
     }
 
-    /// Unusable files leave the credentials as they are: a renewal replaces one file at a time.
+    /// Returns why a part of the files is not in use.
+    fn reload_files(&self, context: &TlsContext, loaded_options: &mut TlsOptions) -> Result<(), String> {
+        let reason =
+            match self.read_options().and_then(|options| load_options(context, loaded_options, options)) {
+                Ok(has_changed) => {
+                    if has_changed {
+                        tracing::info!("reloaded the TLS files");
+                    }
+                    return Ok(());
+                }
+                Err(error) => error.to_string(),
+            };
+        // A refused certificate may wait for a restart, and the removal of an authority must not.
+        let result = read_file("ca", &self.ca_path).and_then(|ca_pem| {
+            let options = TlsOptions { ca_pem, ..loaded_options.clone() };
+            load_options(context, loaded_options, options)
+        });
+        match result.map_err(|error| error.to_string()) {
+            Ok(true) => tracing::info!("reloaded the TLS authorities, with the previous certificate"),
+            Err(ca_reason) if ca_reason != reason => return Err(format!("{reason}; {ca_reason}")),
+            _ => {}
+        }
+        Err(reason)
+    }
+
+    /// An unusable file leaves its previous contents in use: a renewal replaces one file at a time.
     fn poll_files(&self, context: &TlsContext, mut loaded_options: TlsOptions) {
         let mut last_failure = None;
         loop {
             thread::sleep(POLL_INTERVAL);
-            let result = self.read_options().and_then(|options| {
-                if options != loaded_options {
-                    let credentials = Credentials::parse(&options)?;
-                    credentials.check_replacement_of(&context.credentials.read())?;
-                    *context.credentials.write() = credentials;
-                    loaded_options = options;
-                    tracing::info!("reloaded the TLS files");
-                }
-                Ok(())
-            });
-            let failure = result.err().map(|error| error.to_string());
+            let failure = self.reload_files(context, &mut loaded_options).err();
             if failure.is_some() && failure != last_failure {
                 tracing::warn!(
                     reason = failure,
-                    "cannot reload the TLS files; the previous ones stay in use"
+                    "cannot reload the TLS files; the previous contents of the unusable ones stay in use"
                 );
             }
             context.credentials.write().status.has_reload_failed = failure.is_some();

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import codecs
 import os
 import socket
 import sys
@@ -37,23 +36,24 @@ class TlsFiles:
     ca: str | os.PathLike[str]
 
 
-def _load_credentials(tls: TlsFiles) -> grpc.ChannelCredentials:
+def _read_pem(tls: TlsFiles, name: str, label: str) -> bytes:
     # gRPC reports a wrong file only in its log, at the first connection.
-    def read_pem(name: str, label: str) -> bytes:
-        path = Path(getattr(tls, name))
-        content = path.read_bytes()
-        # Windows tools save PEM with a byte order mark, or as UTF-16.
-        encoding = "utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8"
-        content = path.read_text(encoding, errors="replace").replace("\ufeff", "").encode()
-        if f"{label}-----".encode() not in content:
-            raise ValueError(f"tls.{name} {str(path)!r} contains no PEM {label} section")
-        return content
+    path = Path(getattr(tls, name))
+    # PEM is ASCII. Windows tools add a byte order mark or use UTF-16, also when they append to UTF-8.
+    text = path.read_bytes().decode("ascii", errors="ignore").replace("\0", "")
+    if f"{label}-----" not in text:
+        raise ValueError(f"tls.{name} {str(path)!r} contains no PEM {label} section")
+    # gRPC ignores a section that does not start a line, as after `cat` of a file without a final newline.
+    lines = text.replace("-----BEGIN ", "\n-----BEGIN ").splitlines()
+    return "".join(f"{line.strip()}\n" for line in lines if line.strip()).encode()
 
-    return grpc.ssl_channel_credentials(
-        root_certificates=read_pem("ca", "CERTIFICATE"),
-        private_key=read_pem("key", "PRIVATE KEY"),
-        certificate_chain=read_pem("certificate", "CERTIFICATE"),
-    )
+
+def _read_authorities(tls: TlsFiles) -> bytes:
+    return _read_pem(tls, "ca", "CERTIFICATE")
+
+
+def _read_identity(tls: TlsFiles) -> tuple[bytes, bytes]:
+    return _read_pem(tls, "key", "PRIVATE KEY"), _read_pem(tls, "certificate", "CERTIFICATE")
 
 
 @cache
@@ -77,7 +77,8 @@ class ChannelFactory:
             raise TypeError(f"application_name is {application_name!r}; expected a str")
         self._application_name = application_name or _get_program_name()
         self.hosts = HostCache()
-        self._credentials = _load_credentials(tls) if tls else None
+        self._authorities = _read_authorities(tls) if tls else b""
+        self._identity = _read_identity(tls) if tls else (b"", b"")
         # The application may change its working directory.
         self._tls = (
             TlsFiles(*(Path(path).absolute() for path in (tls.certificate, tls.key, tls.ca))) if tls else None
@@ -94,11 +95,16 @@ class ChannelFactory:
         _keep_grpc_initialized(os.getpid())
         target = self.hosts.resolve_target(address)
         options = [*_CHANNEL_OPTIONS, ("grpc.default_authority", address)]
-        if not (self._tls and self._credentials):
+        if not self._tls:
             return grpc.insecure_channel(target, options)
         # A renewal may be writing a file, or the application may have deleted its temporary ones.
         with suppress(OSError, ValueError):
-            self._credentials = _load_credentials(self._tls)
+            self._identity = _read_identity(self._tls)
+        # The removal of an authority takes effect even while the certificate or the key is unusable.
+        with suppress(OSError, ValueError):
+            self._authorities = _read_authorities(self._tls)
         # The certificate must have the host's name, and not its IP address.
         options.append(("grpc.ssl_target_name_override", address.rpartition(":")[0].strip("[]")))
-        return grpc.secure_channel(target, self._credentials, options)
+        return grpc.secure_channel(
+            target, grpc.ssl_channel_credentials(self._authorities, *self._identity), options
+        )

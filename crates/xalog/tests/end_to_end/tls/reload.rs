@@ -152,3 +152,54 @@ async fn a_watcher_connects_with_its_renewed_certificate() {
     watcher.kill().unwrap();
     watcher.wait().unwrap();
 }
+
+#[tokio::test]
+async fn authority_is_removed_while_a_renewal_is_refused_or_the_key_is_missing() {
+    let [authority, first_removed, second_removed] = [(); 3].map(|()| Authority::generate());
+    let tls = authority.issue_with_unit("127.0.0.1", "xalog-peer");
+    let mut ca_pems =
+        [&authority, &second_removed, &first_removed].map(|authority| authority.0.pem()).to_vec();
+    let (directory, flags) = write_files(&TlsOptions { ca_pem: ca_pems.concat().into(), ..tls.clone() });
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    create_client(&node, Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let renewal = TlsOptions { ca_pem: ca_pems.concat().into(), ..authority.issue_certificate("127.0.0.1") };
+    replace_files(directory.path(), &renewal);
+    for (removed, expected_reason) in [(first_removed, "lacks OU=xalog-peer"), (second_removed, "--tls-key")]
+    {
+        wait_for_log_event(&node.process, "cannot reload", expected_reason).await;
+        let client_tls = TlsOptions { ca_pem: tls.ca_pem.clone(), ..removed.issue_certificate("client") };
+        run_with_tls(&node, &client_tls, &["status"]).assert_success();
+        ca_pems.pop();
+        fs::write(directory.path().join("ca"), ca_pems.concat()).unwrap();
+        let is_rejected = async || {
+            run_with_tls(&node, &client_tls, &["get", "key"])
+                .stderr
+                .contains("rejected the client's certificate")
+        };
+        wait_until("the node rejects the removed authority", is_rejected).await;
+        run_with_tls(&node, &tls, &["status"]).assert_success();
+        let _ = fs::remove_file(directory.path().join("key"));
+    }
+}
+
+#[tokio::test]
+async fn every_authority_of_a_joined_ca_file_is_trusted_or_the_file_is_refused() {
+    let (first_pem, tls) =
+        (Authority::generate().0.pem(), Authority::generate().issue_certificate("127.0.0.1"));
+    let second_pem = str::from_utf8(&tls.ca_pem).unwrap();
+    let encode_utf_16 =
+        |text| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    for ca_pem in [
+        [first_pem.trim(), second_pem].concat().into_bytes(),
+        format!("{first_pem}  {}", second_pem.replace('\n', "\n  ")).into(),
+        [first_pem.as_bytes(), &encode_utf_16(second_pem)].concat(),
+        [&encode_utf_16(&first_pem), second_pem.as_bytes()].concat(),
+    ] {
+        let node = start_node(&TlsOptions { ca_pem, ..tls.clone() });
+        create_client(&node, Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    let ca_pem = [second_pem, &first_pem.replace("CERTIFICATE", "TRUSTED CERTIFICATE")].concat().into();
+    let result = run_with_tls(&start_node(&tls), &TlsOptions { ca_pem, ..tls.clone() }, &["status"]);
+    assert!(result.stderr.contains("only 1 of its 2 certificates"), "{result:?}");
+}

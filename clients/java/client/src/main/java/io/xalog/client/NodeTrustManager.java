@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import io.grpc.netty.shaded.io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -18,8 +19,8 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * The JDK's checks of a node's certificate. The JDK refuses every host name with an underscore, which the other clients
- * accept, so such a name is compared here with the certificate's DNS names.
+ * The JDK's checks of a node's certificate, with the rule of rustls for host names. The JDK refuses every name with an
+ * underscore, and accepts a common name or a partial wildcard, so a name is compared here with the DNS names.
  */
 final class NodeTrustManager extends X509ExtendedTrustManager {
     private static final Integer DNS_NAME_TYPE = 2;
@@ -47,11 +48,16 @@ final class NodeTrustManager extends X509ExtendedTrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
             throws CertificateException {
-        if (!engine.getPeerHost().contains("_")) {
+        if (NetUtil.isValidIpV4Address(engine.getPeerHost()) || engine.getPeerHost().contains(":")) {
             delegate.checkServerTrusted(chain, authType, engine);
             return;
         }
-        delegate.checkServerTrusted(chain, authType);
+        if (engine.getPeerHost().contains("_")) {
+            delegate.checkServerTrusted(chain, authType);
+        } else {
+            // With an engine, the JDK also applies the connection's algorithm constraints.
+            delegate.checkServerTrusted(chain, authType, engine);
+        }
         String host = engine.getPeerHost().replaceFirst("\\.+$", "");
         // As in rustls, at least two labels must follow a wildcard.
         String wildcard = host.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");

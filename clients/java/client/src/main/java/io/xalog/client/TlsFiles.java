@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -14,8 +15,12 @@ import javax.net.ssl.SSLException;
 final class TlsFiles {
     private static final System.Logger LOGGER = System.getLogger(TlsFiles.class.getName());
 
-    /** context is of the latest usable contents. */
-    private record State(List<ByteBuffer> contents, SslContext context) {
+    /** A certificate chain and its key, which are usable only together. */
+    private record Identity(byte[] certificatePem, byte[] keyPem) {
+    }
+
+    /** context is of the latest usable identity and authorities. */
+    private record State(List<ByteBuffer> contents, Identity identity, SslContext context) {
     }
 
     private final Path certificateFile;
@@ -27,28 +32,38 @@ final class TlsFiles {
         this.certificateFile = certificateFile;
         this.keyFile = keyFile;
         this.caFile = caFile;
-        state = new State(readContents(), loadContext());
+        state = loadState(readContents());
     }
 
     SslContext getLatestContext() {
         List<ByteBuffer> contents = readContents();
         if (!contents.equals(state.contents())) {
             try {
-                state = new State(contents, loadContext());
+                state = loadState(contents);
             } catch (IllegalArgumentException exception) {
                 // A renewal may be writing a file, or the application may have deleted its temporary ones.
-                state = new State(contents, state.context());
-                LOGGER.log(Level.WARNING, "the previous TLS files stay in use: " + exception.getMessage());
+                state = reloadAuthorities(contents, state);
+                LOGGER.log(Level.WARNING, "the previous TLS certificate stays in use: " + exception.getMessage());
             }
         }
         return state.context();
+    }
+
+    /** The removal of an authority takes effect even while the certificate or the key is unusable. */
+    private State reloadAuthorities(List<ByteBuffer> contents, State previous) {
+        try {
+            return buildState(contents, previous.identity());
+        } catch (IllegalArgumentException exception) {
+            LOGGER.log(Level.WARNING, "the previous TLS authorities stay in use: " + exception.getMessage());
+            return new State(contents, previous.identity(), previous.context());
+        }
     }
 
     private List<ByteBuffer> readContents() {
         return List.of(readFile(certificateFile), readFile(keyFile), readFile(caFile));
     }
 
-    /** An unreadable file is empty here, and loadContext names it. */
+    /** An unreadable file is empty here, and loadState names it. */
     private static ByteBuffer readFile(Path file) {
         try {
             return ByteBuffer.wrap(Files.readAllBytes(file));
@@ -57,20 +72,28 @@ final class TlsFiles {
         }
     }
 
-    private SslContext loadContext() {
+    private State loadState(List<ByteBuffer> contents) {
         for (Path file : List.of(certificateFile, keyFile, caFile)) {
             if (!Files.isReadable(file)) {
                 throw new IllegalArgumentException("cannot read the TLS file " + file);
             }
         }
+        return buildState(contents, new Identity(contents.get(0).array(), contents.get(1).array()));
+    }
+
+    private State buildState(List<ByteBuffer> contents, Identity identity) {
+        NodeTrustManager authorities = new NodeTrustManager(caFile);
         try {
-            return GrpcSslContexts.forClient()
-                    .keyManager(certificateFile.toFile(), keyFile.toFile())
-                    .trustManager(new NodeTrustManager(caFile))
+            SslContext context = GrpcSslContexts.forClient()
+                    .keyManager(new ByteArrayInputStream(identity.certificatePem()),
+                            new ByteArrayInputStream(identity.keyPem()))
+                    .trustManager(authorities)
                     .build();
+            return new State(contents, identity, context);
         } catch (IllegalArgumentException | SSLException exception) {
-            throw new IllegalArgumentException(exception.getMessage() + "; expected PEM certificates and an RSA or"
-                    + " ECDSA key in PKCS #8, to which `openssl pkey -in FILE` converts other formats", exception);
+            throw new IllegalArgumentException(certificateFile + " or " + keyFile + " is unusable: "
+                    + exception.getMessage() + "; expected PEM certificates and an RSA or ECDSA key in PKCS #8, to"
+                    + " which `openssl pkey -in FILE` converts other formats", exception);
         }
     }
 }

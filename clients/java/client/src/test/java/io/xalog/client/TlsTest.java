@@ -84,7 +84,7 @@ class TlsTest extends NodeFixture {
 
     @ParameterizedTest
     @CsvSource({"node_1.zone.test, DNS:*.zone.test", "NODE_1.test, DNS:node_1.TEST", "node_1.test., DNS:node_1.test",
-        "node1.test,"})
+        "node1.test, DNS:node1.test", "node1.zone.test, DNS:*.zone.test"})
     void matchingNameIsAccepted(String hostName, String alternativeName) throws Exception {
         replaceNodeCertificate(hostName, alternativeName);
         assertDoesNotThrow(() -> fetchStoreId(hostName, "ca"));
@@ -94,7 +94,8 @@ class TlsTest extends NodeFixture {
     @CsvSource({"node_1.test,", "node_1.test, DNS:node_1.test.other", "node_1.test, email:node_1.test",
         "node_1.rack.zone.test, DNS:*.zone.test", "node_1.zone.test, DNS:*.other.test",
         "node_1.zone.test, DNS:node*.zone.test", "zone_1.test, DNS:*.zone_1.test", "node_1, DNS:*",
-        "node_1.test, DNS:*.test", "node1.rack.zone.test, DNS:*.zone.test", "node1.test, DNS:node2.test"})
+        "node_1.test, DNS:*.test", "node1.rack.zone.test, DNS:*.zone.test", "node1.test, DNS:node2.test",
+        "node1.test,", "node1.test, IP:127.0.0.1", "node1.test, DNS:*.test", "node1.zone.test, DNS:node*.zone.test"})
     void mismatchIsRefusedDespiteTheCommonName(String hostName, String alternativeName) throws Exception {
         replaceNodeCertificate(hostName, alternativeName);
         String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> fetchStoreId(hostName, "ca")).getMessage();
@@ -128,6 +129,18 @@ class TlsTest extends NodeFixture {
         waitUntilConnected(client);
         resource.commit(xid, false);
         assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void removedAuthorityIsRefusedWhileTheClientsOwnKeyIsUnusable() throws Exception {
+        Path caFile = Files.copy(getFile("ca.pem"), getFile("client-ca.pem"));
+        TlsFiles files = new TlsFiles(getFile("client.pem"), getFile("client.key"), caFile);
+        Runnable connect = () -> createNodeApi(secureNode.getEndpoint(), new ChannelFactory(files)).getStoreId();
+        Files.delete(getFile("client.key"));
+        connect.run();
+        createCertificate("client-ca", null);
+        String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, connect::run).getMessage();
+        assertTrue(message.contains("valid certification path"), message);
     }
 
     private void assertRejected(XalogClient.Builder builder, String expectedCause) throws Exception {

@@ -111,12 +111,11 @@ fn the_only_follower_keeps_its_copy_when_another_process_fills_its_volume() {
 #[test]
 fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
     build_runtime().block_on(async {
-        let setup = start_fragmented_store(1).await;
-        sleep(Duration::from_secs(5)).await;
+        let mut setup = Setup::start(1, 8 * CAPACITY).await;
         setup.network.lock().file_delay = Duration::from_secs(60);
-        let engine = setup.get_engine().clone();
-        tokio::spawn(async move { engine.clean_log().await });
-        sleep(Duration::from_secs(10)).await;
+        // The follower keeps these dead values, so a file set would fit in place of its copy.
+        setup.write_rows((0..300).map(|number| number % 20), Some(1)).await;
+        let _ = timeout(Duration::from_secs(10), setup.get_engine().clean_log()).await;
         setup.stop_follower(0);
         setup.network.lock().file_delay = Duration::ZERO;
         setup.follower_disks[0].take_free_space();
@@ -141,7 +140,7 @@ fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
             "{follower:?}"
         );
         setup.audit_follower().await;
-        setup.follower_disks[0].set_capacity(2 * CAPACITY);
+        setup.follower_disks[0].set_capacity(8 * CAPACITY);
         setup.wait_for_follower().await;
     });
 }

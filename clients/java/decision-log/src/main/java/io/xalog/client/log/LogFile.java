@@ -42,8 +42,6 @@ class LogFile {
     private int nextFillOffset;
     /** The block with the older synced length. */
     private int nextLengthOffset;
-    /** That block may cover a failed batch. */
-    private boolean mayHaveExcessLength;
 
     LogFile(Path path) {
         this.path = path.toAbsolutePath();
@@ -149,9 +147,7 @@ class LogFile {
             writeZeros(newLength);
         }
         syncChannel(channel);
-        mayHaveExcessLength = true;
         writeSyncedLength(channel, newLength, syncsLength);
-        mayHaveExcessLength = false;
         syncedLength = newLength;
     }
 
@@ -177,14 +173,15 @@ class LogFile {
 
     /** Needs no free space. After a failure only {@link #rewriteFile} helps, since a repeated sync proves nothing. */
     void discardFailedBatch() throws IOException {
-        if (mayHaveExcessLength) {
+        // A full volume may refuse even an overwrite, so the length is restored only if it has changed.
+        if (decodeSyncedLength(Files.readAllBytes(path), nextLengthOffset) > syncedLength) {
             writeSyncedLength(channel, syncedLength, true);
-            mayHaveExcessLength = false;
         }
         syncChannel(channel.truncate(syncedLength));
     }
 
-    private static void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
+    /** Tests override it to inject failures. */
+    void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
         ByteBuffer batch = ByteBuffer.allocate(getBatchSize(payload));
         batch.putInt(0).putInt(FORMAT_MARKER).putInt(offset).putInt(payload.length).put(payload);
         batch.putInt(0, computeChecksum(batch.array(), 0, payload.length)).clear();

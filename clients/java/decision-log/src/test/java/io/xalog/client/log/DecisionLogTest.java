@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -345,6 +346,25 @@ class DecisionLogTest {
             assertEquals(Set.of(), readKeysFromCopy());
             log.writeRecords(Map.of("later", VALUE));
             assertEquals(Set.of("later"), readKeysFromCopy());
+        }
+    }
+
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void volumeThatRefusesTheLengthFailsTheWriteWithoutBlockingIt() throws IOException {
+        AtomicBoolean isFull = new AtomicBoolean();
+        try (DecisionLog log = new DecisionLog(new LogFile(path) {
+            @Override
+            void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
+                if (isFull.get() && offset < SNAPSHOT_OFFSET) {
+                    throw new IOException("injected failure");
+                }
+                super.writeBatch(target, offset, payload);
+            }
+        })) {
+            isFull.set(true);
+            assertThrows(IOException.class, () -> log.writeRecords(Map.of("failed", VALUE)));
+            assertEquals(Set.of(), readKeysFromCopy());
         }
     }
 

@@ -125,6 +125,7 @@ impl<D: BatchDecoder> BatchStream<D> {
             {
                 return Err(StreamError::NotReached(requested));
             }
+            let requested = if requested == log.directory.get_initial_position() { own } else { requested };
             if own != requested {
                 return Err(StreamError::Diverged { requested, own });
             }

@@ -11,7 +11,7 @@ use xalog_engine::{
     },
 };
 use xalog_index::Value;
-use xalog_log::{Batch, ConfirmedLog, LogError, Record, RecordFinder};
+use xalog_log::{Batch, ConfirmedLog, HistoryPosition, LogError, Record, RecordFinder};
 use xalog_proto::{CommittedBranch, EncodedChanges, EncodedCommits, RowChange};
 
 use crate::{
@@ -70,12 +70,20 @@ pub struct Commits {
     /// The text of the [`FeedPosition::branches`] after the page.
     included_branches: String,
     salt: u64,
+    /// The consumer's position before the page.
+    start_position: Option<HistoryPosition>,
 }
 
 impl Page<Commits> {
     /// The text of the [`FeedPosition`] after this page.
     pub fn format_feed_position(&self) -> String {
-        format_signed_position(self.position, &self.output.included_branches, self.output.salt)
+        let start_position =
+            self.output.start_position.filter(|start| start.sequence == self.position.sequence);
+        format_signed_position(
+            start_position.unwrap_or(self.position),
+            &self.output.included_branches,
+            self.output.salt,
+        )
     }
 }
 
@@ -205,6 +213,7 @@ impl BatchDecoder for ChangeDecoder {
         output: &mut Commits,
     ) -> Result<Readiness, StreamError> {
         output.salt = log.directory.get_identity().salt;
+        output.start_position = Some(log.directory.get_feed_position(sequence));
         if let Some(position) = self.unverified_position.take() {
             if !position.has_valid_signature(output.salt) {
                 let reason = "its signature does not match; pass a position as the store returned it";

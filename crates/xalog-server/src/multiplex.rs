@@ -13,7 +13,7 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use axum::extract::State;
@@ -22,10 +22,13 @@ use futures::{
     future::BoxFuture,
     stream::{BoxStream, SelectAll, select_all},
 };
-use tokio::task::{JoinSet, coop};
+use tokio::{
+    task::{JoinSet, coop},
+    time::timeout,
+};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{Reply, StreamPresence};
+use xalog_engine::{Reply, StoreId, StreamPresence};
 use xalog_log::SyncMode;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
@@ -39,7 +42,7 @@ use crate::{
     expiring_stream::expire_after_stop,
     framing::encode_stream,
     group::{HostRecorder, add_member_addresses, watch_members},
-    node::{OpenEngine, ServerState},
+    node::{OpenEngine, ServerState, check_store_id},
     pools::PendingBudgets,
     presence::PresenceMonitor,
     replies::{ReplyBudget, copy_read, estimate_response_size},
@@ -120,6 +123,9 @@ struct DurableWaiter {
     is_durable: BoxFuture<'static, bool>,
 }
 
+/// A client may wait for the response's headers before it sends a request.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+
 type RequestStream = BoxStream<'static, Result<ReceivedRequest, Status>>;
 
 pub(crate) async fn open_stream(
@@ -129,7 +135,12 @@ pub(crate) async fn open_stream(
     let (parts, body) = call.into_parts();
     let connection = ConnectionInfo::from_extensions(&parts.extensions);
     let metadata = MetadataMap::from_headers(parts.headers);
-    match node.wait_for_engine(&metadata).await {
+    let phase = match node.wait_for_phase(&metadata).await {
+        Ok(phase) => phase,
+        Err(status) => return status.into_http(),
+    };
+    let store_id = phase.get_store_id();
+    match phase.into_engine() {
         Ok(engine) => {
             let requests = decode_stream(body, node.request_limits.clone()).boxed();
             let stop_token = engine.stop_token.clone();
@@ -138,7 +149,26 @@ pub(crate) async fn open_stream(
             let responses = expire_after_stop(responses, stop_token, STREAM_DRAIN_TIMEOUT);
             encode_stream(responses, move |batch| reply_budget.reserve_batch(batch))
         }
-        Err(status) => status.into_http(),
+        Err(status) if store_id.is_none() => status.into_http(),
+        Err(status) => {
+            let requests = decode_stream(body, node.request_limits.clone()).boxed();
+            check_handshake_store_ids(store_id, requests).await.err().unwrap_or(status).into_http()
+        }
+    }
+}
+
+/// For a follower, whose `NOT_LEADER` would send another store's client to this store's leader.
+async fn check_handshake_store_ids(
+    store_id: Option<StoreId>,
+    mut requests: RequestStream,
+) -> Result<(), Status> {
+    match timeout(FIRST_REQUEST_TIMEOUT, requests.next()).await {
+        Ok(Some(Ok(Ok(MultiplexRequest { request: Some(Request::GetStoreInfo(handshake)), .. })))) => {
+            handshake
+                .list_expected_store_ids()
+                .try_for_each(|expected_id| check_store_id(store_id, expected_id))
+        }
+        _ => Ok(()),
     }
 }
 

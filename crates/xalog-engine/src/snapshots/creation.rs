@@ -204,7 +204,7 @@ impl Node {
     ) -> Result<(Vec<u8>, String), RequestError> {
         let position = match &stage {
             Stage::Ready(snapshot) => {
-                let history = self.log.get_manifest().get_history_position(snapshot.cut.sequence);
+                let history = self.log.get_directory().get_feed_position(snapshot.cut.sequence);
                 format_signed_position(
                     history,
                     &snapshot.list_included_branches(),

@@ -1,8 +1,12 @@
 use std::{fmt, str::FromStr};
 
-use crate::manifest::Manifest;
+use crate::{directory::LogDirectory, manifest::Manifest};
 
-/// The point after one confirmed record. It is the same on every member, and no other history has it.
+/// Earlier releases take the result of [`LogDirectory::get_initial_position`] for a diverged position.
+const MIN_INITIAL_POSITION_FORMAT: u32 = 5;
+
+/// The point after one confirmed record. It is the same on every member. No other history has it, except before the
+/// first record: see [`LogDirectory::get_feed_position`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct HistoryPosition {
     pub timeline_id: u64,
@@ -16,6 +20,22 @@ impl Manifest {
         let writer = self.incarnations.iter().rfind(|incarnation| incarnation.first_sequence <= sequence);
         let incarnation = writer.map_or(0, |incarnation| incarnation.id);
         HistoryPosition { timeline_id: self.timelines.get_current_id(), incarnation, sequence }
+    }
+}
+
+impl LogDirectory {
+    /// The position before the first record, with a part of the store's ID in place of an incarnation.
+    pub fn get_initial_position(&self) -> HistoryPosition {
+        let incarnation = u128::from_be_bytes(self.get_identity().store_id.0) as u64;
+        HistoryPosition { incarnation, ..self.get_manifest().get_history_position(0) }
+    }
+
+    /// The position for a consumer of the change feed, which no other store accepts.
+    pub fn get_feed_position(&self, sequence: u64) -> HistoryPosition {
+        match sequence == 0 && self.get_active_format() >= MIN_INITIAL_POSITION_FORMAT {
+            true => self.get_initial_position(),
+            false => self.get_manifest().get_history_position(sequence),
+        }
     }
 }
 

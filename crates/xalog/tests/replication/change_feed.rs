@@ -2,13 +2,17 @@
 
 use std::{collections::BTreeMap, fs, time::Duration};
 
-use futures::TryStreamExt;
+use futures::{TryStreamExt, stream};
 use serde_json::{Value, json};
+use tonic::Code;
 use xalog_client::{
     Branch, ChangeFeed, Client, ClientError, ClientOptions, Snapshot,
     operation::{delete, increment, put},
 };
-use xalog_proto::{ErrorCode, Operation, Scan};
+use xalog_proto::{
+    ErrorCode, GetStoreInfoRequest, MultiplexRequest, Operation, Request, Scan,
+    resource_manager_client::ResourceManagerClient,
+};
 
 use crate::support::{
     LONG_TIMEOUT, TestNode, build_client_options, delaying_proxy::start_delaying_proxy, group::TestGroup,
@@ -271,4 +275,46 @@ async fn running_feed_resumes_on_members_that_joined_after_its_subscription() {
     group.members[0].kill().unwrap();
     commit_in_two_phases(&group.connect_to_leader().await, "after", vec![put("after", "")]).await;
     assert_eq!(read_first_key(&mut feed).await, "after");
+}
+
+#[tokio::test]
+async fn position_of_an_empty_store_is_valid_only_on_that_store() {
+    let [node, other_node] = [(); 2].map(|()| TestNode::start());
+    let [endpoint, other_endpoint] = [&node, &other_node].map(|node| node.process.get_endpoint());
+    let client = node.create_client();
+    let (snapshot_position, _) = load_snapshot(&client).await;
+    assert!(snapshot_position.ends_with("-0"), "{snapshot_position}");
+    let feed = subscribe_from(&endpoint, None).await.unwrap();
+    commit_in_two_phases(&client, "first", vec![put("first", "")]).await;
+    for position in [&snapshot_position, feed.get_position()] {
+        let error = subscribe_from(&other_endpoint, Some(position)).await.err().unwrap();
+        assert_eq!(error.get_code(), Some(ErrorCode::HistoryDiverged));
+    }
+    // The last one is that of release 0.3.0.
+    for position in [&snapshot_position, feed.get_position(), "0-0-0"] {
+        assert_eq!(
+            read_first_key(&mut subscribe_from(&endpoint, Some(position)).await.unwrap()).await,
+            "first"
+        );
+    }
+}
+
+#[tokio::test]
+async fn follower_checks_the_store_id_in_the_handshake_of_a_stream() {
+    let group = TestGroup::start().await;
+    let endpoint = group.members[(group.wait_for_leader().await + 1) % 3].get_endpoint();
+    let channel = build_client_options().build_transport(&endpoint).unwrap().connect_lazy();
+    let own_id = group.members[0].read_store_id().unwrap().0;
+    for (store_id, expected_code) in [([1; 16], Code::FailedPrecondition), (own_id, Code::Unavailable)] {
+        let handshake = GetStoreInfoRequest { expected_store_id: store_id.into(), ..Default::default() };
+        let request = MultiplexRequest { request_id: 1, request: Some(Request::GetStoreInfo(handshake)) };
+        let has_expected_code = async || {
+            let mut stub = ResourceManagerClient::new(channel.clone());
+            stub.multiplex(stream::iter([request.clone()]))
+                .await
+                .is_err_and(|status| status.code() == expected_code)
+        };
+        // A loaded machine may delay the request beyond the follower's timeout.
+        wait_until("the follower has checked the handshake", has_expected_code).await;
+    }
 }

@@ -126,6 +126,18 @@ final class Call {
     }
 
     /**
+     * Returns the results of {@link #getResponseAsync}, for calls on one connection. The timeout runs on this thread,
+     * because an OutOfMemoryError can lose a timer's task.
+     */
+    static List<MultiplexResponse> waitForResponses(List<Call> calls, long initialResponseCount) {
+        long startNanos = System.nanoTime();
+        calls.forEach(call -> call.waitForSignal(call.result, startNanos, initialResponseCount));
+        return calls.stream()
+                .map(call -> call.result.exceptionally(failure -> MultiplexResponse.getDefaultInstance()).join())
+                .toList();
+    }
+
+    /**
      * Wakes the thread once: when every call has succeeded, or at the first failure. Returns the index of the call
      * that failed, or -1.
      */

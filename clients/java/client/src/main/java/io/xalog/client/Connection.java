@@ -22,6 +22,8 @@ final class Connection {
     private volatile long earlierResponseCount;
     /** Shared by the calls that need a new stream. */
     private CompletableFuture<MultiplexStream> attempt = CompletableFuture.completedFuture(null);
+    /** Null before the first attempt. */
+    private Thread attemptThread;
     private long nextAttemptNanos = System.nanoTime();
 
     Connection(String endpoint, ChannelFactory channelFactory, ByteString pinnedStoreId) {
@@ -81,12 +83,14 @@ final class Connection {
             return CompletableFuture.failedFuture(
                     XalogException.createUnavailable("the client is closed", false, null));
         }
-        if (attempt.isDone() && findOpenStream() == null) {
+        // While the heap is full, the thread may have failed even to report its failure.
+        if ((attempt.isDone() || !attemptThread.isAlive()) && findOpenStream() == null) {
             CompletableFuture<MultiplexStream> result = new CompletableFuture<>();
             Thread thread = DaemonThreads.createThread("xalog-connection", () -> openStream(timeout, result));
             thread.setUncaughtExceptionHandler((failedThread, failure) -> result.completeExceptionally(failure));
             thread.start();
             attempt = result;
+            attemptThread = thread;
         }
         return attempt;
     }
@@ -94,6 +98,9 @@ final class Connection {
     /** Has its own thread, so that one caller's timeout or interruption fails no other. */
     private void openStream(Duration timeout, CompletableFuture<MultiplexStream> result) {
         try {
+            if (currentStream != null) {
+                currentStream.closeIfEventLoopIsLost();
+            }
             TimeUnit.NANOSECONDS.sleep(nextAttemptNanos - System.nanoTime());
             nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
             MultiplexStream stream = opener.openStream(timeout);

@@ -1,7 +1,12 @@
 package io.xalog.client;
 
+import java.lang.System.Logger.Level;
+import java.util.function.BooleanSupplier;
+
 /** The client's threads, none of which keeps the JVM running. */
 final class DaemonThreads {
+    private static final System.Logger LOGGER = System.getLogger(DaemonThreads.class.getName());
+
     private DaemonThreads() {
     }
 
@@ -9,5 +14,34 @@ final class DaemonThreads {
         Thread thread = new Thread(task, name);
         thread.setDaemon(true);
         return thread;
+    }
+
+    /**
+     * Repeats task after intervalMillis until it returns true, or the thread is interrupted. A JVM may survive an
+     * OutOfMemoryError, so no failure ends the loop.
+     */
+    static void repeatTask(long intervalMillis, BooleanSupplier task) {
+        for (boolean hasWarned = false;;) {
+            try {
+                try {
+                    if (task.getAsBoolean()) {
+                        return;
+                    }
+                } catch (RuntimeException | Error failure) {
+                    LOGGER.log(hasWarned ? Level.DEBUG : Level.WARNING,
+                            Thread.currentThread().getName() + " failed unexpectedly and will retry", failure);
+                    hasWarned = true;
+                }
+            } catch (RuntimeException | Error loggingFailure) {
+                // The heap may still be full.
+            }
+            try {
+                Thread.sleep(intervalMillis);
+            } catch (InterruptedException interruption) {
+                return;
+            } catch (OutOfMemoryError error) {
+                // Thread.sleep allocates in some JDKs.
+            }
+        }
     }
 }

@@ -72,7 +72,14 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     /** After NOT_LEADER, the stream stays open only for the responses that are still due. */
     boolean acceptsRequests() {
-        return !isClosed() && !isDeposed;
+        return !isClosed() && !isDeposed && !channel.hasLostEventLoop();
+    }
+
+    /** Nothing else fails the pending requests of such a stream before their timeouts. */
+    void closeIfEventLoopIsLost() {
+        if (channel.hasLostEventLoop()) {
+            close(Status.UNAVAILABLE.withDescription("the network thread has ended"));
+        }
     }
 
     boolean hasPendingRequests() {

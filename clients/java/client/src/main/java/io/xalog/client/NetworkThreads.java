@@ -1,8 +1,10 @@
 package io.xalog.client;
 
+import com.google.common.collect.Iterables;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -29,6 +31,11 @@ final class NetworkThreads {
     /** Idempotent, as is {@link #removeUser}. Only the first user's threadCount applies. */
     @SuppressWarnings("deprecation") // Spring Boot 4.1.0 selects a gRPC whose Netty lacks the replacement.
     synchronized EventLoopGroup addUser(Object user, int threadCount) {
+        // An Error, such as an OutOfMemoryError that the JVM survives, ends an event loop.
+        if (eventLoops != null && Iterables.any(eventLoops, EventExecutor::isShuttingDown)) {
+            eventLoops.shutdownGracefully();
+            eventLoops = null;
+        }
         if (eventLoops == null) {
             eventLoops = new NioEventLoopGroup(threadCount, new DefaultThreadFactory("xalog-network", true));
         }
@@ -37,7 +44,7 @@ final class NetworkThreads {
     }
 
     synchronized void removeUser(Object user) {
-        if (users.remove(user) && users.isEmpty()) {
+        if (users.remove(user) && users.isEmpty() && eventLoops != null) {
             eventLoops.shutdownGracefully();
             eventLoops = null;
         }

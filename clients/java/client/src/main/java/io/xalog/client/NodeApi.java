@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
@@ -391,11 +392,12 @@ final class NodeApi {
     private void sendPendingDecisions() {
         while (!pendingDecisions.tryStopSender()) {
             List<MultiplexRequest> decisions = pendingDecisions.listDecisions();
-            List<CompletableFuture<MultiplexResponse>> responses =
-                    decisions.stream().map(decision -> startCall(decision.toBuilder()).getResponseAsync()).toList();
+            long responseCount = connection.getResponseCount();
+            List<MultiplexResponse> responses = Call.waitForResponses(
+                    decisions.stream().map(decision -> startCall(decision.toBuilder())).toList(), responseCount);
             int unansweredCount = 0;
             for (int index = 0; index < decisions.size(); index++) {
-                MultiplexResponse response = responses.get(index).join();
+                MultiplexResponse response = responses.get(index);
                 if (isAnswer(decisions.get(index), response)) {
                     pendingDecisions.completeDecision(decisions.get(index), response);
                 } else {
@@ -410,30 +412,18 @@ final class NodeApi {
 
     /** Repeats the task on a daemon thread until it returns, or the client is closed. No caller starts it again. */
     void retryInBackground(String threadName, Runnable task) {
-        DaemonThreads.createThread(threadName, () -> {
-            Level failureLevel = Level.WARNING;
-            do {
-                try {
+        BooleanSupplier attempt = () -> {
+            try {
+                if (!connection.isClosed()) {
                     task.run();
-                    return;
-                } catch (XalogException exception) {
-                    LOGGER.log(Level.DEBUG, threadName + " will retry", exception);
-                } catch (RuntimeException exception) {
-                    LOGGER.log(failureLevel, threadName + " failed unexpectedly and will retry", exception);
-                    failureLevel = Level.DEBUG;
                 }
-            } while (!connection.isClosed() && trySleep(BACKGROUND_RETRY_INTERVAL_MILLIS));
-        }).start();
-    }
-
-    /** Returns false, and keeps the interrupt status, if the thread is interrupted. */
-    private static boolean trySleep(long millis) {
-        try {
-            Thread.sleep(millis);
-            return true;
-        } catch (InterruptedException interruption) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
+                return true;
+            } catch (XalogException exception) {
+                LOGGER.log(Level.DEBUG, threadName + " will retry", exception);
+                return false;
+            }
+        };
+        DaemonThreads.createThread(
+                threadName, () -> DaemonThreads.repeatTask(BACKGROUND_RETRY_INTERVAL_MILLIS, attempt)).start();
     }
 }

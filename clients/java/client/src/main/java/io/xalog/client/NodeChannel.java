@@ -31,10 +31,10 @@ final class NodeChannel extends io.grpc.Channel {
     private final SslContext tlsContext;
     private final Metadata commonMetadata;
     private final EventLoop eventLoop;
-    // Only the event loop uses the fields below.
+    // Only the event loop uses the fields below, for as long as it runs.
     private final Http2Handler handler = new Http2Handler(this);
     /** Null before the first connection attempt. */
-    private Channel socket;
+    private volatile Channel socket;
 
     NodeChannel(HostAndPort endpoint, SslContext tlsContext, Metadata commonMetadata, EventLoop eventLoop) {
         this.endpoint = endpoint;
@@ -131,8 +131,15 @@ final class NodeChannel extends io.grpc.Channel {
                 }
             });
         } catch (RejectedExecutionException expected) {
-            // The event loop has ended with the last client, and has closed its sockets.
+            // An event loop that an Error has ended leaves its sockets open.
+            if (socket != null) {
+                socket.unsafe().closeForcibly();
+            }
         }
+    }
+
+    boolean hasLostEventLoop() {
+        return eventLoop.isShutdown();
     }
 
     /** Only for the event loop. The first reason ends the running call and every later one. cause may be null. */

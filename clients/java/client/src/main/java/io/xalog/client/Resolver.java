@@ -2,6 +2,8 @@ package io.xalog.client;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.xalog.client.Inquiry.Verdict;
 import io.xalog.client.MarkedTransaction.Transport;
 import io.xalog.client.MarkedTransaction.Voter;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -28,7 +31,10 @@ import java.util.stream.LongStream;
  */
 final class Resolver {
     private static final int TAKEOVER_TIMEOUT_MILLIS = 2000;
-    /** A later scan finds the transactions beyond this limit again. */
+    /**
+     * For each set of stores, so that the transactions that wait for a silent one displace no other. A later scan finds
+     * those beyond the limit again.
+     */
     private static final int MAX_RESOLUTION_COUNT = 10_000;
     private static final System.Logger LOGGER = System.getLogger(Resolver.class.getName());
 
@@ -38,6 +44,8 @@ final class Resolver {
         private final ScanBackoff backoff = new ScanBackoff();
         /** Null once its result is recorded. */
         private CompletableFuture<ScanResult> runningScan;
+        /** An OutOfMemoryError can lose both a scan's response and its timeout. */
+        private long scanDeadlineNanos;
 
         boolean hasAnswered() {
             return runningScan == null || runningScan.getNow(ScanResult.NO_ANSWER) != ScanResult.NO_ANSWER;
@@ -46,7 +54,7 @@ final class Resolver {
         boolean isScanDue(boolean isStoreIdle) {
             if (runningScan != null) {
                 if (!hasAnswered()) {
-                    return runningScan.isDone();
+                    return runningScan.isDone() || System.nanoTime() - scanDeadlineNanos > 0;
                 }
                 backoff.recordScan(runningScan.join() == ScanResult.SKIPPED);
                 runningScan = null;
@@ -60,6 +68,8 @@ final class Resolver {
     private final Map<XalogClient, StoreScans> storeScans = new HashMap<>();
     /** Not by XID alone, because another application's vote under that XID must not displace the transaction. */
     private final Set<Map.Entry<XalogXid, ExpectedVote>> resolvingVotes = ConcurrentHashMap.newKeySet();
+    /** Counts resolvingVotes by the keys of their voters' stores. */
+    private final Multiset<Set<Long>> resolutionCounts = ConcurrentHashMultiset.create();
     private final Cache<String, Boolean> loggedMessages =
             CacheBuilder.newBuilder().maximumSize(MAX_RESOLUTION_COUNT).build();
 
@@ -86,6 +96,7 @@ final class Resolver {
         for (XalogClient client : clients) {
             StoreScans store = storeScans.computeIfAbsent(client, key -> new StoreScans());
             if (store.isScanDue(client.getNode().isIdle())) {
+                store.scanDeadlineNanos = System.nanoTime() + 2 * client.getNode().getRequestTimeout().toNanos();
                 store.runningScan = scanStore(client, request).exceptionally(failure -> {
                     logOnce(Level.WARNING, "the scan of " + client + " failed: " + failure);
                     return ScanResult.NO_ANSWER;
@@ -117,11 +128,19 @@ final class Resolver {
                 .setCoordinatorContext(branch.getCoordinatorContext())
                 .build();
         Map.Entry<XalogXid, ExpectedVote> key = Map.entry(xid, vote);
-        if (transaction != null && resolvingVotes.size() < MAX_RESOLUTION_COUNT && resolvingVotes.add(key)) {
+        if (transaction == null) {
+            return;
+        }
+        Set<Long> storeKeys = transaction.voters().stream().map(Voter::storeKey).collect(Collectors.toSet());
+        if (resolutionCounts.count(storeKeys) < MAX_RESOLUTION_COUNT && resolvingVotes.add(key)) {
+            resolutionCounts.add(storeKeys);
             Transport transport = (voter, request) -> sendRequest(voter, addExpectedVote(request, vote));
             transaction.findDecision(transport)
                     .thenAccept(inquiry -> applyVerdict(transport, transaction, inquiry.getVerdict()))
-                    .whenComplete((result, failure) -> resolvingVotes.remove(key));
+                    .whenComplete((result, failure) -> {
+                        resolvingVotes.remove(key);
+                        resolutionCounts.remove(storeKeys);
+                    });
         }
     }
 

@@ -34,6 +34,7 @@ final class SiblingResolver {
         ROLLED_BACK(null),
         NO_DECISION(null),
         UNANSWERED(null),
+        REFUSED("that store has answered with PERMISSION_DENIED"),
         POSSIBLY_EXPIRED("its outcome may have expired"),
         HEURISTICALLY_COMMITTED("an operator has committed it");
 
@@ -63,9 +64,14 @@ final class SiblingResolver {
 
     /** Asks no store in unreachableStoreIds, and adds those that do not answer. */
     void resolveOrphan(XalogXid xid, boolean hasSeenTransaction, Set<String> unreachableStoreIds) {
-        Vote vote = findVote(xid, hasSeenTransaction);
-        if (vote != null) {
-            sendDecision(xid, findDecision(vote, unreachableStoreIds));
+        try {
+            Vote vote = findVote(xid, hasSeenTransaction);
+            if (vote != null) {
+                sendDecision(xid, findDecision(vote, unreachableStoreIds));
+            }
+        } catch (PermissionDeniedException refusal) {
+            // The other orphans must not wait. The manager's next scan repeats the attempt.
+            reportDoubt(xid, refusal.getMessage());
         }
     }
 
@@ -151,6 +157,8 @@ final class SiblingResolver {
             if (client != null) {
                 return askSibling(vote, sibling, client.getNode(), setsFence);
             }
+        } catch (PermissionDeniedException refusal) {
+            return Answer.REFUSED;
         } catch (XalogException exception) {
             reason = exception.getMessage();
         }

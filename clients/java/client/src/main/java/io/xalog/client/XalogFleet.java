@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import javax.transaction.xa.Xid;
 
 /**
@@ -40,6 +41,10 @@ public final class XalogFleet implements AutoCloseable {
     private final Resolver resolver;
     private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
             1, task -> DaemonThreads.createThread("xalog-fleet", task), new ThreadPoolExecutor.DiscardPolicy());
+    /** Unlike a scheduled task, it needs no allocation to continue after an OutOfMemoryError. */
+    private final Thread scanThread;
+    /** Only scanThread uses it. */
+    private long lastReleaseNanos = System.nanoTime();
     /** The transactions between their first vote and the last acknowledgement of their decision. */
     private final AtomicLong runningCommitCount = new AtomicLong();
     private final CompletableFuture<Void> lastCommitEnd = new CompletableFuture<>();
@@ -66,8 +71,9 @@ public final class XalogFleet implements AutoCloseable {
         usesDeferredLocking = clients.stream().anyMatch(XalogClient::usesDeferredLocking);
         seriesOwnership = new SeriesOwnership(this.clients, transactionIds);
         resolver = new Resolver(this.clients);
-        scheduleTask(0, this::scanStores);
-        scheduleTask(RELEASE_INTERVAL_MILLIS, this::releaseOutcomes);
+        scanThread = DaemonThreads.createThread(
+                "xalog-fleet-scans", () -> DaemonThreads.repeatTask(MIN_SCAN_INTERVAL_MILLIS, this::scanStores));
+        scanThread.start();
     }
 
     private static void checkClients(List<XalogClient> clients) {
@@ -115,6 +121,7 @@ public final class XalogFleet implements AutoCloseable {
             lastCommitEnd.completeOnTimeout(null, requestTimeout.toNanos(), TimeUnit.NANOSECONDS).join();
         }
         scheduler.shutdownNow();
+        scanThread.interrupt();
         releaser.startRound(true).completeOnTimeout(null, LAST_RELEASE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
     }
 
@@ -123,16 +130,16 @@ public final class XalogFleet implements AutoCloseable {
         return "XalogFleet[" + clients.size() + " stores]";
     }
 
-    /** Each run schedules the next first, so that a failure such as an OutOfMemoryError does not end the series. */
-    private void scanStores() {
-        scheduleTask(ThreadLocalRandom.current().nextLong(MIN_SCAN_INTERVAL_MILLIS, MAX_SCAN_INTERVAL_MILLIS),
-                this::scanStores);
+    /** Returns whether the fleet has stopped its scans. */
+    private boolean scanStores() {
         resolver.startScans();
-    }
-
-    private void releaseOutcomes() {
-        scheduleTask(RELEASE_INTERVAL_MILLIS, this::releaseOutcomes);
-        releaser.startRound(false);
+        if (System.nanoTime() - lastReleaseNanos >= TimeUnit.MILLISECONDS.toNanos(RELEASE_INTERVAL_MILLIS)) {
+            lastReleaseNanos = System.nanoTime();
+            releaser.startRound(false);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
+                ThreadLocalRandom.current().nextLong(MAX_SCAN_INTERVAL_MILLIS - MIN_SCAN_INTERVAL_MILLIS)));
+        return scheduler.isShutdown();
     }
 
     /** task must not block. It is dropped once the fleet is closed. */

@@ -27,6 +27,16 @@ class NetworkThreadsTest {
     }
 
     @Test
+    void eventLoopsAreReplacedOnceOneHasEnded() {
+        NetworkThreads threads = new NetworkThreads();
+        EventLoopGroup eventLoops = threads.addUser("first", 2);
+        eventLoops.next().shutdownGracefully();
+        threads.addUser("first", 2).forEach(eventLoop -> assertFalse(eventLoop.isShuttingDown()));
+        assertTrue(eventLoops.isShuttingDown());
+        threads.removeUser("first");
+    }
+
+    @Test
     void invalidThreadCountNamesThePropertyAndItsValue() {
         assertEquals(12, NetworkThreads.parseThreadCount("12"));
         for (String value : List.of("0", "-1", "two", "", "1000")) {

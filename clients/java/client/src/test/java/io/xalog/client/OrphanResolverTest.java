@@ -47,6 +47,10 @@ class OrphanResolverTest {
     /** Replaces the JVM's time in each context. */
     private volatile String contextTime = "$0";
     private final AtomicBoolean failsNextLookup = new AtomicBoolean();
+    private volatile boolean failsWithError;
+    /** The access rules refuse this branch, if it is not null. */
+    private volatile XalogXid refusedXid;
+    private volatile boolean lastHasSibling;
 
     /** A manager that has seen every transaction begin, and has no record. */
     private final class EmptyManager extends ManagerAdapter {
@@ -57,6 +61,9 @@ class OrphanResolverTest {
         @Override
         protected boolean lacksRecord(Xid xid) {
             if (failsNextLookup.getAndSet(false)) {
+                if (failsWithError) {
+                    throw new OutOfMemoryError("injected failure of lacksRecord");
+                }
                 throw new IllegalStateException("injected failure of lacksRecord");
             }
             return true;
@@ -83,8 +90,14 @@ class OrphanResolverTest {
         }
     }
 
+    private boolean isRefused(MultiplexRequest request) {
+        return refusedXid != null && request.getGetBranch().getXid().equals(refusedXid.message());
+    }
+
     private void answerAsNode(MultiplexRequest request, MultiplexResponse.Builder response) {
-        if (request.hasRecover()) {
+        if (isRefused(request)) {
+            response.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+        } else if (request.hasRecover()) {
             response.getRecoverBuilder();
             if (request.getRecover().getFilter().getMinAgeMs() <= branchAge.toMillis()) {
                 listBranch(response, FIRST_XID);
@@ -112,14 +125,16 @@ class OrphanResolverTest {
 
     private ByteString encodeContext(XalogXid xid) {
         BranchContext.Sibling sibling = new BranchContext.Sibling(siblingStoreId, SIBLING_XID);
-        int count = xid.equals(FIRST_XID) ? siblingCount : 0;
+        int count = xid.equals(FIRST_XID) || lastHasSibling ? siblingCount : 0;
         String text =
                 BranchContext.encodeContext(xid, earlierRunId, Collections.nCopies(count, sibling)).toStringUtf8();
         return ByteString.copyFromUtf8(text.replaceFirst(" @\\w+", contextTime));
     }
 
     private void answerAsSibling(MultiplexRequest request, MultiplexResponse.Builder response) {
-        if (request.hasGetBranch()) {
+        if (isRefused(request)) {
+            response.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+        } else if (request.hasGetBranch()) {
             response.getGetBranchBuilder();
         } else if (!request.hasRollback()) {
             response.getGetStoreInfoBuilder().setProtocolVersion(StreamOpener.PROTOCOL_VERSION)
@@ -162,6 +177,26 @@ class OrphanResolverTest {
     void exceptionFromTheManagerDoesNotStopTheResolver() throws Exception {
         failsNextLookup.set(true);
         assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void outOfMemoryErrorDoesNotStopTheResolver() throws Exception {
+        failsWithError = true;
+        failsNextLookup.set(true);
+        assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void refusedOrphanDoesNotBlockTheNext() throws Exception {
+        refusedXid = FIRST_XID;
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void refusedSiblingDoesNotBlockAnotherOrphanWithASiblingOnThatStore() throws Exception {
+        refusedXid = SIBLING_XID;
+        lastHasSibling = true;
+        assertEquals(List.of(LAST_XID), runResolver());
     }
 
     @Test

@@ -5,6 +5,7 @@ use xalog_proto::{admin_client::AdminClient as AdminStub, *};
 
 use crate::{
     ClientError, ClientOptions,
+    connection::OLD_RELEASE_REASON,
     error::{decode_refusal, describe_status},
     members::MemberSet,
 };
@@ -22,6 +23,7 @@ pub(crate) fn create_store_call<T>(message: T, store_id: Option<&[u8]>) -> tonic
 /// A client for the `Admin` service of `admin.proto`. Every call is safe to repeat.
 ///
 /// With one address, calls go to that node, even if it is a follower. With several, they go to the leader.
+/// A node before release 0.3.0 fails each with [`ClientError::NotSent`], because the fields that it lacks would be misread.
 #[derive(Clone)]
 pub struct AdminClient {
     members: Arc<MemberSet>,
@@ -45,16 +47,16 @@ impl AdminClient {
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        let call = self.create_call(GetStatusRequest {}, Some(self.request_timeout));
-        self.convert_result(self.create_stub().await?.get_status(call).await)
+        self.fetch_status(&mut self.create_stub().await?).await
     }
 
     pub async fn list_branches(
         &self,
         request: ListBranchesRequest,
     ) -> Result<ListBranchesResponse, ClientError> {
-        let call = self.create_call(request, Some(self.request_timeout));
-        self.convert_result(self.create_stub().await?.list_branches(call).await)
+        let response =
+            self.run_query(request, |mut stub, call| async move { stub.list_branches(call).await });
+        Ok(response.await?.into_inner())
     }
 
     pub async fn get_diagnostics(&self, request: GetDiagnosticsRequest) -> Result<Diagnostics, ClientError> {
@@ -62,9 +64,17 @@ impl AdminClient {
         self.convert_result(self.create_stub().await?.get_diagnostics(call).await)
     }
 
+    /// Release 0.3.0 does not report `is_reused`, so this sets it for each of its votes that may follow an expiry.
     pub async fn get_transaction(&self, xid: Xid) -> Result<GetTransactionResponse, ClientError> {
-        let call = self.create_call(GetTransactionRequest { xid: Some(xid) }, Some(self.request_timeout));
-        self.convert_result(self.create_stub().await?.get_transaction(call).await)
+        let is_reusable = OutcomeExpiry::from_format_id(xid.format_id) == OutcomeExpiry::AfterRetention;
+        let request = GetTransactionRequest { xid: Some(xid) };
+        let response =
+            self.run_query(request, |mut stub, call| async move { stub.get_transaction(call).await });
+        let (metadata, mut response, _) = response.await?.into_parts();
+        if !metadata.contains_key(MAX_FORMAT_METADATA) && is_reusable && response.retained_age_ms.is_some() {
+            response.branches.iter_mut().for_each(|branch| branch.is_reused = branch.in_doubt.is_some());
+        }
+        Ok(response)
     }
 
     pub async fn record_timelines(
@@ -77,12 +87,8 @@ impl AdminClient {
 
     /// Has no timeout, but fails if the node stops answering pings.
     pub async fn write_checkpoint(&self) -> Result<NodeStatus, ClientError> {
-        self.convert_result(
-            self.create_stub()
-                .await?
-                .write_checkpoint(self.create_call(WriteCheckpointRequest {}, None))
-                .await,
-        )
+        let call = self.create_call(WriteCheckpointRequest {}, None);
+        self.convert_result(self.create_checked_stub().await?.write_checkpoint(call).await)
     }
 
     /// Has no timeout, but fails if the node stops answering pings.
@@ -92,9 +98,44 @@ impl AdminClient {
 
     /// [`Self::clean_log`], which also rewrites the segments with these file names.
     pub async fn clean_segments(&self, segments: Vec<String>) -> Result<NodeStatus, ClientError> {
-        self.convert_result(
-            self.create_stub().await?.clean_log(self.create_call(CleanLogRequest { segments }, None)).await,
-        )
+        let call = self.create_call(CleanLogRequest { segments }, None);
+        self.convert_result(self.create_checked_stub().await?.clean_log(call).await)
+    }
+
+    async fn fetch_status(&self, stub: &mut AdminStub<Channel>) -> Result<NodeStatus, ClientError> {
+        let call = self.create_call(GetStatusRequest {}, Some(self.request_timeout));
+        let status = self.convert_result(stub.get_status(call).await)?;
+        // Its empty `stop_objection` and `timeline` would read as approvals.
+        if !status.metrics.contains_key("max_format") {
+            return Err(self.create_old_release_error());
+        }
+        Ok(status)
+    }
+
+    /// Runs a call that changes nothing, and returns the response of release 0.3.0 or later.
+    async fn run_query<Q: Clone, R, F: Future<Output = Result<tonic::Response<R>, Status>>>(
+        &self,
+        request: Q,
+        send_call: impl Fn(AdminStub<Channel>, tonic::Request<Q>) -> F,
+    ) -> Result<tonic::Response<R>, ClientError> {
+        let mut stub = self.create_stub().await?;
+        let call = self.create_call(request.clone(), Some(self.request_timeout));
+        let response = send_call(stub.clone(), call).await.map_err(|status| self.convert_status(&status))?;
+        if response.metadata().contains_key(MAX_FORMAT_METADATA) {
+            return Ok(response);
+        }
+        // Only the status tells 0.3.0 from an earlier release. The node may have been upgraded since that response,
+        // whereas it cannot return to an earlier release before the next.
+        self.fetch_status(&mut stub).await?;
+        let call = self.create_call(request, Some(self.request_timeout));
+        send_call(stub, call).await.map_err(|status| self.convert_status(&status))
+    }
+
+    /// Fails for a node before release 0.3.0.
+    async fn create_checked_stub(&self) -> Result<AdminStub<Channel>, ClientError> {
+        let mut stub = self.create_stub().await?;
+        self.fetch_status(&mut stub).await?;
+        Ok(stub)
     }
 
     async fn create_stub(&self) -> Result<AdminStub<Channel>, ClientError> {
@@ -113,14 +154,22 @@ impl AdminClient {
         call
     }
 
+    fn create_old_release_error(&self) -> ClientError {
+        ClientError::NotSent { endpoint: self.members.endpoint.clone(), reason: OLD_RELEASE_REASON.into() }
+    }
+
     fn convert_result<T>(&self, result: Result<tonic::Response<T>, Status>) -> Result<T, ClientError> {
-        result.map(tonic::Response::into_inner).map_err(|status| {
-            let (endpoint, reason) = (self.members.endpoint.clone(), describe_status(&status).into());
-            match decode_refusal(&status) {
-                Some(refusal) => refusal,
-                None if status.code() == Code::Unavailable => ClientError::NotSent { endpoint, reason },
-                None => ClientError::Unanswered { endpoint, reason },
-            }
-        })
+        result.map(tonic::Response::into_inner).map_err(|status| self.convert_status(&status))
+    }
+
+    fn convert_status(&self, status: &Status) -> ClientError {
+        let (endpoint, reason) = (self.members.endpoint.clone(), describe_status(status).into());
+        match decode_refusal(status) {
+            Some(refusal) => refusal,
+            None if status.code() == Code::Unavailable => ClientError::NotSent { endpoint, reason },
+            // `GetDiagnostics` and `RecordTimelines` exist since release 0.3.0.
+            None if status.code() == Code::Unimplemented => self.create_old_release_error(),
+            None => ClientError::Unanswered { endpoint, reason },
+        }
     }
 }

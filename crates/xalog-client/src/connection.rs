@@ -41,7 +41,7 @@ use crate::{
 };
 
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
-const OLD_RELEASE_REASON: &str =
+pub(crate) const OLD_RELEASE_REASON: &str =
     "its protocol_version is older than this client's; upgrade nodes before clients and coordinators";
 const ENDED_STREAM_REASON: &str = "the stream that the request requires has ended";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";

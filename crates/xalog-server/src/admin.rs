@@ -16,11 +16,20 @@ use crate::{
 
 pub(crate) struct AdminService(pub Arc<ServerState>);
 
+fn create_response<T>(message: T) -> Response<T> {
+    let mut response = Response::new(message);
+    response.metadata_mut().insert(MAX_FORMAT_METADATA, xalog_log::format::get_max_format().into());
+    response
+}
+
 impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {
         let stop_objection = self.0.member.fetch_stop_objection().await.unwrap_or_default();
         let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
-        Response::new(NodeStatus {
+        create_response(NodeStatus {
+            has_accepted_loss: engine_status
+                .as_ref()
+                .is_some_and(|status| status.timeline.get_current_id() != 0),
             timeline: engine_status.as_ref().map(|status| status.timeline.clone()),
             stop_objection,
             state: state.into(),
@@ -99,7 +108,7 @@ impl Admin for AdminService {
         let (node, phase) = (&self.0, self.0.get_phase());
         check_metadata(phase.get_store_id(), call.metadata())?;
         let MemberList { members, is_from_leader, .. } = node.member.list_members();
-        Ok(Response::new(Diagnostics {
+        Ok(create_response(Diagnostics {
             is_from_leader,
             state: node.get_state(&phase).await.into(),
             members: members.into_iter().map(convert_member).collect(),
@@ -117,7 +126,7 @@ impl Admin for AdminService {
         let limit = if branch_limit == 0 { DEFAULT_BRANCH_LIMIT } else { branch_limit as usize };
         let job = tokio::task::spawn_blocking(move || engine.list_branches(limit + 1, lock_limit as usize));
         let branches = job.await.map_err(|_| convert_to_status(create_stopping_error()))?;
-        Ok(Response::new(ListBranchesResponse {
+        Ok(create_response(ListBranchesResponse {
             is_truncated: branches.len() > limit,
             branches: branches.into_iter().take(limit).map(convert_branch).collect(),
         }))
@@ -129,7 +138,7 @@ impl Admin for AdminService {
     ) -> Result<Response<GetTransactionResponse>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
         let result = engine.get_transaction(call.into_inner().xid).await;
-        result.map(Response::new).map_err(|error| convert_to_status(*error))
+        result.map(create_response).map_err(|error| convert_to_status(*error))
     }
 
     async fn write_checkpoint(
@@ -151,7 +160,7 @@ impl Admin for AdminService {
     ) -> Result<Response<TimelineStatus>, Status> {
         let engine = self.0.wait_for_engine(call.metadata()).await?;
         let result = engine.record_timelines(call.get_ref()).await;
-        result.map(Response::new).map_err(|error| convert_to_status(*error))
+        result.map(create_response).map_err(|error| convert_to_status(*error))
     }
 
     async fn clean_log(&self, call: Request<CleanLogRequest>) -> Result<Response<NodeStatus>, Status> {

@@ -374,3 +374,24 @@ async fn the_members_of_the_lost_history_do_not_overwrite_a_restored_directory()
     group.start_members().await;
     assert_eq!(try_get(&group.connect_to_leader().await, "discarded").await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn commands_of_format_3_cannot_decode_the_status_of_a_store_with_an_accepted_loss() {
+    use prost::Message;
+
+    #[derive(prost::Message)]
+    struct Format3Status {
+        #[prost(message, optional, tag = "6")]
+        restored_cut: Option<()>,
+    }
+
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.accept_loss(0).await;
+    for (node_index, is_decodable) in [(0, false), (1, true)] {
+        let endpoint = format!("http://{}", fleet.get_endpoint(node_index));
+        let mut client = xalog_proto::admin_client::AdminClient::connect(endpoint).await.unwrap();
+        let response = client.get_status(xalog_proto::GetStatusRequest {}).await.unwrap();
+        assert_eq!(Format3Status::decode(&*response.get_ref().encode_to_vec()).is_ok(), is_decodable);
+        assert!(response.metadata().contains_key(xalog_proto::MAX_FORMAT_METADATA));
+    }
+}

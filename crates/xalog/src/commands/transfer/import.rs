@@ -3,6 +3,7 @@
 //! writing one again would overwrite what applications have written since.
 
 mod batches;
+mod start_marker;
 
 use std::{
     fs,
@@ -20,7 +21,10 @@ use xalog_client::{Client, ClientOptions, HandshakeHook, operation};
 use xalog_proto::{GetStoreInfoRequest, Operation, Session};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::batches::{BatchWriter, OutcomeExpired};
+use self::{
+    batches::{BatchWriter, OutcomeExpired},
+    start_marker::MarkerSet,
+};
 use super::{
     SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
     input::{ContentHash, InputArguments},
@@ -251,6 +255,7 @@ struct Import<'a> {
     clients: Vec<Client>,
     progress: Progress,
     progress_file: ProgressFile,
+    markers: MarkerSet,
 }
 
 impl Import<'_> {
@@ -379,9 +384,16 @@ impl Import<'_> {
             ));
         }
         let next_step = describe_next_step(&error, &self.progress_file.path);
-        error.context(format!(
+        let error = error.context(format!(
             "the import stopped after {row_count} rows, with some later ones written, and {next_step}"
-        ))
+        ));
+        // That status describes only the last retry, and promises that the command has sent nothing.
+        if matches!(find_exit_status(&error), ExitStatus::Unreachable)
+            && self.progress.writing_epoch == self.progress.epoch
+        {
+            return ExitStatus::OutcomeUnknown.with_message(format!("{error:#}"));
+        }
+        error
     }
 
     async fn import_rows(&mut self) -> Result<()> {
@@ -401,6 +413,9 @@ impl Import<'_> {
         if result.is_ok() {
             release_result.map_err(|error| self.describe_failure(error.into()))?;
         }
+        self.markers
+            .report_end(&self.progress.points[0].store_id)
+            .context("cannot tell other runs of this command that the import has ended")?;
         self.progress_file.delete()?;
         result
     }
@@ -414,8 +429,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if !metadata.is_file() {
         return refuse(format!("{path:?} is not a regular file; the input is read twice"));
     }
+    let save_context = "cannot record the progress, whose path --progress-file chooses";
+    let markers = MarkerSet::new(arguments.progress_file.as_ref().unwrap_or(path))?;
+    let start_marker = markers.create_marker().context(save_context)?;
     let point = transfer.fetch_point().await?;
-    let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&point.store_id)));
+    let store_id = point.store_id.clone();
+    let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&store_id)));
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
     let (mut progress_file, saved_progress) =
         ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
@@ -430,13 +449,20 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             writing_epoch: 0,
             connections: vec![ConnectionProgress::default(); transfer.connections.into()],
         });
-    let save_context = "cannot record the progress, whose path --progress-file chooses";
     // A run learns of a takeover only through a file that it holds. A complete run leaves none, so without this
     // save, one could start and end unnoticed during the check.
     if is_first_run {
         progress_file.save(&progress).context(save_context)?;
     }
-    let content_hash = check_rows(&arguments.input, path, metadata.len()).inspect_err(|_| {
+    let check_import = || {
+        if start_marker.has_import_ended(&store_id).context("cannot check for other runs of this command")? {
+            return Err(ExitStatus::Refused.with_message(format!(
+                "another run of this command has taken over and ended the import of {path:?}; this one wrote nothing"
+            )));
+        }
+        check_rows(&arguments.input, path, metadata.len())
+    };
+    let content_hash = check_import().inspect_err(|_| {
         if is_first_run {
             // The next run ignores a file that remains.
             let _ = progress_file.delete();
@@ -466,7 +492,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let to_totals =
         |position: FilePosition| Totals { row_count: position.row_count, byte_count: position.offset };
     let resumed = to_totals(progress.get_position());
-    let mut import = Import { arguments: &arguments, clients, progress, progress_file };
+    let mut import = Import { arguments: &arguments, clients, progress, progress_file, markers };
     import.import_rows().await?;
     print_summary(
         "imported",

@@ -269,13 +269,26 @@ async fn an_import_resumes_after_runs_that_are_killed_between_their_release_and_
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn an_import_that_is_suspended_during_its_check_writes_nothing_after_another_has_completed() {
+    assert_suspended_import_writes_nothing("read", |input, _| input.into()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn an_import_that_is_suspended_without_a_progress_file_writes_nothing_after_another_has_completed() {
+    assert_suspended_import_writes_nothing("openat", find_progress_path).await;
+}
+
+/// Suspends the first run at its first `system_call` on the result of `find_path`.
+async fn assert_suspended_import_writes_nothing(system_call: &str, find_path: fn(&str, &TestNode) -> String) {
     use std::io::{BufRead, BufReader};
 
     let node = TestNode::start();
     let (client, input) = (node.create_client(), write_input(&node, "key,value\nkey,imported\n"));
     client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     let mut command = Command::new("strace");
-    command.args(["--daemonize", "--trace-path", &input, "--trace=read", "--inject=read:signal=STOP:when=1"]);
+    command.args(["--daemonize", &format!("--trace={system_call}")]);
+    command.arg(format!("--inject={system_call}:signal=STOP:when=1"));
+    command.args(["--trace-path", &find_path(&input, &node)]);
     command.args([EXECUTABLE, "import", &input, "--endpoint", &node.process.get_endpoint()]);
     let mut first_run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut trace = BufReader::new(first_run.stderr.as_mut().unwrap()).lines();
@@ -287,6 +300,20 @@ async fn an_import_that_is_suspended_during_its_check_writes_nothing_after_anoth
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("updated"));
     result.assert_failure(4, "has taken over");
     assert!(!Path::new(&find_progress_path(&input, &node)).exists());
+}
+
+#[tokio::test]
+async fn an_import_that_loses_its_node_does_not_report_that_nothing_was_sent() {
+    let mut node = TestNode::start();
+    let input = create_blocked_input(&node).await;
+    let mut child = spawn_command(&node, &["import", &input, "--connections=1", "--retry-timeout=5s"]);
+    wait_for_retry(&mut child);
+    node.process.kill().unwrap();
+    let result = CommandResult::from(child.wait_with_output().unwrap());
+    // On a stalled machine, the lock conflict can outlast the timeout before the node is killed.
+    let expected_code = if result.stderr.contains("resumes it: LOCK_CONFLICT") { 5 } else { 7 };
+    result.assert_failure(expected_code, "stopped after 5000 rows");
+    node.run_command(&["import", &input]).assert_failure(6, "unreachable");
 }
 
 #[test]

@@ -1,0 +1,115 @@
+//! Tells a run that another has ended the same import since its start.
+//!
+//! Runs fence each other through the progress file, but its default name has the store's ID, which a run learns only
+//! from the node, and an import that has ended leaves no file. So a run holds a marker file until it holds the progress
+//! file. A run that ends adds its store's ID to every such marker before it deletes the progress file.
+
+use std::{
+    fs::{self, File, Permissions, TryLockError},
+    io::{self, Write},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, PermissionsExt},
+    },
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{Mode, OFlags};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::commands::transfer::get_parent_directory;
+
+/// The markers of all runs of one import.
+pub struct MarkerSet {
+    directory: PathBuf,
+    name_prefix: String,
+}
+
+/// Is locked while its run lives, and is deleted when dropped.
+pub struct StartMarker(NamedTempFile);
+
+impl MarkerSet {
+    /// `path` is the progress file, or the input if the progress file has its default name.
+    pub fn new(path: &Path) -> io::Result<Self> {
+        let name_hash = xxh3_64(path.file_name().unwrap_or_default().as_bytes());
+        Ok(Self {
+            directory: get_parent_directory(path)?,
+            name_prefix: format!(".xalog-import-{name_hash:016x}-"),
+        })
+    }
+
+    pub fn create_marker(&self) -> io::Result<StartMarker> {
+        loop {
+            let file = NamedTempFile::with_prefix_in(&self.name_prefix, &self.directory)?;
+            // The run that ends may be another user's. A file system without modes refuses this, and needs none.
+            let _ = file.as_file().set_permissions(Permissions::from_mode(0o622));
+            // Until it is locked, a run that ends takes it for that of a killed run, and deletes it.
+            if try_lock_file(file.as_file())? && file.as_file().metadata()?.nlink() > 0 {
+                return Ok(StartMarker(file));
+            }
+        }
+    }
+
+    /// Also deletes the markers of killed runs.
+    pub fn report_end(&self, store_id: &[u8]) -> io::Result<()> {
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if !entry.file_name().as_bytes().starts_with(self.name_prefix.as_bytes()) {
+                continue;
+            }
+            let flags =
+                OFlags::WRONLY | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let mut file = match rustix::fs::open(entry.path(), flags, Mode::empty()) {
+                // A marker that is not writable yet belongs to a run that is only starting.
+                Err(rustix::io::Errno::NOENT | rustix::io::Errno::ACCESS) => continue,
+                result => File::from(result?),
+            };
+            if try_lock_file(&file)? {
+                // A marker that remains affects no run.
+                let _ = fs::remove_file(entry.path());
+            } else {
+                file.write_all(format!("{}\n", hex::encode(store_id)).as_bytes())?;
+                // The other run may be on another machine.
+                file.sync_data()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StartMarker {
+    /// Call it while holding the progress file. Fails if the marker was deleted.
+    pub fn has_import_ended(self, store_id: &[u8]) -> io::Result<bool> {
+        Ok(fs::read_to_string(self.0.path())?.contains(&hex::encode(store_id)))
+    }
+}
+
+fn try_lock_file(file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_end_reaches_only_earlier_runs_of_the_same_input_and_store() {
+        let directory = tempfile::tempdir().unwrap();
+        let [markers, other_markers] =
+            ["rows", "other"].map(|name| MarkerSet::new(&directory.path().join(name)).unwrap());
+        let [same_import, other_store, other_input, killed_run] =
+            [&markers, &markers, &other_markers, &markers].map(|markers| markers.create_marker().unwrap());
+        drop(killed_run.0.keep().unwrap());
+        markers.report_end(&[1; 16]).unwrap();
+        let later_run = markers.create_marker().unwrap();
+        let runs = [(same_import, 1), (other_store, 2), (other_input, 1), (later_run, 1)];
+        let results = runs.map(|(marker, id_byte)| marker.has_import_ended(&[id_byte; 16]).unwrap());
+        assert_eq!(results, [true, false, false, false]);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+}

@@ -84,8 +84,8 @@ impl From<&ReplicationError> for ExitStatus {
             | ReplicationError::HandshakeNeeded
             | ReplicationError::DiscardNeeded { .. }
             | ReplicationError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
-            ReplicationError::Superseded(_)
-            | ReplicationError::Incomplete(_)
+            ReplicationError::Superseded(_) => Self::Retryable,
+            ReplicationError::Incomplete(_)
             | ReplicationError::DamagedFile(_)
             | ReplicationError::Store(StoreError::Log(
                 LogError::Corrupted { .. } | LogError::Superseded(_),

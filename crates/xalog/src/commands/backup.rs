@@ -1,5 +1,7 @@
 //! `backup`, `restore` and `accept-data-loss`.
 
+mod leader_change;
+
 use std::{
     path::{Path, PathBuf},
     pin::pin,
@@ -18,6 +20,7 @@ use xalog_replication::{
     FileSetSummary, ReplicationError, TransferProgress, accept_data_loss, grpc::GrpcTransport,
 };
 
+use self::leader_change::repeat_after_leader_change;
 use super::{
     daemon::raise_open_file_limit,
     fleet_backup::{
@@ -27,7 +30,7 @@ use super::{
     verify::check_restored_store,
 };
 use crate::{
-    arguments::parse_duration,
+    arguments::{ConnectionArguments, parse_duration},
     exit_status::ExitStatus,
     fleet::FleetArguments,
     linked_directories::claim_linked_directories,
@@ -124,22 +127,44 @@ pub async fn run_backup(
 ) -> Result<()> {
     if fleet.is_fleet() {
         raise_open_file_limit();
-        return back_up_fleet(&fleet, FleetDirectory(&backup_directory), hold_timeout, json).await;
+        let run_attempt =
+            async |_| back_up_fleet(&fleet, FleetDirectory(&backup_directory), hold_timeout, json).await;
+        return repeat_after_leader_change(
+            &fleet.list_endpoints()?,
+            &fleet.build_client_options()?,
+            run_attempt,
+        )
+        .await;
     }
-    let connection = fleet.connection;
-    check_store_id(&connection).await?;
+    let connection = &fleet.connection;
+    check_store_id(connection).await?;
     claim_linked_directories(&backup_directory)?;
+    // A single address is first used as it is, so that a stale store can be backed up too.
+    let has_several_addresses = split_endpoint(&connection.endpoint).count() != 1;
+    let run_attempt = async |attempt_index| {
+        back_up_single_store(connection, has_several_addresses || attempt_index > 0, &backup_directory, json)
+            .await
+    };
+    repeat_after_leader_change(&[&connection.endpoint], &connection.build_client_options()?, run_attempt)
+        .await
+}
+
+async fn back_up_single_store(
+    connection: &ConnectionArguments,
+    searches_for_leader: bool,
+    backup_directory: &Path,
+    json: bool,
+) -> Result<()> {
     let (environment, transport) =
         (Environment::from_os(), GrpcTransport(connection.build_client_options()?));
     let endpoint = &connection.endpoint;
-    // A single address is used as it is, so that a stale store can be backed up too.
-    let address = match split_endpoint(endpoint).count() {
-        1 => endpoint.clone(),
-        _ => find_leader_address(endpoint, &transport.0).await?,
+    let address = match searches_for_leader {
+        false => endpoint.clone(),
+        true => find_leader_address(endpoint, &transport.0).await?,
     };
     let copy = async |progress: &_| {
         let mut backup =
-            StoreBackup::new(&environment, &transport, &address, connection.timeout, &backup_directory)?;
+            StoreBackup::new(&environment, &transport, &address, connection.timeout, backup_directory)?;
         let result = async {
             open_indexed_file_set(&mut backup, &address, &transport.0).await?;
             backup.copy_file_set(progress).await
@@ -150,7 +175,7 @@ pub async fn run_backup(
     };
     let (description, report) =
         run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?;
-    print_backup_warnings(&backup_directory, &report);
+    print_backup_warnings(backup_directory, &report);
     Ok(print_line(description)?)
 }
 

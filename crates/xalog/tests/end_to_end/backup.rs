@@ -278,3 +278,71 @@ async fn a_backup_and_a_dump_recover_a_store_whose_index_repair_fails_at_a_damag
         assert_eq!(try_get(&client, key).await.unwrap().as_deref(), Some(expected_value));
     }
 }
+
+async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: bool) {
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let group = group::TestGroup::start().await;
+    try_put(&group.create_client(), "key", "value").await.unwrap();
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    let [backup_path, restored_path] =
+        ["backup", "restored"].map(|name| group.directory.path().join(name).display().to_string());
+    let is_fleet = endpoint_flag == "--endpoints";
+    let store_path = if is_fleet { format!("{backup_path}/cut-1/{store_id}") } else { backup_path.clone() };
+    let endpoint = if lists_every_member {
+        group.get_endpoint()
+    } else {
+        group.members[group.wait_for_leader().await].get_endpoint()
+    };
+    let mut command = Command::new("strace");
+    // It first reads the volume's free space after it has opened the file set, and before it reads a file.
+    command.args(["--daemonize", "--follow-forks", "--trace=statfs", "--inject=statfs:signal=STOP:when=1"]);
+    command.args(["--trace-path", &format!("{store_path}/log")]);
+    command.args([EXECUTABLE, "backup", "--backup-directory", &backup_path, endpoint_flag, &endpoint]);
+    command.args(is_fleet.then_some("--hold-timeout=30s"));
+    let mut backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(backup.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("stopped by SIGSTOP")));
+    group.transfer_leadership((group.wait_for_leader().await + 1) % 3).await;
+    let mut stderr = String::new();
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    for line in lines {
+        // The count of `when` is for each thread.
+        if line.contains("stopped by SIGSTOP") {
+            let _ = kill_process(Pid::from_child(&backup), Signal::CONT);
+        }
+        stderr += &format!("{line}\n");
+    }
+    assert!(backup.wait().unwrap().success() && stderr.contains("has changed its leader"), "{stderr}");
+
+    let mut arguments =
+        vec!["restore", "--backup-directory", &backup_path, "--data-directory", &restored_path];
+    arguments.extend(["--accept-data-loss", "--store-id", &store_id].iter().take(if is_fleet {
+        3
+    } else {
+        1
+    }));
+    run_xalog(&arguments).assert_success();
+    let mut node = TestNode::start();
+    node.process.kill().unwrap();
+    node.process.data_directory = restored_path.into();
+    assert_eq!(try_get(&node.crash_and_restart(), "key").await.unwrap().as_deref(), Some("value"));
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_backup_resumes_on_the_next_leader() {
+    back_up_during_leader_change("--endpoint", true).await;
+    back_up_during_leader_change("--endpoint", false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_fleet_backup_takes_another_cut_after_a_leader_change() {
+    back_up_during_leader_change("--endpoints", true).await;
+}

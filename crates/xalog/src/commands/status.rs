@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
-use clap::Args;
+use clap::{ArgMatches, Args, FromArgMatches, parser::ValueSource};
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
@@ -21,6 +21,9 @@ use crate::{
 /// commits until this command has passed for all of them.
 #[derive(Args)]
 pub struct Arguments {
+    // It must precede the arguments whose sources it reads, because parsing removes them.
+    #[command(flatten)]
+    precedence: EndpointPrecedence,
     /// Several nodes, instead of --endpoint
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
@@ -35,6 +38,33 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+/// Adds no flag.
+struct EndpointPrecedence {
+    /// `--endpoint` is on the command line, and `--endpoints` is not, so `XALOG_ENDPOINTS` does not apply.
+    prefers_endpoint: bool,
+}
+
+impl FromArgMatches for EndpointPrecedence {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let is_explicit = |name| matches.value_source(name) == Some(ValueSource::CommandLine);
+        Ok(Self { prefers_endpoint: is_explicit("endpoint") && !is_explicit("endpoints") })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|updated| *self = updated)
+    }
+}
+
+impl Args for EndpointPrecedence {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        command
+    }
 }
 
 pub fn get_metric(status: &NodeStatus, name: &str) -> f64 {
@@ -240,13 +270,13 @@ async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<
 }
 
 pub async fn run(
-    Arguments { mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
+    Arguments { precedence, mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
     if safe_to_stop {
         return check_safe_to_stop(&connection).await;
     }
     endpoints = split_endpoint_list(&endpoints);
-    if endpoints.is_empty() {
+    if endpoints.is_empty() || precedence.prefers_endpoint {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }
     let options = connection.build_client_options()?;

@@ -152,3 +152,18 @@ async fn each_kind_of_failure_has_its_own_exit_code() {
     node.process.kill().unwrap();
     node.run_command(&["get", "key"]).assert_failure(6, &node.process.get_endpoint());
 }
+
+#[tokio::test]
+async fn status_prefers_an_endpoint_flag_to_the_variable_of_a_fleet() {
+    let ((flag_node, _), (variable_node, _)) = (start_node().await, start_node().await);
+    let [flag_endpoint, variable_endpoint] =
+        [&flag_node, &variable_node].map(|node| node.process.get_endpoint());
+    for (flags, expected_endpoint) in
+        [(&["--endpoint", &flag_endpoint][..], &flag_endpoint), (&[], &variable_endpoint)]
+    {
+        let mut command = std::process::Command::new(EXECUTABLE);
+        command.args(["status", "--json"]).args(flags).env("XALOG_ENDPOINTS", &variable_endpoint);
+        let statuses = CommandResult::from(command.output().unwrap()).parse_json();
+        assert_eq!(statuses[0]["endpoint"], **expected_endpoint);
+    }
+}

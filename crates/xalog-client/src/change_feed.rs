@@ -79,7 +79,13 @@ impl ChangeFeed {
             commits,
             consumed_position,
         };
-        feed.receive_response().await.map(|()| feed)
+        feed.receive_response().await?;
+        // The response of a node up to 0.3.0 has no store ID.
+        if feed.options.expected_store_id.is_none() {
+            feed.options.expected_store_id =
+                Some(identify_store(&members, feed.options.request_timeout).await?);
+        }
+        Ok(feed)
     }
 
     /// A feed from this position has exactly the commits that this one has not returned yet.

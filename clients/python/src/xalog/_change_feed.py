@@ -126,6 +126,12 @@ class ChangeFeed:
             self._store_id = self._identify_store()
         self._record_members(connection.members.reported_addresses)
         self._receive_response()
+        try:
+            # The response of a node up to 0.3.0 has no store ID.
+            self._store_id = self._store_id or self._identify_store()
+        except BaseException:
+            self.close()
+            raise
 
     def _identify_store(self) -> bytes:
         """Any one address may have passed from a replaced member to another store."""

@@ -131,6 +131,13 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 storeId = identifyStore();
             }
             readFromAnyMember();
+            // The response of a node up to 0.3.0 has no store ID.
+            if (storeId.isEmpty()) {
+                storeId = identifyStore();
+            }
+        } catch (XalogException failure) {
+            endSubscription();
+            throw failure;
         } catch (InterruptedException interruption) {
             endSubscription();
             Thread.currentThread().interrupt();

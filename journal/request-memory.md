@@ -21,7 +21,7 @@ An honest charge makes refusals more likely, and [a refused scan could starve](b
 
 | Call | Bound |
 |---|---|
-| `Execute`, `Read` | Operations are counted before decoding. A `Read` is charged at once. An `Execute` of 64 KiB or more is charged from its arrival in the engine, and a smaller one from its first operation |
+| `Execute`, `Read` | Operations are counted before decoding, and a large unary call holds a share of the receive limit for them. A `Read` is charged at once. An `Execute` of 64 KiB or more is charged from its arrival in the engine, and a smaller one from its first operation |
 | `AdvanceSnapshot` | Messages are counted before decoding. Running requests share 32 MiB |
 | The other calls of `ResourceManager` | 64 KiB, checked before any wait. They have no list that grows when it is decoded |
 | `Admin` | 1 MiB, where gRPC's default was 4 |

@@ -21,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use xalog_engine::MAX_STORE_COUNT;
-use xalog_proto::{Error, ErrorCode, MultiplexRequest};
+use xalog_proto::{Error, ErrorCode, MultiplexRequest, Operation};
 
 use crate::{
     framing::{BodyReader, put_prefix},
@@ -88,6 +88,12 @@ struct MultiplexOutline {
     advance_snapshot: AdvanceSnapshotOutline,
 }
 
+impl MultiplexOutline {
+    fn count_operations(&self) -> usize {
+        self.execute.operations.len().max(self.read.operations.len())
+    }
+}
+
 /// A request of a stream that is refused before it is decoded, and so without effect.
 #[derive(Debug)]
 pub(crate) struct Refusal {
@@ -119,9 +125,8 @@ impl RequestLimits {
     }
 
     fn check_outline(&self, outline: &MultiplexOutline) -> Result<(), Error> {
-        let operation_count = outline.execute.operations.len().max(outline.read.operations.len());
         let counts = [
-            ("branch operation count", operation_count, self.max_operation_count),
+            ("branch operation count", outline.count_operations(), self.max_operation_count),
             ("the count of messages", outline.advance_snapshot.message_count, MAX_STORE_COUNT),
         ];
         let Some((name, count, limit)) = counts.into_iter().find(|(_, count, limit)| count > limit) else {
@@ -256,10 +261,7 @@ pub(crate) async fn receive_unary_request(
         let mut reader = BodyReader::new(body);
         let Some(length) = reader.read_prefix().await? else { return Ok(Body::empty()) };
         let is_large = length >= MIN_LARGE_REQUEST_SIZE;
-        if is_large {
-            // The service drops the extensions when it passes the request to the engine.
-            parts.extensions.insert(Arc::new(limits.try_reserve(length).map_err(convert_to_status)?));
-        }
+        let permit = is_large.then(|| limits.try_reserve(length)).transpose().map_err(convert_to_status)?;
         let bytes = reader.read_bytes(length).await?;
         // A response that preceded the end of the request would reset the stream.
         if reader.fill_unread().await? {
@@ -275,6 +277,12 @@ pub(crate) async fn receive_unary_request(
             _ => {}
         }
         limits.check_outline(&outline).map_err(convert_to_status)?;
+        if let Some(mut permit) = permit {
+            // The decoded request may wait for a recovery. The service drops the extensions when it passes it to the engine.
+            let operation_bytes = outline.count_operations() * size_of::<Operation>();
+            permit.merge(limits.try_reserve(operation_bytes).map_err(convert_to_status)?);
+            parts.extensions.insert(Arc::new(permit));
+        }
         let mut prefix = Vec::new();
         put_prefix(&mut prefix, length);
         Ok::<_, Status>(Body::from_stream(stream::iter([prefix.into(), bytes].map(Ok::<_, Infallible>))))
@@ -287,10 +295,12 @@ pub(crate) async fn receive_unary_request(
 
 #[cfg(test)]
 mod tests {
+    use axum::{Router, middleware::from_fn_with_state, routing::any};
     use futures::StreamExt;
     use http_body_util::BodyExt;
     use tonic::Code;
-    use xalog_proto::{AdvanceSnapshotRequest, ExecuteRequest, Operation, ReadRequest, Request};
+    use tower::Service;
+    use xalog_proto::{AdvanceSnapshotRequest, ExecuteRequest, ReadRequest, Request};
 
     use super::*;
     use crate::framing::encode_stream;
@@ -372,6 +382,27 @@ mod tests {
         for chunk_length in [1, 7, bytes.len()] {
             assert_eq!(decode_in_chunks(&bytes, chunk_length, 0).await, expected);
         }
+    }
+
+    #[tokio::test]
+    async fn a_unary_call_holds_a_share_for_its_decoded_operations() {
+        let limits = RequestLimits::new(MAX_OPERATION_COUNT);
+        let permits = limits.receive_permits.clone();
+        let get_share = move |call: axum::extract::Request| async move {
+            let share = RECEIVE_LIMIT - permits.available_permits();
+            drop(call);
+            share.to_string()
+        };
+        let mut router = Router::new()
+            .route("/Read", any(get_share))
+            .route_layer(from_fn_with_state(limits.clone(), receive_unary_request));
+        let operations = vec![Operation::default(); MAX_OPERATION_COUNT];
+        let message = ReadRequest { operations, lock_timeout_ms: None }.encode_to_vec();
+        let expected_share = message.len() + MAX_OPERATION_COUNT * size_of::<Operation>();
+        let call = axum::http::Request::post("/Read").body(Body::from(join_messages(&[message]))).unwrap();
+        let body = router.call(call).await.unwrap().into_body().collect().await.unwrap().to_bytes();
+        assert_eq!(body, expected_share.to_string());
+        assert_eq!(limits.receive_permits.available_permits(), RECEIVE_LIMIT);
     }
 
     #[tokio::test]

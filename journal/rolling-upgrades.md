@@ -71,6 +71,12 @@ The control plane's seeded test has five fixed schedules and 100 random ones wit
 | Head batches, cleaner output or checkpoints get the binary's format | The process test, each |
 | A follower does not raise its manifest for a batch | Not by the process test, where a file transfer also brings the manifest. I had assumed that it would be. `tests/log/follower.rs` now has a test |
 
+## With the real 0.3.0
+
+`scripts/check-upgrade` runs a single node, a group of two and two of three, with TLS, 300 bookings/s from 0.3.0's coordinators, and ten branches in doubt on each store. It restarts every member with the new binary, the old one and the new one, lets each lead, and finalizes. In each mixed group it runs both releases' commands. It then audits the rows, and those of a restored cut of each format.
+
+Both complete runs of a debug build passed; the first audited 35,638 bookings. An earlier one stopped at a mistake in the script, which expected the refusal of `finalize-upgrade` to name one particular member. The script has no access rules, learners, archive or JVM.
+
 ## Independent check
 
 A model that wrote none of this followed the manual on real processes of a debug build, with throwaway scripts. Two Python clients recorded about 30 two-phase branches a second, left a tenth in doubt, and read earlier commits. Each of 16 runs ended by comparing the rows, a counter and the branches in doubt with that record, and with `verify` on each copy. Nothing was lost, and no answer was wrong.

@@ -59,7 +59,7 @@ fn append_snapshot(shared: &Shared) -> u64 {
         }
     }
     shared.table.visit_entries(|id, entry| {
-        if matches!(entry.phase, Phase::Committing { .. }) {
+        if matches!(entry.phase, Phase::Committing { .. }) && !entry.may_be_foreign() {
             append_record(Record::from_participants(id, &entry.participants));
         }
     });

@@ -10,8 +10,9 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use xalog_log::RecordBuffer;
+use xalog_proto::ExpectedVote;
 
-use crate::{StoreKey, id::TransactionId};
+use crate::{StoreKey, id::TransactionId, recovery::report::UnresolvedTransaction};
 
 const SHARD_COUNT: u64 = 64;
 
@@ -62,13 +63,19 @@ pub(crate) struct Entry {
     pub participants: Participants,
     /// Dropped when no participant is pending, which wakes the caller that waits for delivery.
     pub waiter: Option<oneshot::Sender<()>>,
-    /// The `InDoubtBranch::owner` of the vote that the participants are from, if recovery has adopted it.
-    pub listed_owner: Box<[u8]>,
+    /// The vote that the participants are from, if recovery has adopted it.
+    pub listed_vote: Option<Box<ExpectedVote>>,
 }
 
 impl Entry {
     pub fn new(phase: Phase, participants: Participants) -> Self {
-        Self { phase, participants, waiter: None, listed_owner: Box::default() }
+        Self { phase, participants, waiter: None, listed_vote: None }
+    }
+
+    /// Whether the entry may be that of another application's transaction with this coordinator's XID. Its commit is
+    /// never logged: a record has no owner, so the next epoch would apply it to this coordinator's branches.
+    pub fn may_be_foreign(&self) -> bool {
+        self.listed_vote.as_ref().is_some_and(|vote| !vote.owner.is_empty())
     }
 
     pub fn find_participant(&mut self, store: StoreKey) -> Option<&mut Participant> {
@@ -85,6 +92,8 @@ impl Entry {
 #[derive(Default)]
 pub(crate) struct Shard {
     pub entries: HashMap<TransactionId, Entry>,
+    /// See [`crate::recovery::separate_votes`]. The value is `None` while there is nothing to report.
+    pub separate_votes: HashMap<(TransactionId, ExpectedVote), Option<UnresolvedTransaction>>,
     /// Finished transactions whose commit records the log still counts as undelivered.
     delivered_ids: Vec<TransactionId>,
     /// Of marked transactions. Nobody waits for these, so they share the sync of the next `Delivered` record.
@@ -156,6 +165,15 @@ impl TransactionTable {
         for shard in &self.shards {
             shard.0.lock().entries.iter().for_each(|(&id, entry)| visitor(id, entry));
         }
+    }
+
+    /// Like [`Self::visit_entries`], for [`Shard::separate_votes`].
+    pub fn list_separate_votes(&self) -> Vec<(TransactionId, Option<UnresolvedTransaction>)> {
+        let mut votes = Vec::new();
+        for shard in &self.shards {
+            votes.extend(shard.0.lock().separate_votes.iter().map(|((id, _), status)| (*id, status.clone())));
+        }
+        votes
     }
 
     /// Returns the deferred commit records and the delivered IDs. No later call returns the record of such an ID.

@@ -11,12 +11,13 @@ pub(crate) mod resolution;
 pub mod resolver;
 pub(crate) mod results;
 pub(crate) mod scan_order;
+pub(crate) mod separate_votes;
 
 use std::{collections::hash_map, sync::atomic::Ordering};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Xid};
+use xalog_proto::{BranchState, ExpectedVote, ForgetRequest, RecoverRequest, Xid};
 
 use crate::{
     Decision,
@@ -24,7 +25,7 @@ use crate::{
     id::{TransactionId, decode_context},
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
     one_sync::MarkedTransaction,
-    recovery::{release::ReleasedRanges, resolution::Resolution},
+    recovery::{release::ReleasedRanges, report::UnresolvedTransaction, resolution::Resolution},
     shared::Shared,
     store::Store,
     table::{Entry, Participant, Phase, Progress},
@@ -45,7 +46,7 @@ impl Shared {
         }
         // The answers are durable evidence, so delivery need not wait for these records.
         match (decision, is_logged) {
-            (Decision::Commit, false) => {
+            (Decision::Commit, false) if !entry.may_be_foreign() => {
                 _ = self.append_record(&Record::from_participants(id, &entry.participants))
             }
             (Decision::Rollback, true) => {
@@ -145,7 +146,7 @@ impl<'a> RecoveryWorker<'a> {
             let heuristic = page
                 .heuristic_branches
                 .into_iter()
-                .map(|branch| (branch.xid, branch.coordinator_context, Vec::new()));
+                .map(|branch| (branch.xid, branch.coordinator_context, branch.owner));
             for (xid, context, owner) in prepared.chain(heuristic) {
                 let xid = xid.unwrap_or_default();
                 if self.shared.id.decode_xid(&xid).is_some_and(|id| !self.adopt_branch(id, &context, &owner))
@@ -168,7 +169,9 @@ impl<'a> RecoveryWorker<'a> {
     /// that must be left alone: one of a later epoch, or without a list of participants.
     fn adopt_branch(&self, id: TransactionId, context: &[u8], owner: &[u8]) -> bool {
         let (shared, key) = (self.shared, self.store.key);
-        let mut shard = shared.table.lock_shard(id);
+        let create_vote =
+            || ExpectedVote { owner: owner.into(), coordinator_context: context.into(), is_own: false };
+        let shard = &mut *shared.table.lock_shard(id);
         let entry = match shard.entries.entry(id) {
             hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
             hash_map::Entry::Vacant(_) if id >= shared.table.get_next_id() => return false,
@@ -177,9 +180,28 @@ impl<'a> RecoveryWorker<'a> {
             }
             hash_map::Entry::Vacant(vacant) => {
                 let Some(resolution) = self.create_resolution(id, context, owner) else { return false };
-                vacant.insert(Entry { listed_owner: owner.into(), ..shared.start_resolution(id, resolution) })
+                let listed_vote = Some(create_vote().into());
+                vacant.insert(Entry { listed_vote, ..shared.start_resolution(id, resolution) })
             }
         };
+        if (entry.may_be_foreign() || !owner.is_empty())
+            && entry.listed_vote.as_deref().is_some_and(|vote| *vote != create_vote())
+        {
+            let Some(resolution) = self.create_resolution(id, context, owner) else { return false };
+            if let hash_map::Entry::Vacant(vacant) = shard.separate_votes.entry((id, create_vote())) {
+                let (xid, pending_stores) = (shared.id.encode_xid(id), resolution.list_stores());
+                vacant.insert(Some(UnresolvedTransaction {
+                    xid,
+                    decision: None,
+                    pending_stores,
+                    is_unprovable: false,
+                }));
+                shared.start_separate_resolution(id, create_vote(), resolution);
+            }
+            if entry.find_participant(key).is_none() {
+                return true;
+            }
+        }
         let phase = entry.phase;
         if matches!(phase, Phase::Running | Phase::Prepared) {
             return true;

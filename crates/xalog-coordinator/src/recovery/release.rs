@@ -92,6 +92,8 @@ fn list_releasable_ranges(
         Phase::Running => running_ids.push(id),
         _ => entry.participants.iter().for_each(|each| ids_by_store.entry(each.store).or_default().push(id)),
     });
+    // The participants of these are not in their entries.
+    running_ids.extend(shared.table.list_separate_votes().into_iter().map(|(id, _)| id));
     // A backlog is running transactions, so those are sorted and filtered once, and not for each store.
     running_ids.sort_unstable();
     let mut common_ranges = split_range(start..end, &running_ids);

@@ -150,6 +150,11 @@ impl Shared {
                 );
             }
         });
+        for (id, status) in self.table.list_separate_votes() {
+            if let Some(status) = status {
+                unresolved.entry(id).or_insert(status);
+            }
+        }
         let unadopted_xids = self.recovery_results.unadopted_xids.lock();
         let unadopted = unadopted_xids.values().flatten().map(|xid| UnresolvedTransaction {
             xid: xid.clone(),

@@ -8,7 +8,7 @@ use xalog_proto::{ExpectedVote, GetBranchRequest, Request, RollbackCondition, Ro
 
 use crate::{
     Decision, StoreKey,
-    id::TransactionId,
+    id::{TransactionId, decode_marked_context},
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
     messages::add_expected_vote,
     one_sync::{MarkedTransaction, ResponseResult, call_store, extract_answer},
@@ -23,19 +23,33 @@ pub(crate) enum Resolution {
     Unmarked(Vec<StoreKey>),
     /// Without an acknowledgement in this epoch. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
     LoggedCommit(Vec<StoreKey>),
+    /// Of a vote that is not the one of its XID's entry.
+    Separate(ExpectedVote, Box<Resolution>),
+}
+
+impl Resolution {
+    pub(super) fn list_stores(&self) -> Vec<StoreKey> {
+        match self {
+            Self::Marked(transaction) => transaction.list_stores(),
+            Self::Unmarked(stores) | Self::LoggedCommit(stores) => stores.clone(),
+            Self::Separate(_, resolution) => resolution.list_stores(),
+        }
+    }
+}
+
+/// The participants of an unmarked transaction need not have equal contexts.
+pub(super) fn to_expected_vote(listed_vote: &ExpectedVote) -> ExpectedVote {
+    match decode_marked_context(&listed_vote.coordinator_context) {
+        Some(_) => listed_vote.clone(),
+        None => ExpectedVote { owner: listed_vote.owner.clone(), ..Default::default() },
+    }
 }
 
 impl Shared {
     /// Returns the transaction's table entry. The caller holds the lock of its shard.
     pub fn start_resolution(&self, id: TransactionId, resolution: Resolution) -> Entry {
-        let stores = match &resolution {
-            Resolution::Marked(transaction) => &transaction.list_stores(),
-            Resolution::Unmarked(stores) | Resolution::LoggedCommit(stores) => stores,
-        };
-        // A participant that the log lacks must be scanned too, before an earlier epoch is released.
-        for &store in stores.iter().filter(|store| !self.stores.retired_keys.contains(store)) {
-            self.stores.get_or_create_store(store);
-        }
+        let stores = resolution.list_stores();
+        self.register_participants(&stores);
         // A logged commit waits for no retired store.
         let is_done = |store| {
             matches!(resolution, Resolution::LoggedCommit(_)) && self.stores.retired_keys.contains(store)
@@ -47,6 +61,13 @@ impl Shared {
         };
         self.queue_resolution(id, resolution);
         Entry::new(phase, participants)
+    }
+
+    /// A participant that the log lacks must be scanned too, before an earlier epoch is released.
+    pub(super) fn register_participants(&self, stores: &[StoreKey]) {
+        for &store in stores.iter().filter(|store| !self.stores.retired_keys.contains(store)) {
+            self.stores.get_or_create_store(store);
+        }
     }
 
     /// The caller holds the lock of the transaction's shard.
@@ -66,8 +87,13 @@ impl Shared {
 
     /// Another application can vote under this coordinator's XIDs, on a store that the coordinator has never used.
     pub(super) fn get_expected_vote(&self, id: TransactionId) -> ExpectedVote {
-        let owner = self.table.lock_shard(id).entries.get(&id).map(|entry| entry.listed_owner.to_vec());
-        ExpectedVote { owner: owner.unwrap_or_default(), ..Default::default() }
+        let shard = self.table.lock_shard(id);
+        shard
+            .entries
+            .get(&id)
+            .and_then(|entry| entry.listed_vote.as_deref())
+            .map(to_expected_vote)
+            .unwrap_or_default()
     }
 
     /// With `should_fence`, the answer is final: the branch can neither vote nor be the first to commit.
@@ -75,28 +101,36 @@ impl Shared {
         &self,
         id: TransactionId,
         store: StoreKey,
+        expected_vote: &ExpectedVote,
         should_fence: bool,
     ) -> Option<Answer> {
         let mut answer = Answer::from_branch_result(self.get_branch(id, store).await)?;
         answer.may_have_lost_records |= answer.evidence == Evidence::NotVoted && id.can_outcome_expire();
-        let expected_vote = self.get_expected_vote(id);
-        // `GetBranch` does not show whose commit it is. The rollback does, and leaves a commit unchanged.
-        let needs_owner_check = answer.evidence == Evidence::Committed && !expected_vote.owner.is_empty();
+        let is_heuristic = matches!(answer.evidence, Evidence::Heuristic(_));
+        // `GetBranch` does not show whose outcome it is. The rollback does, and leaves an outcome unchanged.
+        let needs_owner_check =
+            (answer.evidence == Evidence::Committed || is_heuristic) && !expected_vote.owner.is_empty();
         let needs_fence = should_fence && (answer.is_prepared() || answer.evidence == Evidence::NotVoted);
         if !needs_owner_check && !needs_fence {
             return Some(answer);
         }
         let (xid, condition) = (Some(self.id.encode_xid(id)), RollbackCondition::UnlessVoted.into());
         let request = Request::Rollback(RollbackRequest { xid, condition, ..Default::default() });
-        let final_answer =
-            extract_answer(&call_store(self, store, add_expected_vote(request, expected_vote)).await)?;
+        let final_answer = extract_answer(
+            &call_store(self, store, add_expected_vote(request, expected_vote.clone())).await,
+        )?;
+        if is_heuristic {
+            // Only `GetBranch` tells a listed heuristic decision from a forgotten one.
+            return Some(answer);
+        }
         Some(Answer { may_have_lost_records: answer.may_have_lost_records, ..final_answer })
     }
 
-    async fn find_unmarked_decision(
+    pub(super) async fn find_unmarked_decision(
         &self,
         id: TransactionId,
         stores: &[StoreKey],
+        expected_vote: &ExpectedVote,
     ) -> Result<Decision, Undecided> {
         let commit_rule = if self.epochs.contains_epoch(id.epoch) {
             CommitRule::LogWithoutCommit
@@ -105,7 +139,9 @@ impl Shared {
         };
         let ask_participants = |should_fence| {
             let ask_store = move |&store: &StoreKey| async move {
-                self.ask_participant(id, store, should_fence).await.ok_or(MissingAnswer::Unanswered)
+                self.ask_participant(id, store, expected_vote, should_fence)
+                    .await
+                    .ok_or(MissingAnswer::Unanswered)
             };
             collect_decision(commit_rule, stores, move |_| stores.iter().map(ask_store).collect())
         };
@@ -125,8 +161,13 @@ impl Shared {
         loop {
             let result = match &resolution {
                 Resolution::Marked(transaction) => transaction.find_decision(self).await,
-                Resolution::Unmarked(stores) => self.find_unmarked_decision(id, stores).await,
+                Resolution::Unmarked(stores) => {
+                    self.find_unmarked_decision(id, stores, &self.get_expected_vote(id)).await
+                }
                 Resolution::LoggedCommit(stores) => self.check_logged_commit(id, stores, &mut deadline).await,
+                Resolution::Separate(vote, resolution) => {
+                    return self.resolve_separate_vote(id, vote, resolution).await;
+                }
             };
             self.record_resolution(id, &result);
             // Nobody waits for an operator's decision, which a later attempt finds.

@@ -121,11 +121,15 @@ impl PrepareRecord {
             xid: Some(self.id.to_xid()),
             prepare_time_unix_ms: self.time_unix_ms,
             coordinator_context: self.coordinator_context.clone(),
-            owner: self.owner.as_ref().map_or_else(Vec::new, |owner| {
-                postcard::to_allocvec(owner).expect("encoding into memory cannot fail")
-            }),
+            owner: encode_owner(self.owner.as_deref()),
         }
     }
+}
+
+fn encode_owner(owner: Option<&Subject>) -> Vec<u8> {
+    owner.map_or_else(Vec::new, |owner| {
+        postcard::to_allocvec(owner).expect("encoding into memory cannot fail")
+    })
 }
 
 /// An operator's decision that the transaction manager has not acknowledged.
@@ -154,6 +158,7 @@ impl Heuristic {
             reason: self.details.reason.clone(),
             decision_time_unix_ms: self.details.time_unix_ms,
             coordinator_context: self.details.coordinator_context.clone(),
+            owner: encode_owner(self.details.owner.as_deref()),
         }
     }
 }

@@ -397,18 +397,20 @@ class InDoubtBranch(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., prepare_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., owner: _Optional[bytes] = ...) -> None: ...
 
 class HeuristicBranch(_message.Message):
-    __slots__ = ("xid", "state", "reason", "decision_time_unix_ms", "coordinator_context")
+    __slots__ = ("xid", "state", "reason", "decision_time_unix_ms", "coordinator_context", "owner")
     XID_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     DECISION_TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     state: BranchState
     reason: str
     decision_time_unix_ms: int
     coordinator_context: bytes
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., state: _Optional[_Union[BranchState, str]] = ..., reason: _Optional[str] = ..., decision_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+    owner: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., state: _Optional[_Union[BranchState, str]] = ..., reason: _Optional[str] = ..., decision_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., owner: _Optional[bytes] = ...) -> None: ...
 
 class RecoverResponse(_message.Message):
     __slots__ = ("branches", "next_page_token", "heuristic_branches", "is_skipped")

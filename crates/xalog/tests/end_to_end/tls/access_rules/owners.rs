@@ -12,6 +12,8 @@ use xalog_proto::{Request, *};
 
 use super::{branches::*, *};
 
+mod recovery;
+
 /// The part of a refusal's message that shows that a resolver has found a branch of another transaction.
 const MISMATCH_TEXT: &str = "expected_vote";
 
@@ -39,6 +41,19 @@ impl<const N: usize> Fleet<N> {
         run_xalog(&[&arguments[..], &flags.each_ref().map(String::as_str)].concat()).stdout
     }
 
+    /// Runs `xalog resolve` on a new log of `COORDINATOR_ID`.
+    fn run_recovery(&self) {
+        let (_directory, flags) = write_files(&self.deployment.issue_certificate("operator"));
+        let log_path = self.deployment.directory.path().join("log");
+        let own_flags = [
+            format!("--directory={}", log_path.display()),
+            format!("--coordinator-id={}", hex::encode(COORDINATOR_ID)),
+            format!("--endpoints={}", self.endpoints.join(",")),
+        ];
+        let flags = own_flags.iter().chain(&flags).map(String::as_str);
+        run_xalog(&Vec::from_iter(["resolve", "--timeout=3s"].into_iter().chain(flags)));
+    }
+
     /// Waits until the node at `node_index` has refused a resolver, or `xid` is decided on the first node.
     async fn wait_for_resolver(&self, node_index: usize, xid: &Xid) {
         let operator = &self.connect_clients("operator")[0];
@@ -64,6 +79,15 @@ const COORDINATOR_ID: [u8; 8] = [7; 8];
 fn create_coordinator_xid(sequence: u64) -> Xid {
     let parts = [COORDINATOR_ID, (1 << 63 | 1_u64).to_be_bytes(), sequence.to_be_bytes()];
     Xid { format_id: FORMAT_ID, global_transaction_id: parts.concat(), ..Default::default() }
+}
+
+async fn create_unmarked_context(clients: &[Client]) -> Vec<u8> {
+    let mut context = vec![1];
+    for client in clients {
+        context
+            .extend(&client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id[..8]);
+    }
+    context
 }
 
 async fn start_session(client: &Client, epoch: u64) -> Result<GetStoreInfoResponse, ClientError> {
@@ -132,23 +156,12 @@ async fn resolver_applies_another_applications_list_of_participants_only_to_its_
 async fn coordinators_recovery_counts_no_commit_of_another_application() {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-    let (mut context, xid) = (vec![1], create_coordinator_xid(0));
-    for client in &billing {
-        context
-            .extend(&client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id[..8]);
-    }
+    let (context, xid) = (create_unmarked_context(&billing).await, create_coordinator_xid(0));
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
     commit_xid(&inventory, &xid).await.unwrap();
 
-    let (directory, flags) = write_files(&fleet.deployment.issue_certificate("operator"));
-    let own_flags = [
-        format!("--directory={}", directory.path().join("log").display()),
-        format!("--coordinator-id={}", hex::encode(COORDINATOR_ID)),
-        format!("--endpoints={}", fleet.endpoints.join(",")),
-    ];
-    let flags = own_flags.iter().chain(&flags).map(String::as_str);
-    run_xalog(&Vec::from_iter(["resolve", "--timeout=3s"].into_iter().chain(flags)));
+    fleet.run_recovery();
     fleet.wait_for_resolver(1, &xid).await;
     assert_eq!(get_state(&billing[0], &xid).await, BranchState::Prepared);
 }

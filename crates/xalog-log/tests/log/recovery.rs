@@ -95,15 +95,14 @@ async fn a_log_of_an_earlier_format_has_the_current_version_before_its_first_new
     let file_system = SimulatedScheduler::new(1).create_environment(&disk).file_system;
     let path = Path::new(DIRECTORY).join("manifest");
     let read_manifest = || metadata_file::read_bytes(&*file_system, &path).unwrap().unwrap();
-    let mut bytes = read_manifest();
-    bytes[8..12].copy_from_slice(&1u32.to_le_bytes());
-    let (content, checksum) = bytes.split_last_chunk_mut::<4>().unwrap();
-    *checksum = crc32c::crc32c(content).to_le_bytes();
+    let mut manifest: xalog_log::Manifest = metadata_file::decode(&read_manifest(), &path).unwrap();
+    manifest.properties.remove("active-format").unwrap();
+    let bytes = metadata_file::encode(1, &manifest);
     metadata_file::replace(&*file_system, &path, &bytes).unwrap();
 
     let (_log, numbers, _) = open_log(&disk, None).unwrap();
     assert_eq!(numbers, [0]);
-    assert_eq!(metadata_file::peek_version(&read_manifest()), Some(xalog_log::format::FORMAT_VERSION));
+    assert_eq!(metadata_file::peek_version(&read_manifest()), Some(xalog_log::format::MIN_ACTIVE_FORMAT));
 }
 
 #[tokio::test(start_paused = true)]

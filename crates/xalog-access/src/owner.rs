@@ -25,15 +25,29 @@ impl RuleSet {
     }
 
     /// Whether both have one subject or one application, or the application of one is unknown.
-    pub(crate) fn is_same_owner(&self, first: &Subject, second: &Subject) -> bool {
+    ///
+    /// The labels of `remote` may be from another store's rules, in which the name means another application. They
+    /// count only if these rules do not have its subject.
+    pub(crate) fn is_same_owner(&self, remote: &Subject, local: &Subject) -> bool {
         let is_unknown = |owner| !has_known_origin(owner) && self.find_application(owner).is_none();
-        let is_in_second = |index| self.list_owner_applications(second).any(|other| other == index);
-        first.has_same_attributes(second)
-            || first.get_application_name().is_some_and(|name| second.get_application_name() == Some(name))
-            || self.list_owner_applications(first).any(is_in_second)
-            || is_unknown(first)
-            || is_unknown(second)
+        let has_local = |index| self.list_owner_applications(local).any(|other| other == index);
+        let has_same_application = match self.find_application(remote) {
+            Some(index) => has_local(index),
+            None => has_same_name(remote, local) || self.list_owner_applications(remote).any(has_local),
+        };
+        remote.has_same_attributes(local) || has_same_application || is_unknown(remote) || is_unknown(local)
     }
+
+    /// [`Self::is_same_owner`] for a subject that has handed its series over. An application to which it has moved
+    /// since then does not count.
+    pub(crate) fn is_former_owner(&self, remote: &Subject, former: &Subject) -> bool {
+        remote.has_same_attributes(former)
+            || (has_same_name(remote, former) && self.is_same_owner(remote, former))
+    }
+}
+
+fn has_same_name(first: &Subject, second: &Subject) -> bool {
+    first.get_application_name().is_some_and(|name| second.get_application_name() == Some(name))
 }
 
 #[cfg(test)]
@@ -93,7 +107,6 @@ mod tests {
         let (unlabeled_b1, role) = (Subject::from_attributes([("CN", "b1")]), Subject::create_for_roles());
         for (rules, other, expected) in [
             (RULES, &a2, true),
-            ("a:a/:a1 b:b/:b1,a2", &a2, true),
             ("b:b/:b1", &a2, true),
             ("renamed:a/:a2", &renamed_a2, true),
             ("c:c/:a1 renamed:a/:a2", &renamed_a2, false),
@@ -107,5 +120,26 @@ mod tests {
                 assert_eq!(parse_rules(rules).is_same_owner(first, second), expected, "{other}: {rules}");
             }
         }
+    }
+
+    #[test]
+    fn remote_name_does_not_count_for_a_subject_that_the_local_rules_have() {
+        let create_owner =
+            |rules, name| Subject::clone(create_permissions(rules, name).get_labeled_subject());
+        // The remote store has either moved a2, or has always used the name for another application than this store.
+        let ([a1, a2], rules) =
+            (["a1", "a2"].map(|name| create_owner(RULES, name)), parse_rules("a:a/:a1 b:b/:b1,a2"));
+        assert!(!rules.is_same_owner(&a2, &a1));
+        assert!(rules.is_same_owner(&a1, &a2));
+    }
+
+    /// An open bug: see `journal/bugs/equal-names-without-a-common-subject.md`.
+    #[test]
+    #[should_panic(expected = "a name has joined two applications")]
+    fn remote_name_does_not_count_for_a_subject_that_the_local_rules_lack() {
+        let (remote, local) =
+            (create_permissions("writer:a/:a1", "a1"), create_permissions("writer:b/:b1", "b1"));
+        let is_same = local.is_same_owner(remote.get_labeled_subject(), local.get_labeled_subject());
+        assert!(!is_same, "a name has joined two applications");
     }
 }

@@ -113,9 +113,15 @@ impl Permissions {
         ownership
     }
 
-    /// Whether the caller's version of the rules lets the branches of both owners form one transaction.
-    pub fn is_same_owner(&self, first: &Subject, second: &Subject) -> bool {
-        self.rules.is_same_owner(first, second)
+    /// Whether the caller's version of the rules lets the branches of both owners form one transaction. `local` is one
+    /// that this store has recorded.
+    pub fn is_same_owner(&self, remote: &Subject, local: &Subject) -> bool {
+        self.rules.is_same_owner(remote, local)
+    }
+
+    /// Whether `remote` is the owner of the branches that `former` has started before it handed its series over.
+    pub fn is_former_owner(&self, remote: &Subject, former: &Subject) -> bool {
+        self.rules.is_former_owner(remote, former)
     }
 
     /// `action` continues the sentence "The caller may not".

@@ -72,7 +72,12 @@ impl Subject {
     /// Returns the subject without its labels, and the name of its application, unless that is unknown.
     pub fn describe_owner(&self) -> Option<(String, &str)> {
         let name = if self.is_role() { ROLE_ATTRIBUTE.1 } else { self.get_application_name()? };
-        Some((Self(self.list_attributes().cloned().collect()).to_string(), name))
+        Some((self.describe_attributes(), name))
+    }
+
+    /// Returns the subject without its labels.
+    pub fn describe_attributes(&self) -> String {
+        Self(self.list_attributes().cloned().collect()).to_string()
     }
 
     fn list_attributes(&self) -> impl Iterator<Item = &(String, String)> {

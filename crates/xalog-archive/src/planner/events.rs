@@ -1,11 +1,12 @@
 //! What the planner reads of chunks and bases.
 
-use std::path::Path;
+use std::{path::Path, pin::pin, sync::Arc};
 
+use futures::TryStreamExt;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use xalog_engine::{
     StoreError,
-    offline::{OfflineStore, find_forgotten_decision},
+    offline::{ClaimChange, OfflineStore, Subject, find_forgotten_decision, set_owners},
     records::{LogRecord, Outcome, decode_record},
 };
 use xalog_log::{HistoryPosition, LogError};
@@ -30,6 +31,8 @@ pub enum Action {
 pub struct Event {
     pub xid: Xid,
     pub action: Action,
+    /// Of a prepare record under access rules.
+    pub owner: Option<Arc<Subject>>,
     /// A cut has whole batches.
     pub batch_end: HistoryPosition,
     /// Of the prepare record that an outcome decides.
@@ -51,7 +54,7 @@ impl Event {
     /// The branch's state after the event.
     pub fn to_branch(&self) -> TransactionBranch {
         let xid = Some(self.xid.clone());
-        match &self.action {
+        let mut branch = match &self.action {
             Action::Prepare(context) => TransactionBranch {
                 xid,
                 state: BranchState::Prepared.into(),
@@ -59,7 +62,9 @@ impl Event {
                 ..Default::default()
             },
             Action::Finish(outcome) => TransactionBranch { xid, ..outcome.to_branch() },
-        }
+        };
+        set_owners(&mut branch, self.owner.as_slice());
+        branch
     }
 }
 
@@ -74,6 +79,17 @@ pub trait EventSource {
 
     /// Returns what `base` shows of each of `xids`, or else of each transaction that it has in doubt.
     async fn query_base(&self, base: Base, xids: Option<Vec<Xid>>) -> Result<Vec<GetTransactionResponse>>;
+
+    /// Returns the claimants of each XID's series after the record with its sequence number, which is in a round up to
+    /// `last_number`. A source without access rules has none.
+    async fn find_claimants(
+        &self,
+        _base: Base,
+        _last_number: u64,
+        outcomes: &[(Xid, u64)],
+    ) -> Result<Vec<Vec<Subject>>> {
+        Ok(vec![Vec::new(); outcomes.len()])
+    }
 }
 
 pub struct ArchiveEvents<'a> {
@@ -94,8 +110,10 @@ fn decode_events(
         let tip = batch.compute_tip();
         let batch_end = HistoryPosition { timeline_id, incarnation: tip.incarnation, sequence: tip.sequence };
         for record in batch.parse_records() {
+            let mut owner = None;
             let (xid, action, vote_sequence) = match decode_record(&record?)? {
                 LogRecord::Prepare(vote) => {
+                    owner = vote.owner.clone();
                     (vote.id.to_xid(), Action::Prepare(vote.coordinator_context.clone()), None)
                 }
                 LogRecord::Update { decision: Some(decision), .. } => {
@@ -110,6 +128,7 @@ fn decode_events(
             events.push(Event {
                 xid,
                 action,
+                owner,
                 batch_end,
                 vote_sequence,
                 round_number,
@@ -129,15 +148,56 @@ pub async fn may_have_heuristic_commit(chunk: Chunk) -> bool {
     spawn_blocking(search_chunk).await.expect("the job is not cancelled")
 }
 
-fn query_directory(
-    directory: &Path,
-    xids: Option<Vec<Xid>>,
-) -> Result<Vec<GetTransactionResponse>, StoreError> {
-    let store = OfflineStore::open(&Environment::from_os(), directory)?;
-    xids.map_or_else(|| store.list_in_doubt_xids(), Ok)?
-        .iter()
-        .map(|xid| store.get_transaction(xid))
-        .collect()
+/// Each change has the sequence number of its record.
+fn decode_claim_changes(chunk: &Chunk) -> Result<Vec<(u64, ClaimChange)>, LogError> {
+    let mut changes = Vec::new();
+    for batch in chunk.list_batches() {
+        for record in batch.parse_records() {
+            let record = record?;
+            if let LogRecord::Update { decision: None, writes } = decode_record(&record)? {
+                changes.extend(
+                    writes.iter().filter_map(ClaimChange::from_write).map(|change| (record.sequence, change)),
+                );
+            }
+        }
+    }
+    Ok(changes)
+}
+
+impl<'b> ArchiveEvents<'b> {
+    fn decode_chunk<'a, T: Send + 'static, F: FnOnce(&Chunk) -> Result<T, LogError> + Send + 'static>(
+        &'a self,
+        round: &Round,
+        store: &StoreEntry,
+        chunk_index: u32,
+        decode: F,
+    ) -> impl Future<Output = Result<T>> + use<'a, 'b, T, F> {
+        let (path, salt) = (get_chunk_path(round, store, chunk_index), store.salt);
+        async move {
+            let chunk = self.archive.read_chunk(path, salt).await?;
+            (self.report_progress)(chunk.list_batches().map(|batch| batch.bytes.len() as u64).sum());
+            let decode_chunk = move || {
+                decode(&chunk).map_err(|error| {
+                    ArchiveError::from_damage(&chunk.path, format!("has an invalid record: {error}"))
+                })
+            };
+            spawn_blocking(decode_chunk).await.expect("the job is not cancelled")
+        }
+    }
+
+    async fn read_base<T: Send + 'static>(
+        &self,
+        base: Base,
+        query: impl FnOnce(OfflineStore) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T> {
+        let _guard = self.base_lock.lock().await;
+        let directory = JobDirectory::create(self.staging_directory)?;
+        self.archive.download_index(base, directory.get_path()).await?;
+        let result =
+            spawn_blocking(move || query(OfflineStore::open(&Environment::from_os(), directory.get_path())?))
+                .await;
+        result.expect("the job is not cancelled").map_err(|error| ArchiveError::Backup(error.into()))
+    }
 }
 
 impl<'b> EventSource for ArchiveEvents<'b> {
@@ -147,26 +207,48 @@ impl<'b> EventSource for ArchiveEvents<'b> {
         store: &StoreEntry,
         chunk_index: u32,
     ) -> impl Future<Output = Result<Vec<Event>>> + use<'a, 'b> {
-        let (path, salt) = (get_chunk_path(round, store, chunk_index), store.salt);
         let (timeline_id, round_numbers) =
             (store.position.timeline_id, (round.number, round.previous_complete_number));
-        async move {
-            let chunk = self.archive.read_chunk(path, salt).await?;
-            (self.report_progress)(chunk.list_batches().map(|batch| batch.bytes.len() as u64).sum());
-            let decode_chunk = move || {
-                decode_events(&chunk, timeline_id, round_numbers).map_err(|error| {
-                    ArchiveError::from_damage(&chunk.path, format!("has an invalid record: {error}"))
-                })
-            };
-            spawn_blocking(decode_chunk).await.expect("the job is not cancelled")
-        }
+        self.decode_chunk(round, store, chunk_index, move |chunk| {
+            decode_events(chunk, timeline_id, round_numbers)
+        })
     }
 
     async fn query_base(&self, base: Base, xids: Option<Vec<Xid>>) -> Result<Vec<GetTransactionResponse>> {
-        let _guard = self.base_lock.lock().await;
-        let directory = JobDirectory::create(self.staging_directory)?;
-        self.archive.download_index(base, directory.get_path()).await?;
-        let responses = spawn_blocking(move || query_directory(directory.get_path(), xids)).await;
-        responses.expect("the job is not cancelled").map_err(|error| ArchiveError::Backup(error.into()))
+        let query = |store: OfflineStore| {
+            xids.map_or_else(|| store.list_in_doubt_xids(), Ok)?
+                .iter()
+                .map(|xid| store.get_transaction(xid))
+                .collect()
+        };
+        self.read_base(base, query).await
+    }
+
+    async fn find_claimants(
+        &self,
+        base: Base,
+        last_number: u64,
+        outcomes: &[(Xid, u64)],
+    ) -> Result<Vec<Vec<Subject>>> {
+        let base_outcomes = outcomes.to_vec();
+        let query = move |store: OfflineStore| {
+            base_outcomes.iter().map(|(xid, _)| store.read_claimants(xid)).collect()
+        };
+        let mut claimants: Vec<_> = self.read_base(base, query).await?;
+        let read_changes = |round: &Round, store: &StoreEntry, index| {
+            self.decode_chunk(round, store, index, decode_claim_changes)
+        };
+        let mut chunks =
+            pin!(self.archive.map_chunks(base, base.round_number + 1..=last_number, read_changes));
+        while let Some(changes) = chunks.try_next().await? {
+            for (sequence, change) in changes.iter().filter(|(sequence, _)| *sequence > base.tip.sequence) {
+                for ((xid, _), claimants) in
+                    outcomes.iter().zip(&mut claimants).filter(|((_, end), _)| sequence <= end)
+                {
+                    change.update_claimants(xid, claimants);
+                }
+            }
+        }
+        Ok(claimants)
     }
 }

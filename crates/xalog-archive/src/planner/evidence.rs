@@ -7,18 +7,24 @@
 //! Once its outcome has expired, an XID can start again, as a late duplicate or as another transaction. The records do
 //! not say which, so a commit beside such a branch decides nothing, and nothing replaces it.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_coordinator::{
     Decision, MARKED_FORMAT_IDS,
     assessment::{Assessment, assess_transaction},
 };
-use xalog_engine::records::Outcome;
+use xalog_engine::{
+    offline::{Subject, set_owners},
+    records::Outcome,
+};
 use xalog_log::StoreId;
 use xalog_proto::{
     BranchState, GetTransactionResponse, HistoryPoint, StoreKey, TransactionBranch, Voter, Xid,
-    decode_marked_context,
+    decode_marked_context, get_series_id_length,
 };
 
 use super::{
@@ -36,6 +42,8 @@ struct Transaction {
     evidence_round_number: u64,
     /// Empty unless it is marked.
     voters: Vec<Voter>,
+    /// A vote in doubt names its application.
+    has_owner: bool,
 }
 
 impl Transaction {
@@ -55,6 +63,9 @@ struct BranchRecords {
     /// They replace the base's states of the same branches.
     branches: HashMap<Xid, TransactionBranch>,
     voted_xids: HashSet<Xid>,
+    vote_owners: HashMap<Xid, Arc<Subject>>,
+    /// The end of the batch with each branch's first outcome.
+    outcome_sequences: HashMap<Xid, u64>,
     /// Also one that a later use of its XID has replaced.
     has_commit: bool,
     /// A branch has started after its own outcome, or a commit precedes every vote in doubt.
@@ -82,6 +93,7 @@ fn list_transactions(stores: &[StoreState<'_>]) -> Vec<Transaction> {
                 ..Transaction::default()
             });
             transaction.branches.push((store.base.store_id, xid.clone()));
+            transaction.has_owner |= !vote.branch.application_name.is_empty();
             transaction.evidence_round_number =
                 transaction.evidence_round_number.min(vote.evidence_round_number);
             let own_vote =
@@ -103,6 +115,10 @@ fn is_manager_outcome(branch: &TransactionBranch, state: BranchState) -> bool {
 impl BranchRecords {
     /// `event` is within the cut. `base_branches` are those of a base that precedes it.
     fn add_event(&mut self, event: &Event, transaction: &Transaction, base_branches: &[TransactionBranch]) {
+        self.vote_owners.extend(event.owner.clone().map(|owner| (event.xid.clone(), owner)));
+        if matches!(event.action, Action::Finish(_)) {
+            self.outcome_sequences.entry(event.xid.clone()).or_insert(event.batch_end.sequence);
+        }
         match event.action {
             // A start barrier is no use of its XID, and may follow an expired commit.
             Action::Finish(Outcome::RolledBackUnknown) => return,
@@ -323,7 +339,43 @@ impl<S: EventSource> Planner<'_, S> {
         {
             add_branch(event.to_branch());
         }
+        self.add_outcome_owners(store, transactions, &mut evidence).await?;
         Ok(evidence)
+    }
+
+    /// The record of an outcome names no owner. That is its vote's, or else the claimant of its series. Finding a claim
+    /// reads the base and every chunk since.
+    async fn add_outcome_owners(
+        &self,
+        store: &StoreState<'_>,
+        transactions: &[Transaction],
+        evidence: &mut StoreEvidence,
+    ) -> Result<()> {
+        let (mut outcomes, mut claimed_branches) = (Vec::new(), Vec::new());
+        for (_, records) in evidence.records.iter_mut().filter(|(index, _)| transactions[**index].has_owner) {
+            for (xid, branch) in &mut records.branches {
+                if !branch.application_name.is_empty() || is_manager_outcome(branch, BranchState::RolledBack)
+                {
+                    continue;
+                } else if let Some(owner) = records.vote_owners.get(xid) {
+                    set_owners(branch, &[owner.as_ref()]);
+                } else if get_series_id_length(xid.format_id).is_some() {
+                    outcomes.push((
+                        xid.clone(),
+                        *records.outcome_sequences.get(xid).unwrap_or(&store.cut.sequence),
+                    ));
+                    claimed_branches.push(branch);
+                }
+            }
+        }
+        if !outcomes.is_empty() {
+            let claimants = self.source.find_claimants(store.base, self.round.number, &outcomes).await?;
+            claimed_branches
+                .into_iter()
+                .zip(claimants)
+                .for_each(|(branch, claimants)| set_owners(branch, &claimants));
+        }
+        Ok(())
     }
 
     async fn collect_fleet_evidence(

@@ -554,6 +554,7 @@ impl Record {
         Some(Event {
             xid: self.xid.clone(),
             action: self.action.clone()?,
+            owner: None,
             batch_end: to_position(self.batch_end),
             vote_sequence: self.vote_sequence,
             round_number: round.number,

@@ -76,6 +76,7 @@ impl Fleet {
             vote_sequence: vote.map(|vote| vote.batch_end.sequence),
             xid,
             action,
+            owner: None,
             batch_end: to_position(log.len() + 1),
             round_number,
             previous_complete_number: round_number - 1,

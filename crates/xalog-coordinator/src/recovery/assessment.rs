@@ -235,8 +235,9 @@ fn list_earlier_timeline_ids<'a>(responses: impl Iterator<Item = &'a GetTransact
 }
 
 /// Describes two branches that may belong to different transactions. Under access rules, another application can
-/// vote under the XID on a store that the series has not used.
-fn describe_owner_conflict(answers: &[StoreAnswer<'_>]) -> Option<String> {
+/// vote under the XID on a store that the series has not used. Any other manager's transaction may span
+/// applications, and only a commit decides it, so only a commit conflicts.
+fn describe_owner_conflict(format_id: i32, answers: &[StoreAnswer<'_>]) -> Option<String> {
     let list_owned_branches = || {
         let branches = answers.iter().flat_map(|(name, response)| {
             response
@@ -250,7 +251,7 @@ fn describe_owner_conflict(answers: &[StoreAnswer<'_>]) -> Option<String> {
     };
     list_owned_branches().filter(|(_, vote)| vote.in_doubt.is_some()).find_map(|(vote_store, vote)| {
         let (other_store, other) = list_owned_branches().find(|(_, other)| {
-            other.application_name != vote.application_name && other.owner_subject != vote.owner_subject
+            (is_coordinator_format(format_id) || other.state() == BranchState::Committed) && other.application_name != vote.application_name && other.owner_subject != vote.owner_subject && !other.former_owner_subjects.contains(&vote.owner_subject)
         })?;
         Some(format!(
             "the branch on {vote_store} belongs to the application {:?}, and that on {other_store} to {:?}, so they \
@@ -324,7 +325,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
             .push((Some(Answer::LOST), format!("{name} may have discarded the outcome of another branch")));
         verdict = Verdict::Unprovable;
     }
-    if let Some(text) = describe_owner_conflict(answers).filter(|_| is_coordinator_format(xid.format_id)) {
+    if let Some(text) = describe_owner_conflict(xid.format_id, answers) {
         described_answers.push((Some(Answer::LOST), text));
         verdict = Verdict::Unprovable;
     }
@@ -395,6 +396,7 @@ mod tests {
                 age_ms: has_word("prepared").then_some(2000),
                 is_reused: false,
                 owner_subject: String::new(),
+                former_owner_subjects: Vec::new(),
                 application_name: String::new(),
                 precedes_accepted_loss: has_word("restored") && has_word("prepared"),
                 earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),

@@ -20,6 +20,7 @@ pub use file_check::{TableChecker, find_earliest_log_end, is_segment_intact};
 pub use overlay::create_overlay;
 pub use row_salvage::{SalvageOptions, SalvageReport, SalvagedValue, replace_lost_manifest};
 pub use verify::{Fault, Impact, Verification};
+pub use xalog_access::Subject;
 use xalog_log::{
     IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, MANIFEST_FILE_NAME, Manifest,
     Record, RecoveringLog, SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE, metadata_file,
@@ -27,6 +28,7 @@ use xalog_log::{
 use xalog_platform::Environment;
 
 use self::salvage::SalvagedFile;
+pub use crate::xa::{transaction_lookup::set_owners, xid_claims::ClaimChange};
 use crate::{
     error::StoreError,
     format::{

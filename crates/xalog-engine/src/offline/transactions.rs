@@ -1,5 +1,6 @@
 //! The branches in doubt, and the evidence for their decisions.
 
+use xalog_access::Subject;
 use xalog_proto::{GetTransactionResponse, Xid};
 
 use super::OfflineStore;
@@ -7,7 +8,7 @@ use crate::{
     error::StoreError,
     format::branch_id::BranchId,
     state::{State, retention::read_lookup_horizon},
-    xa::transaction_lookup::find_transaction,
+    xa::{transaction_lookup::find_transaction, xid_claims::read_claimants},
 };
 
 impl OfflineStore {
@@ -26,6 +27,14 @@ impl OfflineStore {
             xids.extend(shard.prepared.values().map(|branch| branch.vote.id.to_xid()));
         }
         Ok(xids)
+    }
+
+    /// Returns the former claimants of the series of `xid`, and then the current one. `xid` must be valid.
+    pub fn read_claimants(&self, xid: &Xid) -> Result<Vec<Subject>, StoreError> {
+        read_claimants(
+            self.require_state()?.0,
+            &BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]),
+        )
     }
 
     /// What `GetTransaction` would answer. `xid` must be valid.

@@ -18,14 +18,16 @@ use std::{
     time::Duration,
 };
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
+use xalog_access::Permissions;
 use xalog_log::StoreId;
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{
     AdvanceSnapshotRequest, AdvanceSnapshotResponse, CreateSnapshotRequest, CreateSnapshotResponse,
     ErrorCode, ReleaseSnapshotRequest, ReleaseSnapshotResponse, Response, compute_prefix_end,
+    list_marked_voters,
 };
 
 use crate::{
@@ -35,6 +37,7 @@ use crate::{
     reply::Reply,
     request_error::RequestError,
     snapshots::{
+        commit_proof::{CommitProof, list_commit_proofs},
         cut::{Cut, PendingCut},
         evidence::{Evidence, Question, Visibility, choose_visibility, collect_evidence},
         hold_budget::BudgetedHold,
@@ -43,6 +46,7 @@ use crate::{
         stage::{Parameters, Stage, Step},
     },
     state::values::ReadFailure,
+    xa::authorization::CallerPermissions,
 };
 
 pub const MAX_STORE_COUNT: usize = 1024;
@@ -55,8 +59,9 @@ enum Content {
     Created,
     Holding,
     Questions(Vec<Question>),
-    /// One element for each question, in the order of the stores' IDs.
-    Evidence(Vec<Evidence>),
+    /// One element for each question, in the order of the stores' IDs. The bytes follow the encoded message; see
+    /// [`super::commit_proof`].
+    Evidence(Vec<Evidence>, #[serde(skip)] Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +77,7 @@ impl Step {
             (Self::Created, Content::Created)
             | (Self::Holding(_), Content::Holding)
             | (Self::Cut(_), Content::Questions(_)) => true,
-            (Self::Answered { cut, first_question_index, .. }, Content::Evidence(evidence)) => {
+            (Self::Answered { cut, first_question_index, .. }, Content::Evidence(evidence, _)) => {
                 evidence.len() >= first_question_index + cut.branches.len()
             }
             _ => false,
@@ -87,9 +92,15 @@ type Contents = BTreeMap<[u8; 16], Content>;
 fn decode_messages(messages: &[Vec<u8>], own_id: StoreId) -> Result<(u64, Contents), RequestError> {
     let (mut own_snapshot_id, mut contents) = (None, Contents::new());
     for (index, bytes) in messages.iter().enumerate() {
-        let Message { store_id, snapshot_id, content } = postcard::from_bytes(bytes).map_err(|_| {
-            RequestError::from_invalid_argument(format!("messages[{index}] is not one that a store returned"))
-        })?;
+        let (Message { store_id, snapshot_id, mut content }, suffix) = postcard::take_from_bytes(bytes)
+            .map_err(|_| {
+                RequestError::from_invalid_argument(format!(
+                    "messages[{index}] is not one that a store returned"
+                ))
+            })?;
+        if let Content::Evidence(_, owner_bytes) = &mut content {
+            *owner_bytes = suffix.into();
+        }
         if contents.insert(store_id.0, content).is_some() {
             return Err(RequestError::from_invalid_argument(format!(
                 "the snapshot lists store {store_id} twice"
@@ -105,6 +116,7 @@ impl Node {
     pub async fn create_snapshot(
         self: &Arc<Self>,
         request: CreateSnapshotRequest,
+        permissions: CallerPermissions<'_>,
     ) -> Result<Reply, RequestError> {
         let store_count = request.store_count.max(1) as usize;
         RequestError::check_limit("store_count", store_count, MAX_STORE_COUNT)?;
@@ -137,7 +149,7 @@ impl Node {
             && let Stage::Incomplete(parameters, step) = stage
         {
             let contents = [(self.log.get_store_id().0, own_content)].into();
-            (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
+            (stage, content) = self.run_step(snapshot_id, parameters, step, contents, permissions).await?;
         }
         let (message, position) = self.finish_step(snapshot_id, stage, content)?;
         Ok(self.reply_at_log_end(Response::CreateSnapshot(CreateSnapshotResponse {
@@ -150,6 +162,7 @@ impl Node {
     pub async fn advance_snapshot(
         self: &Arc<Self>,
         request: AdvanceSnapshotRequest,
+        permissions: CallerPermissions<'_>,
     ) -> Result<Reply, RequestError> {
         let _permit = self.snapshots.message_budget.reserve_bytes(&request.messages)?;
         let (snapshot_id, contents) = decode_messages(&request.messages, self.log.get_store_id())?;
@@ -168,7 +181,7 @@ impl Node {
                     Err(RequestError::new(ErrorCode::InvalidState, message))
                 }
             })??;
-        let (stage, content) = self.run_step(snapshot_id, parameters, step, contents).await?;
+        let (stage, content) = self.run_step(snapshot_id, parameters, step, contents, permissions).await?;
         // The other stores hold commits meanwhile, so step 2 waits for no sync.
         let durable_at = stage.get_cut().map_or(0, |cut| cut.sequence);
         let (message, position) = self.finish_step(snapshot_id, stage, content)?;
@@ -216,7 +229,13 @@ impl Node {
         self.with_stage(snapshot_id, |current_stage| *current_stage = stage)?;
         let message =
             content.map(|content| Message { store_id: self.log.get_store_id(), snapshot_id, content });
-        let message = message.map(|message| postcard::to_stdvec(&message).expect("encoding cannot fail"));
+        let message = message.map(|message| {
+            let mut bytes = postcard::to_stdvec(&message).expect("encoding cannot fail");
+            if let Content::Evidence(_, owner_bytes) = message.content {
+                bytes.extend(owner_bytes);
+            }
+            bytes
+        });
         Ok((message.unwrap_or_default(), position))
     }
 
@@ -241,6 +260,7 @@ impl Node {
         mut parameters: Parameters,
         previous_step: Step,
         contents: Contents,
+        permissions: CallerPermissions<'_>,
     ) -> Result<(Stage, Option<Content>), RequestError> {
         let run_action = async {
             let (step, content) = match previous_step {
@@ -264,15 +284,15 @@ impl Node {
                 }
                 Step::Cut(cut) => self.answer_questions(cut, contents).await?,
                 Step::Answered { cut, first_question_index, reused_ids } => {
-                    let build = move |node: &Self| {
-                        let trusts_commits = !node.options.has_access_rules;
+                    let permissions = permissions.cloned();
+                    let build = move |_: &Self| {
                         build_snapshot(
                             cut,
                             parameters,
                             first_question_index,
                             &reused_ids,
                             &contents,
-                            trusts_commits,
+                            permissions.as_deref(),
                         )
                     };
                     return Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None));
@@ -317,10 +337,14 @@ impl Node {
         let read_evidence = move |node: &Self, mode| match mode {
             ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
             _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions)
+                .and_then(|(evidence, reused_ids)| {
+                    let owner_bytes = node.encode_commit_owners(&shared_cut, &all_questions, &evidence)?;
+                    Ok((Content::Evidence(evidence, owner_bytes), reused_ids))
+                })
                 .map_err(ReadFailure::Store),
         };
-        let (evidence, reused_ids) = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
-        Ok((Step::Answered { cut, first_question_index, reused_ids }, Content::Evidence(evidence)))
+        let (content, reused_ids) = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
+        Ok((Step::Answered { cut, first_question_index, reused_ids }, content))
     }
 }
 
@@ -330,11 +354,28 @@ fn build_snapshot(
     first_question_index: usize,
     reused_ids: &BTreeSet<BranchId>,
     contents: &Contents,
-    trusts_commits: bool,
+    permissions: Option<&Permissions>,
 ) -> Result<Snapshot, RequestError> {
+    let question_indexes = first_question_index..first_question_index + cut.branches.len();
+    let mut proofs = vec![CommitProof::Missing; cut.branches.len()];
+    for content in contents.values() {
+        let (Content::Evidence(evidence, owner_bytes), Some(permissions)) = (content, permissions) else {
+            continue;
+        };
+        let store_proofs = list_commit_proofs(permissions, &cut, question_indexes.clone(), owner_bytes);
+        for (proof, store_proof, evidence) in
+            izip!(&mut proofs, store_proofs, &evidence[question_indexes.clone()])
+        {
+            if *evidence == Evidence::Committed {
+                *proof = store_proof.max(*proof);
+            }
+        }
+    }
+    // Any other caller may have altered a message, in order to read an undecided write.
+    let trusts_messages = parameters.store_count == 1 || permissions.is_some_and(Permissions::decides_all);
     let visibilities = cut.branches.iter().zip(first_question_index..).map(|(branch, question_index)| {
         let reports = contents.values().filter_map(|content| match content {
-            Content::Evidence(evidence) => Some(evidence[question_index]),
+            Content::Evidence(evidence, _) => Some(evidence[question_index]),
             _ => None,
         });
         let evidence = reports.fold(Evidence::Inconclusive, Evidence::max);
@@ -346,8 +387,21 @@ fn build_snapshot(
             cut.segments.get_manifest(),
             parameters.start_sequence,
         ) {
-            // The commit may be another application's under the same ID, or the client may have altered the message.
-            Visibility::Shown if !trusts_commits => Visibility::FollowsDecision,
+            Visibility::Shown if permissions.is_some() => match proofs[question_index - first_question_index]
+            {
+                CommitProof::SameOwner if trusts_messages => Visibility::Shown,
+                // Without a list of participants, a sibling may still vote after the cuts.
+                CommitProof::Missing
+                    if list_marked_voters(
+                        branch.vote.id.get_format_id(),
+                        &branch.vote.coordinator_context,
+                    )
+                    .is_empty() =>
+                {
+                    Visibility::Refused
+                }
+                _ => Visibility::FollowsDecision,
+            },
             visibility => visibility,
         }
     });

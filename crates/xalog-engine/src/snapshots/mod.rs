@@ -3,6 +3,7 @@
 //! [`creation`] has the protocol, which takes a [`cut`]. [`evidence`] chooses which of the cut's branches in doubt
 //! are shown, and [`rows`] applies their writes. [`marks`] finds the rows for a scan in log order.
 
+mod commit_proof;
 pub mod creation;
 mod cut;
 mod evidence;

@@ -21,6 +21,7 @@ use xalog_index::Key;
 use xalog_log::Location;
 use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
 
+use super::commit_owners::CommitOwners;
 use crate::{
     format::{
         branch_id::BranchId,
@@ -126,7 +127,7 @@ impl PrepareRecord {
     }
 }
 
-fn encode_owner(owner: Option<&Subject>) -> Vec<u8> {
+pub fn encode_owner(owner: Option<&Subject>) -> Vec<u8> {
     owner.map_or_else(Vec::new, |owner| {
         postcard::to_allocvec(owner).expect("encoding into memory cannot fail")
     })
@@ -249,6 +250,8 @@ pub struct BranchShard {
     /// Kept here so that a request takes no global mutex for them.
     pub usage_changes: UsageChanges,
     pub token_count: u64,
+    /// Empty without access rules.
+    pub commit_owners: CommitOwners,
     /// Decisions since the start, indexed by [`Outcome`].
     pub outcome_counts: [u64; Outcome::ALL.len()],
 }

@@ -3,6 +3,7 @@
 
 pub mod accepted_loss;
 pub mod branches;
+mod commit_owners;
 pub mod liveness;
 pub mod released;
 pub mod retention;

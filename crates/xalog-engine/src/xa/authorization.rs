@@ -10,13 +10,15 @@ use std::{hash::BuildHasher, sync::Arc};
 use foldhash::fast::FixedState;
 use xalog_access::{Denial, KeyAccess, Ownership, Permissions, Subject};
 use xalog_proto::{
-    ErrorCode, Operation, ReleaseOutcomesRequest, Request, Xid, find_owner_series, operation::Kind,
+    ErrorCode, IMPORT_FORMAT_ID, Operation, ReleaseOutcomesRequest, Request, Xid, find_owner_series,
+    operation::Kind,
 };
 
 use crate::{
     format::{
         branch_id::BranchId,
         keys::{KeyRange, to_user_key},
+        records::Outcome,
     },
     locks::LockMode,
     request_error::RequestError,
@@ -227,6 +229,13 @@ pub(super) fn authorize_branch(
                 ownership => ownership == Ownership::Own,
             }
         }
+        // A manager's recovery would take another application's commit for that of its own sibling.
+        BranchLookup::Decided { outcome: Outcome::Committed, sequence, is_heuristic: false }
+            if get_series(id).is_none() =>
+        {
+            find_ownership(shard.commit_owners.find_owner(*sequence).flatten().as_ref(), u64::MAX)
+                != Ownership::Foreign
+        }
         BranchLookup::Unknown
         | BranchLookup::Decided { .. }
         | BranchLookup::Released
@@ -239,7 +248,8 @@ pub(super) fn authorize_branch(
 }
 
 /// Claims the series of a new branch. Not even `decide_all` or an operator starts a branch in another
-/// application's series, because that application could decide or release it.
+/// application's series, because that application could decide or release it. They may resume its import, whose
+/// branches commit at once and write the application's own file.
 pub(super) fn authorize_start(
     claims: &XidClaims,
     writer: RecordWriter,
@@ -247,7 +257,8 @@ pub(super) fn authorize_start(
     shard: &mut BranchShard,
     id: &BranchId,
 ) -> Result<(), RequestError> {
-    if claims.try_claim_series(writer, shard, permissions, id)? {
+    let may_resume_import = permissions.decides_all() && id.get_format_id() == IMPORT_FORMAT_ID;
+    if claims.try_claim_series(writer, shard, permissions, id)? || may_resume_import {
         return Ok(());
     }
     Err(deny_foreign_xid(permissions, id))

@@ -154,7 +154,11 @@ impl Node {
                 }
                 BranchLookup::Prepared { sequence } => {
                     let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                    Ok(self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode))
+                    let owner = self.keeps_commit_owner(&id).then(|| shard.prepared[&id].vote.owner.clone());
+                    let (sequence, is_heuristic) =
+                        self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
+                    owner.inspect(|owner| shard.commit_owners.record_commit(sequence, owner.as_ref()));
+                    Ok((sequence, is_heuristic))
                 }
                 BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                     Ok((sequence, is_heuristic))

@@ -455,6 +455,9 @@ impl Node {
             ..Update::default()
         };
         let sequence = self.get_writer().log_update(shard, update);
+        if self.keeps_commit_owner(&branch.id) {
+            shard.commit_owners.record_commit(sequence, branch.get_subject());
+        }
         // The commit has released their reservations.
         workspace.escrow_holds.clear();
         shard.active.remove(&branch.id);

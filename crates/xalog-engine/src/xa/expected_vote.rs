@@ -32,26 +32,24 @@ impl Node {
     ) -> Result<(), RequestError> {
         let Some(expected) = expected else { return Ok(()) };
         let (owner, context) = match lookup {
-            BranchLookup::Active(branch) => (branch.get_subject().cloned(), None),
+            BranchLookup::Active(branch) => (branch.get_subject(), None),
             BranchLookup::Prepared { .. } => {
                 let vote = &shard.prepared[id].vote;
-                (
-                    vote.owner.clone().or_else(|| self.xid_claims.find_claimant(id)),
-                    Some(&vote.coordinator_context),
-                )
+                (vote.owner.as_ref(), Some(&vote.coordinator_context))
             }
             // Whoever has rolled the XID back, the transaction has no vote here.
             BranchLookup::Decided { outcome: Outcome::RolledBack | Outcome::RolledBackUnknown, .. }
-            | BranchLookup::Unknown
             | BranchLookup::Released
             | BranchLookup::Expired => return Ok(()),
+            // A rollback would take the XID from the claimant of its series.
+            BranchLookup::Unknown => (None, None),
             BranchLookup::Decided { .. } => {
-                let owner = shard.heuristics.get(id).and_then(|heuristic| heuristic.details.owner.clone());
-                (owner.or_else(|| self.xid_claims.find_claimant(id)), None)
+                (shard.heuristics.get(id).and_then(|heuristic| heuristic.details.owner.as_ref()), None)
             }
         };
+        let owners = owner.map_or_else(|| self.xid_claims.list_claimants(id), |owner| vec![owner.clone()]);
         let expected_context = &expected.coordinator_context;
-        let field = if !self.is_expected_owner(expected, permissions, owner)? {
+        let field = if !self.is_expected_owner(expected, permissions, &owners)? {
             "owner"
         } else if !expected_context.is_empty() && context.is_some_and(|context| context != expected_context) {
             "coordinator_context"
@@ -65,22 +63,26 @@ impl Node {
         .into())
     }
 
-    /// Without access rules, and for a branch from before them, no application is distinguished.
+    /// Without access rules, and for a branch from before them, no application is distinguished. The last of `owners`
+    /// is the current one.
     fn is_expected_owner(
         &self,
         expected: &ExpectedVote,
         permissions: CallerPermissions,
-        owner: Option<Arc<Subject>>,
+        owners: &[Arc<Subject>],
     ) -> Result<bool, RequestError> {
-        let Some((permissions, owner)) = permissions.zip(owner) else { return Ok(true) };
+        let Some((permissions, (owner, former_owners))) = permissions.zip(owners.split_last()) else {
+            return Ok(true);
+        };
         if expected.is_own {
-            return Ok(permissions.is_same_owner(permissions.get_labeled_subject(), &owner));
+            return Ok(permissions.is_same_owner(permissions.get_labeled_subject(), owner));
         } else if expected.owner.is_empty() {
             return Ok(true);
         }
         let expected_owner: Subject = postcard::from_bytes(&expected.owner).map_err(|_| {
             RequestError::from_invalid_argument("expected_vote.owner is not one that a store returned")
         })?;
-        Ok(permissions.is_same_owner(&expected_owner, &owner))
+        Ok(permissions.is_same_owner(&expected_owner, owner)
+            || former_owners.iter().any(|former| permissions.is_former_owner(&expected_owner, former)))
     }
 }

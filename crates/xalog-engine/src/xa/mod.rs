@@ -111,8 +111,8 @@ impl Node {
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request, permissions).await,
             Request::Forget(request) => self.forget(request, permissions),
-            Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request)).await,
-            Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request)).await,
+            Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request, permissions)).await,
+            Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request, permissions)).await,
             Request::ReleaseSnapshot(request) => Ok(self.release_snapshot(request)),
         }
     }

@@ -1,6 +1,6 @@
 //! Finds the branches of one global transaction, whatever their qualifiers, decided ones included.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{borrow::Borrow, collections::BTreeMap, ops::Bound};
 
 use xalog_access::Subject;
 use xalog_index::{Direction, IndexView, Key, Value};
@@ -22,7 +22,10 @@ use crate::{
         released::{Coverage, is_expired},
         retention::{measure_vote_age_ms, read_lookup_horizon},
     },
-    xa::{known_timelines::TimelineRows, xid_claims::read_claimant},
+    xa::{
+        known_timelines::TimelineRows,
+        xid_claims::{get_series, read_claimants},
+    },
 };
 
 const SCAN_PAGE_SIZE: usize = 1000;
@@ -54,6 +57,15 @@ impl DecidedBranches {
             self.branches.remove(id);
         }
         is_reused
+    }
+
+    /// The branches that their manager has committed, each with the sequence number of its outcome.
+    pub fn list_commits(&self) -> impl Iterator<Item = (&BranchId, u64)> {
+        let commits = self
+            .branches
+            .iter()
+            .filter(|(_, branch)| branch.state() == BranchState::Committed && !branch.is_heuristic);
+        commits.filter_map(|(id, _)| Some((id, *self.outcome_sequences.get(id)?)))
     }
 
     fn collect_outcomes(
@@ -144,10 +156,14 @@ fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
     TransactionBranch { xid: Some(id.to_xid()), state: state.into(), ..Default::default() }
 }
 
-fn set_owner(branch: &mut TransactionBranch, owner: Option<&Subject>) {
-    if let Some((subject, application_name)) = owner.and_then(Subject::describe_owner) {
+/// The last of `owners` is the current one.
+pub fn set_owners(branch: &mut TransactionBranch, owners: &[impl Borrow<Subject>]) {
+    let Some((owner, former_owners)) = owners.split_last() else { return };
+    if let Some((subject, application_name)) = owner.borrow().describe_owner() {
         (branch.owner_subject, branch.application_name) = (subject, application_name.into());
     }
+    branch.former_owner_subjects =
+        former_owners.iter().map(|former| former.borrow().describe_attributes()).collect();
 }
 
 /// `first_id` has an empty qualifier. An offline store has no `time_unix_ms`. Blocks.
@@ -180,7 +196,7 @@ pub(crate) fn find_transaction(
                 earlier_timeline_ids: timeline_rows.list_earlier_ids(prepared.sequence),
                 ..create_branch(id, BranchState::Prepared)
             };
-            set_owner(&mut branch, prepared.vote.owner.as_deref());
+            set_owners(&mut branch, prepared.vote.owner.as_slice());
             votes.push((id.clone(), prepared.sequence, branch));
         }
     }
@@ -196,8 +212,15 @@ pub(crate) fn find_transaction(
             .outcome_sequences
             .keys()
             .any(|id| !decided.branches.contains_key(id) && !branches.contains_key(id));
-    let claimant = read_claimant(state, first_id)?;
-    decided.branches.values_mut().for_each(|branch| set_owner(branch, claimant.as_ref()));
+    let claimants = read_claimants(state, first_id)?;
+    decided.branches.values_mut().for_each(|branch| set_owners(branch, &claimants));
+    for (id, sequence) in Vec::from_iter(decided.list_commits().map(|(id, sequence)| (id.clone(), sequence)))
+    {
+        let owner = state.branches.lock_shard(&id).commit_owners.find_owner(sequence);
+        if let Some(owner) = owner.filter(|_| get_series(&id).is_none()) {
+            decided.branches.entry(id).and_modify(|branch| set_owners(branch, owner.as_slice()));
+        }
+    }
     branches.extend(decided.branches);
     let coverage = state.read_released().find_coverage(transaction_key);
     Ok(GetTransactionResponse {

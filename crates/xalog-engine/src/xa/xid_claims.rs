@@ -4,6 +4,9 @@
 //! claims it. An outcome names neither keys nor an owner, so only a claim keeps another application from releasing it,
 //! which a resolver would take for a rollback. A claim is a row that precedes the series' votes, so it survives
 //! whatever they survive. It stays for as long as the series has a branch or an outcome.
+//!
+//! A claim can pass to another subject of its application. The rows of the former claimants stay, because other stores
+//! may still have their votes, with labels that this store's rules do not know. The newest row is the claim.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +22,7 @@ use xalog_access::{Ownership, Permissions, Subject};
 use xalog_index::Key;
 use xalog_log::Log;
 use xalog_platform::file_system::ReadMode;
-use xalog_proto::{ErrorCode, compute_prefix_end, get_series_id_length};
+use xalog_proto::{ErrorCode, Xid, compute_prefix_end, get_series_id_length};
 
 use crate::{
     error::StoreError,
@@ -48,14 +51,25 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 const MAX_RECORD_LOOKUP_COUNT: usize = 1000;
 /// Earlier releases would not recognize a revoked subject that has labels.
 const MIN_LABEL_FORMAT: u32 = 5;
+/// Of one series. The oldest is deleted first.
+const MAX_FORMER_CLAIMANT_COUNT: usize = 16;
 
 struct Claim {
     subject: Arc<Subject>,
+    /// The oldest is first.
+    former_subjects: Vec<Arc<Subject>>,
     sequence: u64,
     /// Its key in `ClaimTable::queues`.
     queue_position: u64,
     /// Set by each new branch, and cleared when the claim becomes a candidate for eviction.
     is_used: AtomicBool,
+}
+
+impl Claim {
+    /// The claimant is last.
+    fn list_subjects(&self) -> Vec<Arc<Subject>> {
+        self.former_subjects.iter().chain([&self.subject]).cloned().collect()
+    }
 }
 
 #[derive(Default)]
@@ -69,12 +83,22 @@ struct ClaimTable {
 
 impl ClaimTable {
     /// The claim goes to the end of its queue. Returns its position there.
-    fn insert_claim(&mut self, series: Key, subject: Arc<Subject>, sequence: u64, is_used: bool) -> u64 {
+    fn insert_claim(
+        &mut self,
+        series: Key,
+        subject: Arc<Subject>,
+        former_subjects: Vec<Arc<Subject>>,
+        sequence: u64,
+        is_used: bool,
+    ) -> u64 {
         self.remove_claim(&series);
         let queue_position = self.next_queue_position;
         self.next_queue_position += 1;
         self.queues.entry(subject.clone()).or_default().insert(queue_position, series.clone());
-        self.claims.insert(series, Claim { subject, sequence, queue_position, is_used: is_used.into() });
+        self.claims.insert(
+            series,
+            Claim { subject, former_subjects, sequence, queue_position, is_used: is_used.into() },
+        );
         queue_position
     }
 
@@ -113,7 +137,10 @@ impl ClaimTable {
         let candidates = Vec::from_iter(oldest.into_values().take(count).cloned());
         let requeue_claim = |series: Key| {
             let claim = self.remove_claim(&series).expect("each queued series has a claim");
-            (series.clone(), self.insert_claim(series, claim.subject, claim.sequence, false))
+            (
+                series.clone(),
+                self.insert_claim(series, claim.subject, claim.former_subjects, claim.sequence, false),
+            )
         };
         candidates.into_iter().map(requeue_claim).collect()
     }
@@ -145,17 +172,50 @@ fn decode_key(key: &[u8]) -> Result<(&[u8], Subject), StoreError> {
         .map_err(|error| StoreError::IndexDamaged(format!("malformed claim key: {error}")))
 }
 
-/// [`XidClaims::find_claimant`] for a store that may be offline. Blocks.
-pub(crate) fn read_claimant(state: &State, id: &BranchId) -> Result<Option<Subject>, StoreError> {
-    let Some(series) = get_series(id) else { return Ok(None) };
+/// [`XidClaims::list_claimants`] for a store that may be offline. Blocks.
+pub(crate) fn read_claimants(state: &State, id: &BranchId) -> Result<Vec<Subject>, StoreError> {
+    let Some(series) = get_series(id) else { return Ok(Vec::new()) };
     let start =
         postcard::to_extend(series, CLAIM_KEY_PREFIX.to_vec()).expect("encoding into memory cannot fail");
-    let entries = state.index.scan(&start, &compute_prefix_end(&start), 1, ReadMode::Blocking)?.entries;
-    entries.first().map(|(key, _)| Ok(decode_key(key)?.1)).transpose()
+    let mut entries =
+        state.index.scan(&start, &compute_prefix_end(&start), usize::MAX, ReadMode::Blocking)?.entries;
+    entries.sort_by_key(|(_, entry)| entry.version);
+    entries.iter().map(|(key, _)| Ok(decode_key(key)?.1)).collect()
 }
 
-fn create_delete(series: &[u8], claim: &Claim) -> LockedKey {
-    LockedKey { key: encode_key(series, &claim.subject), access: Access::Delete { replaced: None } }
+/// A write to a claim's row, for readers of the log.
+pub struct ClaimChange {
+    series: Key,
+    subject: Subject,
+    is_delete: bool,
+}
+
+impl ClaimChange {
+    pub fn from_write(write: &LockedKey) -> Option<Self> {
+        let (series, subject) =
+            write.key.starts_with(&CLAIM_KEY_PREFIX).then(|| decode_key(&write.key))?.ok()?;
+        Some(Self {
+            series: Key::from(series),
+            subject,
+            is_delete: matches!(write.access, Access::Delete { .. }),
+        })
+    }
+
+    /// `claimants` are those of the series of `xid`, the current one last.
+    pub fn update_claimants(&self, xid: &Xid, claimants: &mut Vec<Subject>) {
+        if get_series(&BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]))
+            == Some(&self.series)
+        {
+            claimants.retain(|claimant| *claimant != self.subject);
+            claimants.extend((!self.is_delete).then(|| self.subject.clone()));
+        }
+    }
+}
+
+fn create_deletes(series: &[u8], subjects: &[Arc<Subject>]) -> Vec<LockedKey> {
+    let create_delete =
+        |subject| LockedKey { key: encode_key(series, subject), access: Access::Delete { replaced: None } };
+    subjects.iter().map(Arc::as_ref).map(create_delete).collect()
 }
 
 impl XidClaims {
@@ -168,9 +228,11 @@ impl XidClaims {
         for (key, entry) in entries {
             let (series, subject) = decode_key(&key)?;
             let shared_subject = table.queues.get_key_value(&subject).map(|(subject, _)| subject.clone());
+            let former_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
             table.insert_claim(
                 Key::from(series),
                 shared_subject.unwrap_or_else(|| subject.into()),
+                former_subjects,
                 entry.version,
                 false,
             );
@@ -194,8 +256,11 @@ impl XidClaims {
         claim.map_or(Ownership::Ownerless, |claim| permissions.find_ownership(&claim.subject))
     }
 
-    pub(super) fn find_claimant(&self, id: &BranchId) -> Option<Arc<Subject>> {
-        Some(self.read_table().claims.get(get_series(id)?)?.subject.clone())
+    /// Returns the former claimants of the series of `id`, and then the current one.
+    pub(crate) fn list_claimants(&self, id: &BranchId) -> Vec<Arc<Subject>> {
+        get_series(id)
+            .and_then(|series| self.read_table().claims.get(series).map(Claim::list_subjects))
+            .unwrap_or_default()
     }
 
     /// Makes the caller the claimant of the series of `id`, if it has one. Returns `false` if that is another
@@ -234,8 +299,15 @@ impl XidClaims {
             .get(series)
             .filter(|claim| permissions.find_ownership(&claim.subject) == Ownership::Own);
         let earlier_sequence = own_claim.map(|claim| claim.sequence);
-        let delete = table.claims.get(series).map(|claim| create_delete(series, claim));
-        if delete.is_none() && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some() {
+        let mut deleted_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
+        deleted_subjects.retain(|other| other != subject);
+        // Earlier releases delete only one row of a series.
+        let keeps_rows = own_claim.is_some() && writer.log.get_active_format() >= MIN_LABEL_FORMAT;
+        let kept_count = if keeps_rows { MAX_FORMER_CLAIMANT_COUNT } else { 0 };
+        let former_subjects = deleted_subjects.split_off(deleted_subjects.len().saturating_sub(kept_count));
+        if !table.claims.contains_key(series)
+            && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some()
+        {
             let message = format!(
                 "cannot start branch {id}: the caller's application has {MAX_CLAIM_COUNT} series of XIDs on this \
                  store, which is the limit; a series counts until its outcomes are released or have expired"
@@ -244,9 +316,15 @@ impl XidClaims {
         }
         let put =
             LockedKey { key: encode_key(series, subject), access: Access::Put { length: 0, replaced: None } };
-        let writes = delete.into_iter().chain([put]).collect();
+        let writes = create_deletes(series, &deleted_subjects).into_iter().chain([put]).collect();
         let sequence = writer.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
-        table.insert_claim(Key::from(series), subject.clone(), earlier_sequence.unwrap_or(sequence), true);
+        table.insert_claim(
+            Key::from(series),
+            subject.clone(),
+            former_subjects,
+            earlier_sequence.unwrap_or(sequence),
+            true,
+        );
         Ok(true)
     }
 
@@ -324,8 +402,11 @@ impl Node {
                 claim.queue_position == queue_position && !claim.is_used.load(Ordering::Relaxed)
             };
             if table.claims.get(&series).is_some_and(is_idle) {
-                let writes =
-                    table.remove_claim(&series).iter().map(|claim| create_delete(&series, claim)).collect();
+                let writes = table
+                    .remove_claim(&series)
+                    .iter()
+                    .flat_map(|claim| create_deletes(&series, &claim.list_subjects()))
+                    .collect();
                 self.get_writer().log_update(shard, Update { writes, ..Update::default() });
             }
         }

@@ -154,6 +154,10 @@ fn describe_next_step(error: &anyhow::Error, state_path: &Path) -> String {
             "overwrite or delete each key that `xalog verify` lists as a damaged `live_value`, unless a follower repairs it; \
              repeating the command then resumes it".into()
         }
+        Some(ErrorCode::PermissionDenied) => {
+            "repeating the command resumes it only with an operator's certificate, or with one of the first run's \
+             application that may write the rows".into()
+        }
         _ => "repeating the command resumes it".into(),
     }
 }

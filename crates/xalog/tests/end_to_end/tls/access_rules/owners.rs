@@ -12,6 +12,7 @@ use xalog_proto::{Request, *};
 
 use super::{branches::*, *};
 
+mod claims;
 mod recovery;
 
 /// The part of a refusal's message that shows that a resolver has found a branch of another transaction.
@@ -342,9 +343,9 @@ async fn only_the_owner_reads_and_forgets_an_operators_decision() {
 }
 
 /// Billing's branch is in doubt, and inventory has committed one with the same global transaction ID.
-async fn commit_foreign_sibling(fleet: &Fleet<1>) -> Xid {
-    let ([[billing], [inventory]], xid) =
-        (["billing", "inventory"].map(|name| fleet.connect_clients(name)), create_xid("manager"));
+async fn commit_foreign_sibling<const N: usize>(fleet: &Fleet<N>) -> Xid {
+    let ([billing, inventory], xid) =
+        (["billing", "inventory"].map(|name| fleet.connect_clients(name)[0].clone()), create_xid("manager"));
     prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
     let sibling = Xid { branch_qualifier: "inventory".into(), ..xid.clone() };
     prepare_xid(&inventory, &sibling, operation::put("inventory/1", ""), &[]).await;
@@ -352,18 +353,83 @@ async fn commit_foreign_sibling(fleet: &Fleet<1>) -> Xid {
     xid
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn snapshot_shows_a_branch_in_doubt_only_after_its_own_commit() {
-    for is_committed in [false, true] {
-        let fleet = Fleet::<1>::start_nodes();
-        let ([billing], xid) = (fleet.connect_clients("billing"), commit_foreign_sibling(&fleet).await);
-        let snapshot = Snapshot::create(&billing, LONG_TIMEOUT).await.unwrap();
-        match is_committed {
-            true => drop(commit_xid(&billing, &xid).await.unwrap()),
-            false => drop(roll_back_xid(&billing, &xid).await.unwrap()),
+/// Returns the snapshot's ID on each store.
+async fn create_fleet_snapshot<F: Future<Output = Result<Response, ClientError>>>(
+    clients: &[Client],
+    send_request: impl Fn(usize, Request) -> F,
+) -> Vec<u64> {
+    let request = CreateSnapshotRequest { store_count: clients.len() as u32, ..Default::default() };
+    loop {
+        match xalog_client::create_snapshot_ids(request.clone(), &send_request).await {
+            // A store's hold can time out on a loaded machine.
+            Err(error) if error.is_retryable() => tokio::time::sleep(Duration::from_millis(200)).await,
+            result => return result.unwrap().into_iter().map(|(snapshot_id, _)| snapshot_id).collect(),
         }
-        assert_eq!(snapshot.get("billing/1").await.unwrap().value.is_some(), is_committed);
     }
+}
+
+/// Does not wait for a decision.
+async fn has_snapshot_row(client: &Client, snapshot_id: u64) -> Result<bool, ClientError> {
+    let get = Get { key: "billing/1".into(), snapshot_id, ..Default::default() };
+    let operations = vec![Operation { kind: Some(xalog_proto::operation::Kind::Get(get)) }];
+    Ok(client.read(ReadRequest { operations, lock_timeout_ms: Some(0) }).await?.results[0].value.is_some())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_refuses_a_branch_in_doubt_beside_another_applications_commit() {
+    for (name, is_committed) in [("billing", false), ("billing", true), ("operator", true)] {
+        let fleet = Fleet::<2>::start_nodes();
+        let (billing, xid) = (fleet.connect_clients("billing"), commit_foreign_sibling(&fleet).await);
+        let clients = fleet.connect_clients(name);
+        let ids =
+            create_fleet_snapshot(&clients, |index, request| clients[index].send_request(request)).await;
+        // The sibling votes after the cut.
+        prepare_xid(&billing[1], &xid, operation::put("billing/1", ""), &[]).await;
+        for client in &billing {
+            match is_committed {
+                true => drop(commit_xid(client, &xid).await.unwrap()),
+                false => drop(roll_back_xid(client, &xid).await.unwrap()),
+            }
+        }
+        assert_refused(has_snapshot_row(&clients[0], ids[0]).await, ErrorCode::LockConflict);
+        assert!(!has_snapshot_row(&clients[1], ids[1]).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_snapshot_shows_a_branch_whose_own_sibling_has_committed() {
+    for xid in [create_xid("manager"), create_coordinator_xid(0)] {
+        let fleet = Fleet::<2>::start_nodes();
+        let ([first, _], [_, second]) =
+            (fleet.connect_clients("billing"), fleet.connect_clients("billing-2"));
+        for client in [&first, &second] {
+            prepare_xid(client, &xid, operation::put("billing/1", ""), &[]).await;
+        }
+        commit_xid(&second, &xid).await.unwrap();
+        let clients = fleet.connect_clients("operator");
+        let ids =
+            create_fleet_snapshot(&clients, |index, request| clients[index].send_request(request)).await;
+        for (client, snapshot_id) in clients.iter().zip(ids) {
+            assert!(has_snapshot_row(client, snapshot_id).await.unwrap(), "{xid}");
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restart has lost the owner of the commit")]
+async fn snapshot_shows_a_branch_whose_sibling_has_committed_before_a_restart() {
+    let (mut fleet, xid) = (Fleet::<2>::start_nodes(), create_xid("manager"));
+    for client in &fleet.connect_clients("billing") {
+        prepare_xid(client, &xid, operation::put("billing/1", ""), &[]).await;
+    }
+    commit_xid(&fleet.connect_clients("billing")[1], &xid).await.unwrap();
+    fleet.nodes[1].process.restart().unwrap();
+    let clients = fleet.connect_clients("operator");
+    let ids = create_fleet_snapshot(&clients, |index, request| clients[index].send_request(request)).await;
+    assert!(
+        has_snapshot_row(&clients[0], ids[0]).await.expect("the restart has lost the owner of the commit")
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -384,14 +450,7 @@ async fn altered_snapshot_message_shows_no_undecided_write() {
         }
         clients[index].send_request(request)
     };
-    let request = CreateSnapshotRequest { store_count: 2, ..Default::default() };
-    let snapshot_id = loop {
-        match xalog_client::create_snapshot_ids(request.clone(), send_request).await {
-            // A store's hold can time out on a loaded machine.
-            Err(error) if error.is_retryable() => tokio::time::sleep(Duration::from_millis(200)).await,
-            result => break result.unwrap()[0].0,
-        }
-    };
+    let snapshot_id = create_fleet_snapshot(&clients, send_request).await[0];
     assert!(is_altered.into_inner());
     roll_back_xid(&clients[0], &xid).await.unwrap();
     let get = Get { key: "billing/1".into(), snapshot_id, ..Default::default() };
@@ -400,12 +459,24 @@ async fn altered_snapshot_message_shows_no_undecided_write() {
     assert_eq!(response.results[0].value, None);
 }
 
-/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another application's commit has decided the transaction")]
 async fn another_applications_commit_outside_a_series_is_no_evidence() {
     let fleet = Fleet::<1>::start_nodes();
     let advice = fleet.inspect_transaction(&commit_foreign_sibling(&fleet).await);
+    assert!(
+        advice.contains("Decision: unknown") && advice.contains("may be different transactions"),
+        "{advice}"
+    );
+}
+
+/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application's commit has decided the transaction")]
+async fn another_applications_commit_outside_a_series_is_no_evidence_after_a_restart() {
+    let mut fleet = Fleet::<1>::start_nodes();
+    let xid = commit_foreign_sibling(&fleet).await;
+    fleet.nodes[0].process.restart().unwrap();
+    let advice = fleet.inspect_transaction(&xid);
     assert!(!advice.contains("Decision: commit"), "another application's commit has decided the transaction");
 }
 
@@ -420,15 +491,45 @@ async fn another_application_cannot_take_an_unused_xid() {
     billing.send_request(Request::Execute(request)).await.expect("another application has taken the XID");
 }
 
+/// Billing has committed the XID, in two phases or in one.
+async fn commit_outside_a_series(fleet: &Fleet<1>, completion: Completion) -> Xid {
+    let ([billing], xid) = (fleet.connect_clients("billing"), create_xid(completion.as_str_name()));
+    billing
+        .execute(create_execute(completion.as_str_name(), vec![operation::put("billing/1", "")], completion))
+        .await
+        .unwrap();
+    commit_xid(&billing, &xid).await.unwrap();
+    xid
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_application_cannot_read_a_recent_commit_outside_a_series() {
+    let fleet = Fleet::<1>::start_nodes();
+    let [[billing], [inventory]] = ["billing-2", "inventory"].map(|name| fleet.connect_clients(name));
+    for completion in [Completion::Prepare, Completion::Commit] {
+        let xid = commit_outside_a_series(&fleet, completion).await;
+        inventory
+            .execute(create_execute(
+                &format!("{completion:?}"),
+                vec![operation::put("inventory/1", "")],
+                Completion::Commit,
+            ))
+            .await
+            .unwrap();
+        assert_eq!(get_state(&billing, &xid).await, BranchState::Committed);
+        assert_denied(inventory.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await);
+        assert_denied(commit_xid(&inventory, &xid).await);
+    }
+}
+
 /// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "another application has read the outcome")]
 async fn another_application_cannot_read_an_outcome_outside_a_series() {
-    let (fleet, xid) = (Fleet::<1>::start_nodes(), create_xid("manager"));
-    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
-    prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
-    commit_xid(&billing, &xid).await.unwrap();
-    let result = inventory.get_branch(GetBranchRequest { xid: Some(xid) }).await;
+    let mut fleet = Fleet::<1>::start_nodes();
+    let xid = commit_outside_a_series(&fleet, Completion::Prepare).await;
+    fleet.nodes[0].process.restart().unwrap();
+    let result = fleet.connect_clients("inventory")[0].get_branch(GetBranchRequest { xid: Some(xid) }).await;
     assert!(result.is_err(), "another application has read the outcome");
 }
 
@@ -444,11 +545,38 @@ async fn invented_history_point_stops_no_other_application() {
     try_put(&billing, "billing/1", "").await.expect("another application has stopped the store");
 }
 
-/// An open bug: see `journal/bugs/plan-counts-foreign-vote.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the plan commits the booking on one of its two stores")]
 async fn plan_counts_no_vote_of_another_application() {
+    tokio::join!(
+        check_plan("inventory", BranchState::Prepared, false),
+        check_plan("inventory", BranchState::Committed, false)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
+    for is_claim_in_base in [false, true] {
+        let state = BranchState::ReadOnly;
+        tokio::join!(
+            check_plan("inventory", state, is_claim_in_base),
+            check_plan("billing-2", state, is_claim_in_base)
+        );
+    }
+}
+
+/// Billing's booking has voted on the first store. The certificate `name` has a branch in `state` on the second.
+async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     let fleet = Fleet::<2>::start_nodes();
+    let (billing, [_, sibling], create_id) =
+        (fleet.connect_clients("billing"), fleet.connect_clients(name), create_series(1));
+    let send_read_only_vote = async |xid| {
+        let mut branch = xalog_client::Branch::new(&sibling, xid);
+        branch.execute(vec![operation::get("ports/1")]).await.unwrap();
+        assert_eq!(branch.prepare(Vec::new()).await.unwrap(), BranchState::ReadOnly);
+    };
+    if is_claim_in_base {
+        send_read_only_vote(create_id(1)).await;
+    }
     let (directory, tls_flags) = write_files(&fleet.deployment.issue_certificate("operator"));
     let [archive_path, plan_path] = ["archive", "plan.json"].map(|name| directory.path().join(name));
     fs::create_dir(&archive_path).unwrap();
@@ -463,12 +591,17 @@ async fn plan_counts_no_vote_of_another_application() {
     };
     wait_until("both stores have a base", async || create_plan().contains("The plan restores")).await;
 
-    let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-    let (context, xid) = (create_marked_context(&billing).await, create_series(1)(0));
-    prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
+    let (context, xid) = (create_marked_context(&billing).await, create_id(0));
+    match state {
+        BranchState::ReadOnly => send_read_only_vote(xid.clone()).await,
+        _ => prepare_xid(&sibling, &xid, operation::put("inventory/1", ""), &context).await,
+    }
+    if state == BranchState::Committed {
+        commit_xid(&sibling, &xid).await.unwrap();
+    }
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     let vote_positions =
-        [&billing[0], &inventory].map(|client| client.get_history_point().unwrap().synced_position);
+        [&billing[0], &sibling].map(|client| client.get_history_point().unwrap().synced_position);
     let has_both_votes = async || {
         let output = create_plan();
         fleet.endpoints.iter().zip(vote_positions).all(|(endpoint, position)| {
@@ -479,5 +612,6 @@ async fn plan_counts_no_vote_of_another_application() {
     };
     wait_until("the plan has both votes", has_both_votes).await;
     archiver.kill().and_then(|()| archiver.wait()).unwrap();
-    assert!(!create_plan().contains("1 committed"), "the plan commits the booking on one of its two stores");
+    let output = create_plan();
+    assert_eq!(output.contains("1 committed"), name != "inventory", "{name}, {state:?}: {output}");
 }

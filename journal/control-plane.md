@@ -66,7 +66,7 @@ There is one control message. At every tick, and at once after a change, each me
 ### Processes
 
 20. `SINGLE_PROCESS`. Only a process that has answered at a member's address is that member, and [a claim](single-process.md) ends the admission of any other.
-21. `STOP_NOTICE`. An admitted follower gives up its admission before it exits, and shows the version that it had. While the leader has that version, outside a change, it [needs fewer witnesses](demotion.md#stop-notices) for one readmission of that member.
+21. `STOP_REQUEST`. A member announces its shutdown. If its next process would lack witnesses, the leader first [demotes the silent voters](demotion.md#a-demotion-before-a-shutdown), even if they may be admitted. That process needs the usual witnesses (`SHUTDOWN_WITNESS`).
 
 ### Format 3
 

@@ -64,30 +64,26 @@ That cost broke the promise that three voters survive one failure, and [was a bu
 - **One.** C's machine is dead. B crashes and restarts. A and B are to serve.
 - **Two.** C was paused. A is cut off, and B and C commit. C is cut off, and B restarts on an image from the time of the demotion.
 
-A's memory and B's disk are the same in both, and Two has only one old disk. So whatever serves in One loses commits in Two. Spin agrees: a variant of `group.pml` in which an admitted survivor and the demoted voter may elect passes without a loss, in 3,424 states, and acknowledges two histories with one old disk.
+A's memory and B's disk are the same in both, and Two has only one old disk. So whatever serves in One loses commits in Two. That holds if B's machine restarts; after [a crash of only its process](bugs/crash-beside-silent-voter-stops-group.md), the machine's memory could tell them apart. Spin agrees: a variant of `group.pml` in which an admitted survivor and the demoted voter may elect passes without a loss, in 3,424 states, and acknowledges two histories with one old disk.
 
 The leader now demotes only a voter that could not stand in anyway, because it has lost its admission: its host has refused a connection, or its last heartbeat was not admitted, or another directory or an unusable binary has answered. A closed connection is no evidence, because a proxy closes one for either cause.
 
-## Stop notices
+## A demotion before a shutdown
 
-That alone would stop the store whenever a survivor is restarted beside a dead machine. Demoting the silent voter just before a planned stop needs no new rule, but brings the bug back if the stopped member never returns. So a follower gives up its admission at SIGTERM, and tells its leader, which a stopping leader does after its handover.
+That alone would stop the store whenever a survivor is restarted beside a dead machine. So a member announces its SIGTERM in its heartbeats. While the other answering voters are too few to be its witnesses, the leader demotes a voter that has been silent for 3 s, without evidence. The member stays admitted until then, or until that voter answers, for at most 5 s. A voter of 0.3.0 announces nothing, and counts as stopping.
 
-No process of that member is admitted then. Its next one can be admitted only with a witness, or elect only with the larger quorum, and with three voters both need the leader. So the leader admits the next process once the other voters that are no witnesses are too few for that quorum, and stays leader meanwhile.
+Any demotion is safe, so this needs no rule in the model. It is stored, and so outlasts elections, other changes and further restarts.
 
-| Voter sets | Epochs; with a second batch | Losses | States |
-|---|---|---|---|
-| (3,2) | 3; 1 | Any | 2,960,811 |
-| (3,2), with an empty disk | 2; 1 | Any | 332,810 |
-| (4,3) | 2; 1 | 1 | 2,885,647 |
-| (5,3) | 2; 0 | 1 | 5,932,997 |
-| (3,2) (2,2) (3,2), with an empty disk | 2; 0 | 1 | 14,038,657 |
-| (3,2), one replaced; not in `check` | 2; 0 | 1 | 38,730,954 |
-
-None has a violation. Spin refutes a notice of an unadmitted process, and one that is used twice. It did not refute one witness fewer: (4,3) passes, and (5,3) with three epochs had not finished after 15 minutes.
+The member does not wait for a voter whose process has ended within the last 3 s. Otherwise stopping a whole group would take longer, and demote one of its members.
 
 | Beside a silent machine | 0.3.0 | Now |
 |---|---|---|
-| It returns, and another member is lost or stopped | Stops | Serves |
-| The survivors restart in turn with SIGTERM | Serves | Serves |
-| A survivor crashes, or both stop at once | Serves | Waits for that machine or `admit-member` |
-| A survivor is lost too | A forced removal loses nothing | `accept-data-loss` |
+| It returns, and another member is lost | Stops | Serves |
+| The same, after a survivor's SIGTERM | Stops | [Stops](bugs/shutdown-demotes-silent-voter.md) |
+| The survivors restart with SIGTERM | Serves | Serves |
+| A survivor crashes, before any SIGTERM | Serves | [Waits](bugs/crash-beside-silent-voter-stops-group.md) for that machine or `admit-member` |
+| A survivor is lost too, before any SIGTERM | A forced removal loses nothing | `accept-data-loss` |
+
+## Stop notices, which lost
+
+The first design also served in the second row. A follower gave up its admission at SIGTERM and told its leader, which then admitted its next process once without a witness. Spin found no violation in up to 38 million states, because the model lacked `admit-member`. With that command, the notice [loses commits](bugs/stop-notice-outlives-admit-member.md). It also lived only in the leader's memory, so a handover, a new version or a second restart voided it.

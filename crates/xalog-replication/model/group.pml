@@ -40,9 +40,9 @@
 #ifndef HAS_INTACT_RESTARTS
 #define HAS_INTACT_RESTARTS 0
 #endif
-/* 1: any admitted follower may give its leader a stop notice, and restart. */
-#ifndef HAS_STOP_NOTICES
-#define HAS_STOP_NOTICES 0
+/* 1: the operator may run admit-member on any follower whose disk has lost nothing. */
+#ifndef HAS_ADMIT_COMMAND
+#define HAS_ADMIT_COMMAND 0
 #endif
 /* Old or damaged disks. A member's further losses before its readmission do not count. -1 is unlimited. */
 #ifndef MAX_LOSS_COUNT
@@ -73,7 +73,7 @@ mtype = {
   WRITE_QUORUM, LEADER_SYNC, APPEND_ADMISSION, READ_CONFIRMATION, READ_ADMISSION,
   SINGLE_VOTE, VERSION_CHECK, VOTER_ADMISSION, VOTE_CONFIRMATION, LOG_ADOPTION, VERSION_RENEWAL, FIRST_BATCH,
   READMISSION_WITNESS, READMISSION_NONCE, READMISSION_CATCH_UP, READMISSION_SENT_TIP, READMISSION_VERSION,
-  STOP_NOTICE_ADMISSION, STOP_NOTICE_SINGLE_USE,
+  SHUTDOWN_WITNESS,
   JOINT_MEMBERSHIP, JOINT_ELECTION, JOINT_WRITES, JOINT_VERSION, JOINT_ADMISSION, JOINT_LEADER_SYNC, RETAINED_LOG,
   SOLE_VOTER_PEERS, SOLE_VOTER_JOINT_PEERS, SOLE_VOTER_WAIT, SOLE_VOTER_FENCE,
   FORCED_NECESSITY, FORCED_QUORUM, FORCED_ADMISSION, FORCED_ADOPTION, FORCED_RENEWAL
@@ -82,6 +82,9 @@ mtype = {
 #define WITHOUT NO_RULE
 #endif
 #define OMITS(rule) (WITHOUT == rule)
+/* SHUTDOWN_WITNESS: a readmission after a shutdown needs the usual witnesses. Without it, an admitted follower may give
+ * its leader a stop notice, which replaces a witness once. */
+#define HAS_STOP_NOTICES OMITS(SHUTDOWN_WITNESS)
 
 /* ---- State ---- */
 
@@ -113,7 +116,7 @@ typedef Member {
   byte required_log;
   /* What leaders remember of this member, with a bit for each epoch. It outlives the member's restart. */
   byte confirmed_log, confirmed_change, confirmed_read;
-  /* The version of this member's stop notice, while the leader of that version remembers it. */
+  /* Only without SHUTDOWN_WITNESS: the version of this member's stop notice, while the leader of that version remembers it. */
   byte stop_version
 }
 Member member[MEMBER_COUNT];
@@ -196,7 +199,7 @@ hidden byte name[MEMBER_COUNT];
 
 #define IS_WITNESS(m) (member[m].supported & PEER.nonce)
 #define HAS_WITNESSES_IN(set) (COUNT_VOTERS(set, IS_WITNESS) + OMITS(READMISSION_WITNESS) > SIZE(set) - QUORUM(set))
-/* STOP_NOTICE: no process of PEER is admitted, so the voters that are no witnesses need the larger election quorum. */
+/* Assumes that no process of PEER is admitted, so that the voters that are no witnesses need the larger election quorum. */
 #define HAS_STOP_NOTICE (PEER.stop_version == SELF.version && !IS_JOINT)
 #define RIVAL_COUNT (SIZE(NEW_SET) - COUNT_VOTERS(NEW_SET, IS_WITNESS))
 #define EXCLUDES_RIVALS (HAS_STOP_NOTICE && IS_VOTER(peer) && \
@@ -439,7 +442,7 @@ inline advance_readmission() {
   if
   :: (HAS_WITNESSES_IN(OLD_SET) && HAS_WITNESSES_IN(NEW_SET) || EXCLUDES_RIVALS) && PEER.log > 0 &&
      (CONTAINS(PEER.log, PEER.required_log) || OMITS(READMISSION_CATCH_UP)) ->
-     PEER.stop_version = (HAS_STOP_NOTICE && !OMITS(STOP_NOTICE_SINGLE_USE) -> 0 : PEER.stop_version);
+     PEER.stop_version = (HAS_STOP_NOTICE -> 0 : PEER.stop_version);
      admit_member(peer); printf("%c admits %c\n", name[self], name[peer])
   :: else
   fi
@@ -502,12 +505,19 @@ inline restart_member() {
 }
 
 #define MAY_GIVE_STOP_NOTICE (HAS_STOP_NOTICES && SELF.role == FOLLOWER && !SELF.is_discarded && \
-  (SELF.is_admitted || OMITS(STOP_NOTICE_ADMISSION)) && FOLLOWS(self, EPOCH_OF(SELF.version)))
+  SELF.is_admitted && FOLLOWS(self, EPOCH_OF(SELF.version)))
 
 inline give_stop_notice() {
   printf("%c gives a stop notice\n", name[self]);
   SELF.stop_version = SELF.version;
   restart_member()
+}
+
+#define MAY_FORCE_ADMISSION (HAS_ADMIT_COMMAND && SELF.role == FOLLOWER && !SELF.is_admitted && !SELF.has_lost_data)
+
+inline force_admission() {
+  printf("the operator admits %c\n", name[self]);
+  admit_member(self)
 }
 
 /* Sets one field on the disk to an earlier value. A series of these steps gives any old image, or a log without a tip. */
@@ -619,6 +629,7 @@ active proctype run_group() {
        :: HAS_STOP_NOTICES && SELF.role == LEADER ->
           select(peer : 0 .. MEMBER_COUNT - 1);
           TRY_STEP(AWAITS_READMISSION && HAS_STOP_NOTICE, advance_readmission())
+       :: STEP(MAY_FORCE_ADMISSION, force_admission())
        :: STEP(HAS_INTACT_RESTARTS, restart_member())
        :: STEP(MAY_LOSE_DATA && HAS_UNUSED_PROMISE, roll_back_promise())
        :: STEP(MAY_LOSE_DATA && SELF.version > 1, roll_back_version())

@@ -19,7 +19,7 @@ mod messages;
 mod peers;
 mod process_claims;
 mod report;
-mod stop_notice;
+mod shutdown;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -180,6 +180,8 @@ pub enum Event {
         successor_id: u64,
     },
     Command(Command),
+    /// The process exits once [`Machine::should_delay_shutdown`] is false.
+    StopRequested,
     /// The process is about to exit.
     Stopping,
 }
@@ -241,8 +243,8 @@ pub struct Machine {
     process_claims: BTreeMap<u64, ProcessClaim>,
     /// It has given up its admission for good.
     is_stopping: bool,
-    /// See [`Heartbeat::stop_version`].
-    stop_version: Option<Version>,
+    /// See [`Heartbeat::is_stop_requested`].
+    is_stop_requested: bool,
     /// Counts the steps, and so orders heartbeats and observations.
     serial_number: u64,
     peers: Peers,
@@ -271,7 +273,7 @@ impl Machine {
             is_admitted: false,
             process_claims: BTreeMap::new(),
             is_stopping: false,
-            stop_version: None,
+            is_stop_requested: false,
             serial_number: 0,
             peers: Peers::default(),
             timers: ElectionTimers::default(),
@@ -367,7 +369,8 @@ impl Machine {
                 let error = self.run_command(command).err();
                 self.actions.extend(error.map(Action::RejectCommand));
             }
-            Event::Stopping => self.give_stop_notice(),
+            Event::StopRequested => (self.is_stop_requested, self.needs_broadcast) = (true, true),
+            Event::Stopping => self.release_admission(),
             Event::LogObserved { .. } | Event::StateStored { .. } | Event::StoreFailed(_) => {}
         }
     }
@@ -467,7 +470,7 @@ impl Machine {
             requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),
             admissions: self.list_admissions(),
             process_claims: self.process_claims.values().copied().collect(),
-            stop_version: self.stop_version,
+            is_stop_requested: Some(self.is_stop_requested),
             has_caught_up: self.has_caught_up(),
             silent_ids: silent_members.map(|member| member.id).collect(),
             leader_id: self.timers.leader_id,

@@ -160,5 +160,7 @@ pub const DEGRADATION_MEMORY: Duration = Duration::from_secs(1800);
 
 /// Until the demotion, a restart of another voter stops a group of three. See `journal/control-plane.md`.
 pub const DEMOTION_TIMEOUT_TICKS: u32 = 60;
+/// For which a stopping member waits for a demotion: [`DEMOTION_TIMEOUT_TICKS`], and two writes of the membership.
+pub const SHUTDOWN_DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every member sends the whole membership to every other at each tick.
 pub const MAX_MEMBER_COUNT: usize = 16;

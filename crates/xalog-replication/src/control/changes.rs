@@ -164,13 +164,17 @@ impl Machine {
     }
 
     /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
-    /// failed voter either, and every other voter that answers must find it silent too.
+    /// failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
-        let mut voters =
-            self.list_responsive_peers().filter(|peer| self.stored.membership.is_voter(peer.stored.id));
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
-            && self.peers.has_lost_admission(member)
-            && voters.all(|peer| peer.silent_ids.contains(&member.id))
+            && self.is_silent_for_other_voters(member)
+            && (self.peers.has_lost_admission(member) || self.lacks_restart_witnesses())
+    }
+
+    pub(super) fn is_silent_for_other_voters(&self, member: &Member) -> bool {
+        self.list_responsive_peers()
+            .filter(|peer| self.stored.membership.is_voter(peer.stored.id))
+            .all(|peer| peer.silent_ids.contains(&member.id))
     }
 
     /// The voter set that the kinds in `planned` call for. With `keeps_leader`, a leaving leader stays in it.

@@ -10,9 +10,14 @@ pub(super) struct ForcedRemoval {
 }
 
 impl Machine {
-    /// A leader that every quorum needs would otherwise stay.
+    /// A leader that every quorum needs would otherwise stay. Any other could not force the removal, and steps down by
+    /// itself once too few voters answer.
     pub(super) fn step_down_without_quorum(&mut self) {
-        if self.forced_removal.is_none() && !self.can_change_to(&self.stored.membership.voters) {
+        let StoredState { id, membership, .. } = &self.stored;
+        if self.forced_removal.is_none()
+            && !membership.can_spare(*id)
+            && !self.can_change_to(&membership.voters)
+        {
             self.step_down("the operator forces a removal");
         }
     }

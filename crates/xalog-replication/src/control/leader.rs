@@ -1,6 +1,6 @@
 //! The leader's readmission of members, and what it tells the data plane.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::{
     Action, EngineReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
@@ -74,12 +74,10 @@ pub(super) struct Leadership {
     /// The latest observation, with its serial number. `None` until the engine is open.
     pub engine: Option<(u64, EngineReport)>,
     plan: Option<ReplicationPlan>,
-    /// The version to which the next three fields belong.
+    /// The version to which the next two fields belong.
     version: Version,
     /// By process ID.
     readmissions: BTreeMap<u64, Readmission>,
-    /// `STOP_NOTICE`: the members whose last admitted process has given one.
-    pub stopped_ids: BTreeSet<u64>,
     /// `RETAINED_LOG`: whatever the old voters alone have confirmed is within this tip.
     pub retained_tip: Option<Tip>,
     /// See [`Machine::get_agreed_format`].
@@ -96,10 +94,7 @@ impl Machine {
         if leadership.version != version {
             (leadership.version, leadership.readmissions, leadership.retained_tip) =
                 (version, BTreeMap::new(), None);
-            leadership.stopped_ids.clear();
         }
-        self.record_stop_notices();
-        let Phase::Leader(leadership) = &mut self.phase else { return };
         let Some((serial_number, engine)) = leadership.engine else { return };
         if engine.plan_version == version {
             leadership.retained_tip.get_or_insert(engine.sent_tip);
@@ -163,12 +158,11 @@ impl Machine {
         };
         let is_witness = |id| id == self.stored.id || (id != subject_id && has_answered(id));
         // `SINGLE_PROCESS`: after the subject's answer, no other process can answer a heartbeat that lacks the claim.
-        has_answered(subject_id)
-            && (membership.is_blocking_quorum(is_witness) || self.excludes_rivals(subject_id, is_witness))
+        has_answered(subject_id) && membership.is_blocking_quorum(is_witness)
     }
 
     fn needs_readmission(&self, peer: &Heartbeat) -> bool {
-        !peer.is_admitted && peer.stop_version.is_none() && self.has_own_view(peer)
+        !peer.is_admitted && self.has_own_view(peer)
     }
 
     /// `sent_tip` was read after the step with `tip_serial_number`.
@@ -178,7 +172,7 @@ impl Machine {
         tip_serial_number: u64,
         sent_tip: Tip,
     ) {
-        let (mut readmissions, mut has_news, mut offered_ids) = (BTreeMap::new(), false, Vec::new());
+        let (mut readmissions, mut has_news) = (BTreeMap::new(), false);
         // The witnesses must answer a heartbeat that has the claim.
         for process_id in self.claim_followers() {
             previous.remove(&process_id);
@@ -195,15 +189,12 @@ impl Machine {
                 && self.has_witnesses(peer.stored.id, readmission.serial_number)
             {
                 (readmission.required_tip, has_news) = (Some(sent_tip), true);
-                offered_ids.push(peer.stored.id);
             }
             readmissions.insert(peer.process_id, readmission);
         }
         self.needs_broadcast |= has_news;
         if let Phase::Leader(leadership) = &mut self.phase {
             leadership.readmissions = readmissions;
-            // `STOP_NOTICE_SINGLE_USE`: the next process may vote once it is admitted.
-            leadership.stopped_ids.retain(|id| !offered_ids.contains(id));
         }
     }
 

@@ -153,11 +153,7 @@ impl Machine {
     /// A leader that every quorum needs has no successor for its clients to find. Their requests wait instead.
     fn is_replaceable(&self) -> bool {
         let membership = &self.stored.membership;
-        let is_witness = |id| {
-            id == self.stored.id || self.find_responsive_peer(id).is_some_and(|peer| self.has_own_view(peer))
-        };
-        (membership.old_voters.is_some() || membership.can_spare(self.stored.id))
-            && !membership.voters.ids.iter().any(|id| self.excludes_rivals(*id, is_witness))
+        membership.old_voters.is_some() || membership.can_spare(self.stored.id)
     }
 
     /// Whether the members that do not answer may be healthy, and have a leader of their own.

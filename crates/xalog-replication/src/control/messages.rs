@@ -200,9 +200,9 @@ pub struct Heartbeat {
     /// Always empty from release 0.3.0.
     #[prost(message, repeated, tag = 60)]
     pub process_claims: Vec<ProcessClaim>,
-    /// `STOP_NOTICE`: the sender was an admitted follower with this version until it gave up its admission for good.
-    #[prost(message, optional, tag = 61)]
-    pub stop_version: Option<Version>,
+    /// `STOP_REQUEST`: the sender exits soon. `None` from release 0.3.0.
+    #[prost(bool, optional, tag = 62)]
+    pub is_stop_requested: Option<bool>,
 }
 
 impl Heartbeat {

@@ -5,7 +5,7 @@ use xalog_log::StoreId;
 
 use super::{
     DamageReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
-    StepDownReport,
+    StepDownReport, Version,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,9 +112,17 @@ pub struct MemberList {
     /// Whether a write quorum has stored this membership, so that every later leader has it. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 4)]
     pub is_on_quorum: Option<bool>,
+    /// Of the membership. `None` from release 0.3.0.
+    #[prost(message, optional, tag = 5)]
+    pub version: Option<Version>,
 }
 
 impl MemberList {
+    /// Whether this membership precedes that with `version`, as that of a leader which was replaced unnoticed does.
+    pub fn is_older_than(&self, version: Option<Version>) -> bool {
+        self.version.is_some() && self.version < version
+    }
+
     pub fn contains_address(&self, address: &str) -> bool {
         self.members.iter().any(|member| member.address == address)
     }
@@ -246,10 +254,7 @@ impl Machine {
             None
         } else if peer.stored.membership.distrusts_sole_voter(membership) {
             Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
-        } else if !peer.is_admitted
-            && !membership.is_blocking_quorum(is_witness)
-            && !self.excludes_rivals(member.id, is_witness)
-        {
+        } else if !peer.is_admitted && !membership.is_blocking_quorum(is_witness) {
             Some("it is admitted only after more voters confirm this leader".into())
         } else if let count @ 1.. = peer.damage.segment_count {
             Some(format!(
@@ -309,6 +314,7 @@ impl Machine {
         MemberList {
             members: membership.members.iter().chain(&unlisted_peers).map(describe_member).collect(),
             is_from_leader: self.is_leader(),
+            version: Some(membership.version),
             store_id: self.stored.store_id.clone(),
             is_on_quorum: Some(membership.is_write_quorum(|id| {
                 let peer = membership.find_by_id(id).and_then(|member| self.peers.find_latest(member));

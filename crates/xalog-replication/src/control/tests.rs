@@ -517,6 +517,24 @@ fn a_removal_that_only_the_leader_has_stored_is_not_on_a_quorum() {
 }
 
 #[test]
+fn the_list_of_a_replaced_leader_is_older_than_a_change_and_that_of_a_cancellation_is_not() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.nodes[0].is_paused = true;
+    cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    cluster.run_command(cluster.create_addition(3, true)).unwrap();
+    cluster.run_ticks(FAILOVER_TICKS);
+    let leader_index = cluster.find_leader().unwrap();
+    let final_version = cluster.get_machine(leader_index).list_members().version;
+    cluster.run_command(Command::RemoveMember { address: "3".into() }).unwrap();
+    cluster.run_ticks(FAILOVER_TICKS);
+    for (index, is_older) in [(0, true), (leader_index, false)] {
+        let list = cluster.get_machine(index).list_members();
+        assert!(list.is_from_leader && !list.contains_address("3"));
+        assert_eq!(list.is_older_than(final_version), is_older);
+    }
+}
+
+#[test]
 fn a_change_that_needs_a_silent_voter_names_it() {
     let has_error = |cluster: &Cluster, index: usize, silent_index: usize| {
         let error = cluster.list_members().get(index).and_then(|member| member.last_error.clone());

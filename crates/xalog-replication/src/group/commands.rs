@@ -11,7 +11,10 @@ use crate::{
     error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Replacement},
     replicator::LeaderReplicator,
-    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT, SUCCESSOR_POLL_INTERVAL},
+    tuning::{
+        DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT, SHUTDOWN_DEMOTION_TIMEOUT,
+        SUCCESSOR_POLL_INTERVAL,
+    },
 };
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
@@ -157,18 +160,18 @@ impl GroupMember {
 
     /// A leader hands over if the others can go on without it, so that they do not wait for the election timeout.
     pub async fn prepare_shutdown(self: &Arc<Self>) {
+        self.report_event(Event::StopRequested);
+        let demotion = self.machine.wait_until(|machine| !machine.should_delay_shutdown());
+        if timeout(SHUTDOWN_DEMOTION_TIMEOUT, demotion).await.is_err() {
+            tracing::warn!(
+                "stopping before a silent voter is demoted; the next process will wait for that voter"
+            );
+        }
         if self.get_replicator().is_some_and(|replicator| replicator.state.lock().plan.can_spare_leader())
             && let Err(error) = self.transfer_leadership(None, TransferCause::Shutdown).await
         {
             tracing::warn!(%error, "stopping without a successor");
         }
-        self.give_stop_notice().await;
-    }
-
-    /// Without the notice, the next process waits for a witness, as after a crash.
-    async fn give_stop_notice(self: &Arc<Self>) {
-        let readiness = self.machine.wait_until(|machine| !machine.should_delay_stop_notice());
-        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, readiness).await;
         let serial_number = self.report_numbered_event(Event::Stopping);
         let delivery = self.machine.wait_until(move |machine| !machine.awaits_leader_reply(serial_number));
         let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, delivery).await;

@@ -150,9 +150,20 @@ async fn change_members(
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let (mut failure_timer, mut is_stored, mut is_final) =
         (FailureTimer::new(group.connection.timeout), false, false);
+    let mut final_version = None;
     loop {
         let next_request = if is_stored { ControlRequest::ListMembers(()) } else { request.clone() };
-        let (_, list) = call_leader(group, next_request).await?;
+        let (leader, list) = call_leader(group, next_request).await?;
+        if list.is_older_than(final_version) {
+            if failure_timer.record_error() {
+                let message = format!(
+                    "the change is stored, but {leader} answers as the leader with an older membership"
+                );
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
         let (old_member, new_member) = (find_member(&list, old_address), find_member(&list, new_address));
         // A leader may fail before another member has learned of the request.
         is_stored = is_request_stored(&request, old_member, new_member);
@@ -161,7 +172,9 @@ async fn change_members(
             let message = "another command has cancelled this change; see `xalog members`";
             return Err(ReplicationError::Refused(message.into()).into());
         }
-        is_final |= is_stored && list.is_on_quorum == Some(true);
+        if is_stored && list.is_on_quorum == Some(true) {
+            (is_final, final_version) = (true, list.version);
+        }
         let is_behind = |member: &MemberSummary| {
             matches!(member.phase(), MemberPhase::Unreachable | MemberPhase::CatchingUp)
         };

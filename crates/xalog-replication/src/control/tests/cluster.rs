@@ -65,6 +65,8 @@ pub struct Node {
     pub is_paused: bool,
     /// While it has no process.
     pub refuses_connections: bool,
+    /// Its heartbeats lack [`Heartbeat::is_stop_requested`], as those of release 0.3.0 do.
+    pub omits_stop_request: bool,
     /// While it is set, the log has stalled in that phase.
     pub log_phase: Option<LogPhase>,
     pub is_checkpoint_overdue: bool,
@@ -109,6 +111,8 @@ pub struct Cluster {
     pub acknowledged_log: Vec<u64>,
     /// Pairs of a sender and a recipient.
     pub cut_links: Vec<(usize, usize)>,
+    /// Pairs of a sender and a recipient. The sender opens no connection, but still answers the recipient's calls.
+    pub blocked_connections: Vec<(usize, usize)>,
     /// A firewall then refuses the connections over `cut_links`, so that members which still run are demoted.
     pub rejects_cut_links: bool,
     /// By sender and address: the node that it reaches there, unless that has the address as its index.
@@ -138,6 +142,7 @@ impl Cluster {
             random: SmallRng::seed_from_u64(seed),
             acknowledged_log: Vec::new(),
             cut_links: Vec::new(),
+            blocked_connections: Vec::new(),
             rejects_cut_links: false,
             routes: BTreeMap::new(),
             fault_probability: 0.0,
@@ -321,7 +326,9 @@ impl Cluster {
     fn send_heartbeat(&mut self, sender: (usize, u64), address: usize, heartbeat: Heartbeat) {
         let index = self.resolve_address(sender.0, address);
         let (link, loss_probability) = ((sender.0, index), self.nodes[sender.0].degradation.loss_probability);
-        if self.retransmission_times_ms.get(&link) > Some(&self.time_ms) {
+        if self.blocked_connections.contains(&link)
+            || self.retransmission_times_ms.get(&link) > Some(&self.time_ms)
+        {
             return;
         }
         let task = Task::Request { sender, address, heartbeat, start_time_ms: self.time_ms };
@@ -367,6 +374,14 @@ impl Cluster {
             && self.nodes[index].has_discarded_copy
         {
             log.discarded_tip = log.tip.take();
+        }
+        if let Event::HeartbeatReceived(peer) | Event::HeartbeatAnswered { reply: Ok(peer), .. } = &mut event
+            && self
+                .nodes
+                .iter()
+                .any(|node| node.omits_stop_request && node.config.process_id == peer.process_id)
+        {
+            peer.is_stop_requested = None;
         }
         let process_id = self.nodes[index].config.process_id;
         let process = self.nodes[index].process.as_mut().expect("the node runs");

@@ -127,3 +127,14 @@ fn a_forced_removal_is_abandoned_if_a_required_voter_fails() {
     cluster.wait_until_healthy();
     assert_eq!(list_addresses(&cluster), ["0", "2"]);
 }
+
+#[test]
+fn a_forced_removal_that_cannot_succeed_does_not_depose_the_leader() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.isolate_node(2);
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.step_machine(0, Event::Command(Command::StepDownWithoutQuorum)).unwrap();
+    force_removal(&mut cluster, 0, "2").unwrap_err();
+    assert!(cluster.get_machine(0).is_leader());
+}

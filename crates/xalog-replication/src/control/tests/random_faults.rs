@@ -17,7 +17,7 @@ struct Schedule {
     lost_index: Option<usize>,
     /// An emptied voter is a dead one, so a further fault may need the operator.
     empties_disks: bool,
-    gives_stop_notices: bool,
+    has_shutdowns: bool,
 }
 
 impl Schedule {
@@ -60,7 +60,13 @@ impl Schedule {
         match cluster.random.random_range(0..16) {
             0 => cluster.kill_process(index),
             1 | 2 => cluster.restart_node(index),
-            12 if cluster.nodes[index].process.is_some() && self.gives_stop_notices => {
+            12 if cluster.nodes[index].process.is_some() && self.has_shutdowns => {
+                cluster.step_machine(index, Event::StopRequested).unwrap();
+                for _ in 0..100 {
+                    if cluster.get_machine(index).should_delay_shutdown() {
+                        cluster.run_ticks(1);
+                    }
+                }
                 cluster.step_machine(index, Event::Stopping).unwrap();
                 cluster.run_ticks(1);
                 cluster.nodes[index].process = None;
@@ -123,7 +129,7 @@ impl Schedule {
     }
 }
 
-fn run_schedule(seed: u64, has_upgrade: bool, gives_stop_notices: bool) {
+fn run_schedule(seed: u64, has_upgrade: bool, has_shutdowns: bool) {
     let mut cluster = Cluster::new(seed, 2 + seed as usize % 4, NODE_COUNT);
     cluster.fault_probability = *[0.0, 0.02, 0.2].choose(&mut cluster.random).unwrap();
     cluster.rejects_cut_links = !seed.is_multiple_of(3);
@@ -133,7 +139,7 @@ fn run_schedule(seed: u64, has_upgrade: bool, gives_stop_notices: bool) {
         images: vec![Vec::new(); NODE_COUNT],
         lost_index: None,
         empties_disks,
-        gives_stop_notices,
+        has_shutdowns,
     };
     if has_upgrade {
         schedule.upgrade_binaries();
@@ -162,12 +168,12 @@ fn run_schedule(seed: u64, has_upgrade: bool, gives_stop_notices: bool) {
 }
 
 /// `XALOG_CONTROL_SEEDS=FIRST..END` selects other schedules.
-fn run_schedules(has_upgrade: bool, gives_stop_notices: bool) {
+fn run_schedules(has_upgrade: bool, has_shutdowns: bool) {
     let seeds = std::env::var("XALOG_CONTROL_SEEDS").unwrap_or("0..100".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("XALOG_CONTROL_SEEDS is FIRST..END");
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
         assert!(
-            std::panic::catch_unwind(|| run_schedule(seed, has_upgrade, gives_stop_notices)).is_ok(),
+            std::panic::catch_unwind(|| run_schedule(seed, has_upgrade, has_shutdowns)).is_ok(),
             "seed {seed} has failed"
         );
     }
@@ -184,6 +190,6 @@ fn random_faults_during_an_upgrade_give_no_binary_a_format_that_it_lacks() {
 }
 
 #[test]
-fn random_faults_with_stop_notices_leave_one_history_and_the_group_recovers() {
+fn random_faults_with_shutdowns_leave_one_history_and_the_group_recovers() {
     run_schedules(false, true);
 }

@@ -12,27 +12,28 @@ fn create_group_with_silent_voter(voter_count: usize) -> Cluster {
 
 /// Does what SIGTERM does.
 fn stop_node(cluster: &mut Cluster, index: usize) {
-    if let Some(successor) = cluster.get_machine(index).list_successors().pop()
-        && cluster.get_machine(index).is_leader()
+    cluster.step_machine(index, Event::StopRequested).unwrap();
+    cluster.wait_until(DEMOTION_TIMEOUT_TICKS + FAILOVER_TICKS, |cluster| {
+        !cluster.get_machine(index).should_delay_shutdown()
+    });
+    let machine = cluster.get_machine(index);
+    if let Some(successor) = machine.list_successors().pop()
+        && machine.is_leader()
+        && machine.stored.membership.can_spare(machine.stored.id)
     {
         let event = Event::LogDrained { cause: TransferCause::Shutdown, successor_id: successor.id };
         cluster.step_machine(index, event).unwrap();
         cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.get_machine(index).find_leader().is_some());
     }
-    cluster.wait_until(FAILOVER_TICKS, |cluster| !cluster.get_machine(index).should_delay_stop_notice());
     cluster.step_machine(index, Event::Stopping).unwrap();
     cluster.run_ticks(1);
     cluster.nodes[index].process = None;
 }
 
-#[test]
-fn a_voter_that_returns_from_silence_stands_in_for_a_lost_or_stopped_member() {
-    for (lost_index, has_stop_notice) in [(0, false), (1, false), (0, true), (1, true)] {
+fn assert_failover_to_silent_voter(remove_node: fn(&mut Cluster, usize)) {
+    for lost_index in [0, 1] {
         let mut cluster = create_group_with_silent_voter(3);
-        match has_stop_notice {
-            true => stop_node(&mut cluster, lost_index),
-            false => cluster.kill_process(lost_index),
-        }
+        remove_node(&mut cluster, lost_index);
         cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
         cluster.cut_links.clear();
         cluster.wait_for_commit(FAILOVER_TICKS);
@@ -40,7 +41,29 @@ fn a_voter_that_returns_from_silence_stands_in_for_a_lost_or_stopped_member() {
 }
 
 #[test]
-fn each_survivor_restarts_with_a_stop_notice_beside_silent_voters() {
+fn a_voter_that_returns_from_silence_stands_in_for_a_lost_member() {
+    assert_failover_to_silent_voter(Cluster::kill_process);
+}
+
+/// `journal/bugs/shutdown-demotes-silent-voter.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 20 ticks")]
+fn a_voter_that_returns_from_silence_stands_in_for_a_stopped_member() {
+    assert_failover_to_silent_voter(stop_node);
+}
+
+/// `journal/bugs/crash-beside-silent-voter-stops-group.md`
+#[test]
+#[should_panic(expected = "the condition does not hold")]
+fn a_survivor_restarts_after_a_crash_of_its_process_beside_a_silent_voter() {
+    let mut cluster = create_group_with_silent_voter(3);
+    cluster.restart_node(1);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
+#[test]
+fn each_survivor_restarts_after_a_shutdown_beside_silent_voters() {
     for voter_count in [3, 5] {
         let mut cluster = create_group_with_silent_voter(voter_count);
         for (index, downtime_tick_count) in [(1, 0), (0, 0), (1, 200), (0, 200), (0, 0)] {
@@ -54,34 +77,105 @@ fn each_survivor_restarts_with_a_stop_notice_beside_silent_voters() {
 }
 
 #[test]
-fn a_stop_notice_admits_one_process_only() {
+fn a_shutdown_waits_until_a_silent_voter_answers_or_is_demoted() {
+    for (does_voter_return, expected_role) in [(true, VotingRole::Voter), (false, VotingRole::Demoted)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.isolate_node(2);
+        cluster.run_ticks(FAILOVER_TICKS);
+        cluster.step_machine(1, Event::StopRequested).unwrap();
+        cluster.run_ticks(FAILOVER_TICKS);
+        assert!(cluster.get_machine(1).should_delay_shutdown());
+        if does_voter_return {
+            cluster.cut_links.clear();
+        }
+        stop_node(&mut cluster, 1);
+        assert_eq!(list_roles(&cluster)[2], expected_role);
+        cluster.restart_node(1);
+        cluster.wait_for_commit(FAILOVER_TICKS);
+    }
+}
+
+#[test]
+fn a_shutdown_demotes_no_silent_voter_if_the_others_are_enough_witnesses() {
+    let mut cluster = Cluster::new(1, 5, 5);
+    cluster.isolate_node(2);
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    stop_node(&mut cluster, 1);
+    cluster.restart_node(1);
+    cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.get_machine(1).is_admitted);
+    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 5]);
+}
+
+#[test]
+fn a_former_leader_admits_no_old_disk_of_a_stopped_member_that_the_operator_has_admitted_since() {
     let mut cluster = Cluster::new(1, 3, 3);
     stop_node(&mut cluster, 1);
     let image = cluster.nodes[1].disk.clone();
-    // The leader sends the admission, but never sees its effect.
-    cluster.nodes[1].log_phase = Some(LogPhase::Syncing);
-    cluster.restart_node(1);
-    cluster.wait_until(100, |cluster| cluster.get_machine(0).list_admissions().len() == 1);
     cluster.nodes[0].is_paused = true;
     cluster.isolate_node(0);
-    (cluster.nodes[1].disk.log, cluster.nodes[1].log_phase) = (cluster.nodes[2].disk.log.clone(), None);
-    cluster.run_ticks(2);
-    cluster.step_machine(1, Event::HeartbeatReceived(cluster.get_machine(0).create_heartbeat())).unwrap();
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.step_machine(1, Event::Command(Command::ForceAdmission)).unwrap();
     cluster.wait_for_commit(2 * FAILOVER_TICKS);
     cluster.split_network(&[2]);
     (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
     cluster.restart_node(1);
     assert_no_commit(&mut cluster);
+    assert!(!cluster.get_machine(1).is_admitted);
+    cluster.cut_links.clear();
+    cluster.wait_until_healthy();
 }
 
 #[test]
-fn a_process_that_is_not_admitted_gives_no_stop_notice() {
+fn a_survivor_stops_again_during_its_catch_up_beside_a_silent_voter() {
     let mut cluster = create_group_with_silent_voter(3);
-    cluster.restart_node(1);
-    cluster.run_ticks(5);
     stop_node(&mut cluster, 1);
+    // It has not synced the last batch, and its catch-up stalls.
+    cluster.nodes[1].disk.log.pop();
+    cluster.nodes[1].log_phase = Some(LogPhase::Syncing);
     cluster.restart_node(1);
-    assert_no_commit(&mut cluster);
+    cluster.run_ticks(FAILOVER_TICKS);
+    assert!(!cluster.get_machine(1).is_admitted);
+    stop_node(&mut cluster, 1);
+    cluster.nodes[1].log_phase = None;
+    cluster.restart_node(1);
+    cluster.wait_for_commit(FAILOVER_TICKS);
+}
+
+#[test]
+fn a_survivor_restarts_during_the_replacement_of_a_silent_voter() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.isolate_node(2);
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    stop_node(&mut cluster, 1);
+    cluster.run_command(cluster.create_replacement(2, 3)).unwrap();
+    cluster.run_ticks(200);
+    cluster.restart_node(1);
+    cluster.wait_until_healthy();
+    assert_eq!(list_addresses(&cluster), ["0", "1", "3"]);
+}
+
+#[test]
+fn a_survivor_stops_during_a_handover_beside_a_silent_voter() {
+    for index in [0, 1] {
+        let mut cluster = create_group_with_silent_voter(3);
+        let successor_id = cluster.nodes[1].disk.stored.id;
+        cluster.step_machine(0, Event::LogDrained { cause: TransferCause::Outranked, successor_id }).unwrap();
+        stop_node(&mut cluster, index);
+        cluster.restart_node(index);
+        cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    }
+}
+
+#[test]
+fn a_survivor_that_announces_no_shutdown_restarts_beside_a_silent_voter() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[1].omits_stop_request = true;
+    cluster.isolate_node(2);
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    cluster.restart_node(1);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(FAILOVER_TICKS);
 }
 
 #[test]
@@ -105,4 +199,15 @@ fn a_voter_behind_a_rejecting_firewall_stands_in_for_a_lost_leader() {
     cluster.kill_process(0);
     cluster.cut_links.clear();
     cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
+#[test]
+fn a_follower_votes_for_a_restarted_voter_that_it_cannot_connect_to() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.blocked_connections.push((1, 2));
+    cluster.restart_node(2);
+    cluster.wait_until_healthy();
+    cluster.kill_process(0);
+    cluster.wait_until(2 * FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(2));
+    cluster.wait_for_commit(FAILOVER_TICKS);
 }

@@ -1,0 +1,55 @@
+//! `STOP_REQUEST`: a member announces its shutdown, and stays admitted until the silent voters are demoted.
+//!
+//! Its next process needs witnesses like any other. No promise depends on a request, because any demotion is safe.
+
+use super::{Machine, Member};
+use crate::tuning::DEMOTION_TIMEOUT_TICKS;
+
+impl Machine {
+    /// Gives up the admission, which permits this member's demotion even if its machine is silent afterwards. A leader
+    /// without a successor stays admitted, because it serves until it exits.
+    pub(super) fn release_admission(&mut self) {
+        if !self.is_leader() {
+            self.is_stopping = true;
+            self.keep_admission_if(false);
+        }
+    }
+
+    /// Whether the responsive voters that keep running are too few to readmit those that stop. A voter of release 0.3.0
+    /// announces no shutdown, so it counts as one that stops.
+    pub(super) fn lacks_restart_witnesses(&self) -> bool {
+        !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
+            true => !self.is_stop_requested,
+            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_stop_requested == Some(false)),
+        })
+    }
+
+    /// Whether this member's next process needs a demotion, for which the leader needs this process.
+    ///
+    /// It does not wait for a voter whose process has just ended, so the shutdown of a whole group demotes nobody.
+    pub fn should_delay_shutdown(&self) -> bool {
+        let membership = &self.stored.membership;
+        let awaits_demotion = |member: &Member| {
+            membership.is_voter(member.id)
+                && self.peers.find_responsive(member).is_none()
+                && self.is_silent_for_other_voters(member)
+                && (!self.peers.has_lost_admission(member)
+                    || self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS))
+        };
+        let is_admitted = |id| match id == self.stored.id {
+            true => self.is_admitted,
+            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_admitted),
+        };
+        membership.is_voter(self.stored.id)
+            && membership.is_write_quorum(is_admitted)
+            && self.lacks_restart_witnesses()
+            && self.list_other_members().any(awaits_demotion)
+    }
+
+    /// Whether this member knows a leader that has not answered a heartbeat of the step with `serial_number` or a later one.
+    pub fn awaits_leader_reply(&self, serial_number: u64) -> bool {
+        self.find_leader()
+            .and_then(|leader| self.stored.membership.find_by_address(&leader.address))
+            .is_some_and(|leader| self.peers.find_later_than(leader, serial_number).is_none())
+    }
+}

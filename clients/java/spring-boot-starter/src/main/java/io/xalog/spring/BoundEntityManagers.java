@@ -3,22 +3,35 @@ package io.xalog.spring;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
-import jakarta.persistence.PersistenceException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.hibernate.Session;
+import java.util.stream.StreamSupport;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.annotation.AnnotationUtils;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.ResourceHolderSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.ClassUtils;
 
 /**
  * The EntityManagers that outlive a transaction, as with spring.jpa.open-in-view. Under JTA, Spring joins one only at
  * its next use, so a transaction that only changes its entities would never flush them. Requires spring-orm and JPA.
  */
 final class BoundEntityManagers {
+    private static final Set<String> SPRING_DATA_PAGE_NAMES = Set.of("org.springframework.data.domain.Page",
+            "org.springframework.data.domain.Slice", "org.springframework.data.domain.Window");
+
     private BoundEntityManagers() {
     }
 
@@ -37,28 +50,78 @@ final class BoundEntityManagers {
         });
     }
 
-    /**
-     * Whether a call with arguments may use its caller's entities. A rollback detaches them and keeps their changes, so
-     * a retry would lose or repeat those.
-     */
-    static boolean mayHaveEntities(Object[] arguments) {
-        return Stream.of(arguments).anyMatch(BoundEntityManagers::isEntity) || listUnjoinedManagers().values().stream()
-                .anyMatch(manager -> !OptionalLibraries.HAS_HIBERNATE || !isEmptySession(manager));
+    /** Those of the thread, except for skipped factories. */
+    static List<EntityManagerHolder> listHolders(PersistenceUnitCheck unitCheck) {
+        return TransactionSynchronizationManager.getResourceMap().entrySet().stream()
+                .filter(entry -> isCheckedHolder(entry.getKey(), entry.getValue(), unitCheck))
+                .map(entry -> (EntityManagerHolder) entry.getValue()).toList();
     }
 
-    private static boolean isEntity(Object argument) {
-        if (argument instanceof Collection<?> elements) {
-            return elements.stream().anyMatch(BoundEntityManagers::isEntity);
+    /** Those that Spring suspended when it began transaction, which may be null. Spring has no getter for them. */
+    static List<EntityManagerHolder> listSuspendedHolders(
+            TransactionExecution transaction, PersistenceUnitCheck unitCheck) {
+        if (!(transaction instanceof DefaultTransactionStatus status) || status.getSuspendedResources() == null
+                || !(new DirectFieldAccessor(status.getSuspendedResources())
+                        .getPropertyValue("suspendedSynchronizations") instanceof List<?> synchronizations)) {
+            return List.of();
         }
-        return argument != null && AnnotationUtils.findAnnotation(argument.getClass(), Entity.class) != null;
+        return synchronizations.stream().filter(ResourceHolderSynchronization.class::isInstance)
+                .map(DirectFieldAccessor::new)
+                .filter(fields -> isCheckedHolder(
+                        fields.getPropertyValue("resourceKey"), fields.getPropertyValue("resourceHolder"), unitCheck))
+                .map(fields -> (EntityManagerHolder) fields.getPropertyValue("resourceHolder")).toList();
     }
 
-    private static boolean isEmptySession(EntityManager manager) {
-        try {
-            return manager.unwrap(Session.class).getStatistics().getEntityCount() == 0;
-        } catch (PersistenceException otherProvider) {
+    private static boolean isCheckedHolder(Object key, Object value, PersistenceUnitCheck unitCheck) {
+        return key instanceof EntityManagerFactory && value.getClass() == EntityManagerHolder.class
+                && !unitCheck.isSkipped(key);
+    }
+
+    /** The current states of the entities that the request has loaded, including those that rollbacks have detached. */
+    static List<EntityState> captureRequestStates() {
+        List<EntityState> states = new ArrayList<>();
+        for (Object value : TransactionSynchronizationManager.getResourceMap().values()) {
+            if (value instanceof EntityManagerHolder holder && holder.getEntityManager().isOpen()) {
+                states.addAll(EntityState.getContext(holder.getEntityManager()).captureStoredStates().get());
+                states.addAll(DetachedEntities.listStates(holder));
+            }
+        }
+        return states.stream().map(EntityState::captureCurrentState).toList();
+    }
+
+    /** Whether an argument is or contains an entity. A rollback keeps its changes, so a retry would repeat those. */
+    static boolean mayHaveEntities(Object[] arguments) {
+        return containsEntity(arguments, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private static boolean containsEntity(Object value, Set<Object> visitedValues) {
+        if (value == null || !visitedValues.add(value)) {
             return false;
         }
+        return AnnotationUtils.findAnnotation(value.getClass(), Entity.class) != null
+                || OptionalLibraries.HAS_HIBERNATE && HibernateEntities.isUnloadedCollection(value)
+                || streamElements(value).anyMatch(element -> containsEntity(element, visitedValues));
+    }
+
+    /** Any other Iterable may be infinite, or readable only once. */
+    private static Stream<?> streamElements(Object value) {
+        if (value instanceof Collection<?> elements) {
+            return elements.stream();
+        }
+        if (value instanceof Object[] elements) {
+            return Stream.of(elements);
+        }
+        if (value instanceof Optional<?> optional) {
+            return optional.stream();
+        }
+        if (value instanceof Map<?, ?> map) {
+            return Stream.concat(map.keySet().stream(), map.values().stream());
+        }
+        if (value instanceof Iterable<?> elements && ClassUtils.getAllInterfacesAsSet(value).stream()
+                .anyMatch(type -> SPRING_DATA_PAGE_NAMES.contains(type.getName()))) {
+            return StreamSupport.stream(elements.spliterator(), false);
+        }
+        return Stream.empty();
     }
 
     /** A subclass of the holder belongs to Hibernate's native API, whose flush mode Spring sets at its own join. */

@@ -11,7 +11,8 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 import org.springframework.util.Assert;
 
 /** Rolls back a read-only transaction that has written to a store, because Spring disables its flush. Requires JPA. */
-record ReadOnlyCheck(TransactionSynchronizationRegistry registry) implements TransactionSynchronization {
+record ReadOnlyCheck(PersistenceUnitCheck unitCheck, TransactionSynchronizationRegistry registry)
+        implements TransactionSynchronization {
     /** The other synchronizations release the EntityManagers. */
     @Override
     public int getOrder() {
@@ -22,15 +23,22 @@ record ReadOnlyCheck(TransactionSynchronizationRegistry registry) implements Tra
     @Override
     public void beforeCompletion() {
         if (registry.getTransactionStatus() == Status.STATUS_ACTIVE && TransactionSynchronizationManager
-                .getResourceMap().values().stream().anyMatch(EntityManagerHolder.class::isInstance)) {
+                .getResourceMap().entrySet().stream().anyMatch(
+                        entry -> entry.getValue() instanceof EntityManagerHolder
+                                && !unitCheck.isSkipped(entry.getKey()))) {
             registry.registerInterposedSynchronization(
                     new EntityManagerFactoryCheck.BeforeCompletion(ReadOnlyCheck::checkNoWrites));
         }
     }
 
+    /** Whether the thread's transaction has written to a store. */
+    static boolean hasStoreWrites() {
+        return List.copyOf(TransactionImple.getTransaction().getResources().values()).stream()
+                .anyMatch(branch -> FleetResources.hasWrites(branch.xid()));
+    }
+
     private static void checkNoWrites() {
-        Assert.state(List.copyOf(TransactionImple.getTransaction().getResources().values()).stream()
-                .noneMatch(branch -> FleetResources.hasWrites(branch.xid())),
+        Assert.state(!hasStoreWrites(),
                 "a transaction with readOnly = true has written to xalog, and would commit without its JPA entities;"
                         + " remove readOnly from the outermost @Transactional");
     }

@@ -2,8 +2,10 @@ package io.xalog.spring;
 
 import io.xalog.client.Retries;
 import jakarta.transaction.Status;
+import java.util.List;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
+import org.apache.commons.logging.LogFactory;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.transaction.jta.JtaTransactionManager;
@@ -14,6 +16,10 @@ final class RetryInterceptor implements MethodInterceptor {
     /** Lazy, because Spring creates advisors before it can bind properties. */
     private final SingletonSupplier<XalogProperties> properties;
     private final SingletonSupplier<JtaTransactionManager> manager;
+
+    /** Passes through Retries as a result, so that no attempt follows. */
+    private record FinalFailure(Exception exception) {
+    }
 
     RetryInterceptor(
             ObjectProvider<XalogProperties> propertiesProvider, ObjectProvider<JtaTransactionManager> managerProvider) {
@@ -31,8 +37,30 @@ final class RetryInterceptor implements MethodInterceptor {
         if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities(invocation.getArguments())) {
             return invocation.proceed();
         }
-        // An invocation passes each interceptor once, so only a clone begins a new transaction.
-        return Retries.callTransaction(properties.obtain().retryTimeout(),
-                () -> ((ProxyMethodInvocation) invocation).invocableClone().proceed());
+        List<EntityState> states = OptionalLibraries.HAS_JPA ? BoundEntityManagers.captureRequestStates() : List.of();
+        Object result = Retries.callTransaction(
+                properties.obtain().retryTimeout(), () -> callAttempt((ProxyMethodInvocation) invocation, states));
+        if (result instanceof FinalFailure failure) {
+            throw failure.exception();
+        }
+        return result;
+    }
+
+    /** A rollback keeps the changes to the entities of states, so another attempt could repeat them. */
+    private static Object callAttempt(ProxyMethodInvocation invocation, List<EntityState> states) throws Throwable {
+        try {
+            // An invocation passes each interceptor once, so only a clone begins a new transaction.
+            return invocation.invocableClone().proceed();
+        } catch (Exception exception) {
+            for (EntityState state : states) {
+                String change = state.findDroppedChange(List.of());
+                if (change != null) {
+                    LogFactory.getLog(RetryInterceptor.class).info(invocation.getMethod() + " is not retried, because"
+                            + " it has changed " + change + " in an entity that the request loaded before the call");
+                    return new FinalFailure(exception);
+                }
+            }
+            throw exception;
+        }
     }
 }

@@ -58,7 +58,9 @@ final class SourceVerdicts {
         if (router.isPresent()) {
             return isSkipped(source) || listTargets(router.get()).anyMatch(this::allowsOtherConnections);
         }
-        return findVerdict(source).map(verdict -> verdict != Verdict.POSTGRES).orElse(false);
+        // A router's later target has no verdict if it is an integrated pool, whose enlistments the client checks.
+        return findVerdict(source).map(verdict -> verdict != Verdict.POSTGRES)
+                .orElseGet(() -> isIntegratedPool(source));
     }
 
     /** A router may be listed only because it has no connection at startup, so its targets decide. */

@@ -5,6 +5,7 @@ import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.transaction.TransactionExecution;
@@ -23,6 +24,8 @@ final class TransactionChecks implements DisposableBean {
     private final PersistenceUnitCheck unitCheck = OptionalLibraries.HAS_JPA ? new PersistenceUnitCheck() : null;
     private final TransactionSynchronizationRegistry registry =
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
+    /** Null without JPA. */
+    private final EntityChangeCheck changeCheck = unitCheck == null ? null : new EntityChangeCheck(unitCheck, registry);
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
     /** Until then, it is unknown which sources the application has listed. */
@@ -44,7 +47,7 @@ final class TransactionChecks implements DisposableBean {
                 return;
             }
             try {
-                joinEntityManagers();
+                joinEntityManagers(transaction);
             } catch (RuntimeException failure) {
                 TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
                     @Override
@@ -60,13 +63,23 @@ final class TransactionChecks implements DisposableBean {
         this.manager = manager;
         this.factoryCheck = factoryCheck;
         sourceCheck = new DataSourceCheck(manager, skippedNames, verdicts);
+        configureManager();
+    }
+
+    /** Must run again after the customizers, which may replace the listeners or set the flag. */
+    private void configureManager() {
         // The application's collection may be immutable, or in use by another context's transactions.
-        List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
+        List<TransactionExecutionListener> listeners =
+                new CopyOnWriteArrayList<>(manager.getTransactionExecutionListeners());
+        listeners.remove(listener);
         listeners.add(listener);
         manager.setTransactionExecutionListeners(listeners);
+        // A failed JTA commit leaves nothing to roll back, and Spring would report an unknown outcome as a rollback.
+        manager.setRollbackOnCommitFailure(false);
     }
 
     void checkBeans(ListableBeanFactory beans) {
+        configureManager();
         sourceCheck.checkBeans(beans);
         if (unitCheck != null) {
             unitCheck.checkBeans(beans, sourceCheck);
@@ -78,11 +91,14 @@ final class TransactionChecks implements DisposableBean {
     void registerChecks() {
         factoryCheck.registerCheck(registry);
         if (unitCheck != null && registry.getResource(this) == null) {
-            joinEntityManagers();
+            joinEntityManagers(null);
+        }
+        if (changeCheck != null) {
+            changeCheck.recordXalogEnlistment();
         }
         if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
-            TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(registry));
+            TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(unitCheck, registry));
         }
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
@@ -91,7 +107,8 @@ final class TransactionChecks implements DisposableBean {
     }
 
     /** Runs once in a transaction, because a later EntityManager may be unsynchronized on purpose. */
-    private void joinEntityManagers() {
+    private void joinEntityManagers(TransactionExecution transaction) {
+        changeCheck.watchTransaction(transaction);
         BoundEntityManagers.joinTransaction(unitCheck);
         registry.putResource(this, true);
     }

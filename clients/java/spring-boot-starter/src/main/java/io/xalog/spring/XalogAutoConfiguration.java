@@ -42,16 +42,21 @@ public class XalogAutoConfiguration {
     /** Outside the transaction interceptor, whatever order the application gives that. */
     private static final int RETRY_ORDER = Ordered.HIGHEST_PRECEDENCE + 100;
 
+    @Bean("xalogManagerSettings")
+    ManagerSettings createManagerSettings(ApplicationContext context) {
+        return new ManagerSettings(context);
+    }
+
     @Bean("transactionManager")
     @ConditionalOnMissingBean
-    JtaTransactionManager createTransactionManager(XalogProperties properties, ApplicationContext context)
+    JtaTransactionManager createTransactionManager(XalogProperties properties, ManagerSettings settings)
             throws CoreEnvironmentBeanException {
         if (!properties.diskless()) {
             NarayanaSetup.applySettings(properties.narayana());
         }
         JtaTransactionManager manager =
                 new JtaTransactionManager(UserTransaction.userTransaction(), TransactionManager.transactionManager());
-        ManagerSettings.applySettings(manager, context);
+        settings.applySettings(manager);
         return manager;
     }
 
@@ -86,8 +91,12 @@ public class XalogAutoConfiguration {
     /** Runs after xalogNodes is created, because the first transaction opens Narayana's store. */
     @Bean("xalogDataSourceCheck")
     @Lazy(false)
-    SmartInitializingSingleton createDataSourceCheck(TransactionChecks checks, ListableBeanFactory beans) {
-        return () -> checks.checkBeans(beans);
+    SmartInitializingSingleton createDataSourceCheck(
+            TransactionChecks checks, ManagerSettings settings, ListableBeanFactory beans) {
+        return () -> {
+            settings.applyCustomizers();
+            checks.checkBeans(beans);
+        };
     }
 
     @Bean("xalogRetryAdvisor")

@@ -3,27 +3,39 @@ package io.xalog.spring;
 import static io.xalog.spring.BookingApplication.NO_HOOK;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.XalogSession;
 import io.xalog.spring.JpaConfigurations.BookingRow;
+import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import io.xalog.testing.HookResource;
 import io.xalog.testing.PostgresServer;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.Status;
+import jakarta.transaction.Synchronization;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,12 +61,18 @@ import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
+import org.springframework.transaction.HeuristicCompletionException;
+import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.util.ReflectionUtils;
 
 /** Spring's ordinary ways to reach a database either join a booking or are refused. */
 class DatabaseSafetyTest extends StarterFixture {
@@ -129,6 +147,38 @@ class DatabaseSafetyTest extends StarterFixture {
     static class ListenerBean implements TransactionExecutionListener {
     }
 
+    static class DatabaseListener implements TransactionExecutionListener {
+        private final JdbcTemplate template;
+
+        DatabaseListener(DataSource source) {
+            template = new JdbcTemplate(source);
+        }
+
+        @Override
+        public void afterBegin(TransactionExecution transaction, Throwable beginFailure) {
+            template.update(INSERT_SQL);
+        }
+    }
+
+    static class RouterFactory {
+        @Bean
+        LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
+            LocalContainerEntityManagerFactoryBean bean = new SpringFactory().createFactoryBean(source);
+            bean.setJpaPropertyMap(Map.of("hibernate.dialect", "org.hibernate.dialect.PostgreSQLDialect",
+                    "hibernate.boot.allow_jdbc_metadata_access", "false"));
+            return bean;
+        }
+    }
+
+    static class EmptyRouter {
+        @Bean("database")
+        TenantRouter createRouter() {
+            TenantRouter router = new TenantRouter();
+            router.setTargetDataSources(Map.of());
+            return router;
+        }
+    }
+
     private final AtomicInteger sailingCount = new AtomicInteger();
     private PostgresServer postgres;
     private JdbcTemplate plainTemplate;
@@ -149,6 +199,7 @@ class DatabaseSafetyTest extends StarterFixture {
     @BeforeEach
     void resetData() {
         plainTemplate.execute("DELETE FROM bookings");
+        plainTemplate.execute(Shipment.SCHEMA_SQL);
         sailing = "sailing-" + sailingCount.incrementAndGet();
         createSailing(sailing, 1);
     }
@@ -248,6 +299,260 @@ class DatabaseSafetyTest extends StarterFixture {
             });
         }
         assertOutcome(loadsEarly ? 0 : 1, loadsEarly ? "new" : "booked");
+    }
+
+    private void runJpaRequest(ThrowingConsumer<Request> controller) throws Throwable {
+        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
+            runRequest(other, manager -> controller.accept(new Request(other, manager)));
+        }
+    }
+
+    private record Request(ConfigurableApplicationContext context, EntityManager manager) {
+        BookingRow findRow() {
+            return getCurrentManager().find(BookingRow.class, "booking");
+        }
+
+        EntityManager getCurrentManager() {
+            return EntityManagerFactoryUtils.getTransactionalEntityManager(context.getBean(EntityManagerFactory.class));
+        }
+
+        TransactionTemplate createTemplate() {
+            return new TransactionTemplate(context.getBean(JtaTransactionManager.class));
+        }
+
+        void rollBackTransaction(Runnable work) {
+            createTemplate().executeWithoutResult(status -> {
+                work.run();
+                status.setRollbackOnly();
+            });
+        }
+
+        void rollBackTransaction() {
+            rollBackTransaction(() -> context.getBean(XalogNodes.class).getSession("inventory").get(new byte[1]));
+        }
+    }
+
+    private void bookSlot(Request request, Runnable work) {
+        try {
+            bookSlot(request.context(), Executors.callable(work));
+        } catch (Exception exception) {
+            ReflectionUtils.rethrowRuntimeException(exception);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "during", "after"})
+    void bookingIsRefusedIfARollbackHasDetachedItsEntity(String firstChangeTime) throws Throwable {
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            if (firstChangeTime.equals("before")) {
+                row.markBooked();
+            }
+            request.rollBackTransaction(() -> {
+                if (firstChangeTime.equals("during")) {
+                    row.markBooked();
+                    request.manager().flush();
+                }
+            });
+            assertRefused("BookingRow.status, in an entity that a rollback", () -> bookSlot(request, () -> {
+                row.markBooked();
+                request.findRow();
+            }));
+        });
+        assertOutcome(0, "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"weight", "seal", "note", "address", "booking", "labels"})
+    void changeToEachKindOfPropertyIsDetected(String property) throws Throwable {
+        Map<String, Consumer<Shipment>> changes = Map.of(
+                "weight", shipment -> shipment.weight++,
+                "seal", shipment -> shipment.seal[0]++,
+                "note", shipment -> shipment.note.append('!'),
+                "address", shipment -> shipment.address.city = "Kiel",
+                "booking", shipment -> shipment.booking = null,
+                "labels", shipment -> shipment.labels.add("cold"));
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            request.rollBackTransaction(shipment.labels::size);
+            bookSlot(request, () -> { });
+            createSailing(sailing, 1);
+            assertRefused("Shipment." + property,
+                    () -> bookSlot(request, () -> changes.get(property).accept(shipment)));
+        });
+        assertCounters(sailing, 1, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingAfterARollbackMayMergeOrReloadItsEntity(boolean merges) throws Throwable {
+        createSailing(sailing, 1);
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            request.rollBackTransaction(row::markBooked);
+            bookSlot(request, merges ? () -> request.manager().merge(row) : () -> request.findRow().markBooked());
+            request.rollBackTransaction();
+            bookSlot(request, () -> { });
+        });
+        assertCounters(sailing, 0, 200);
+        assertEquals("booked", plainTemplate.queryForObject("SELECT status FROM bookings", String.class));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read-write", "read-only", "SUPPORTS", "NOT_SUPPORTED"})
+    void bookingIsRefusedIfItsEntityIsSuspended(String outerScope) throws Throwable {
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            TransactionTemplate outer = request.createTemplate();
+            outer.setReadOnly(outerScope.equals("read-only"));
+            if (outerScope.equals("SUPPORTS")) {
+                outer.setPropagationBehavior(Propagation.SUPPORTS.value());
+            }
+            TransactionTemplate middle = request.createTemplate();
+            middle.setPropagationBehavior(
+                    (outerScope.equals("NOT_SUPPORTED") ? Propagation.NOT_SUPPORTED : Propagation.SUPPORTS).value());
+            assertRefused("BookingRow.status, in an entity that belongs to a suspended EntityManager",
+                    () -> outer.executeWithoutResult(status -> {
+                        request.getCurrentManager();
+                        middle.executeWithoutResult(middleStatus -> bookSlot(request, row::markBooked));
+                    }));
+            request.createTemplate().executeWithoutResult(TransactionStatus::flush);
+        });
+        assertOutcome(0, "new");
+    }
+
+    @Test
+    void outerTransactionDoesNotCommitTheChangeOfAFailedInnerBooking() throws Throwable {
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            assertRefused("inner transaction with xalog changed", () -> request.createTemplate().executeWithoutResult(
+                    status -> assertThrows(ArithmeticException.class, () -> bookSlot(request, () -> {
+                        row.markBooked();
+                        throw new ArithmeticException();
+                    }))));
+        });
+        assertOutcome(0, "new");
+    }
+
+    @Test
+    void innerBookingMayLoadItsOwnCopyOfASuspendedEntity() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            request.findRow();
+            request.createTemplate().executeWithoutResult(status -> bookSlot(request, () -> {
+                assertEquals(1, shipment.labels.size());
+                request.findRow().markBooked();
+            }));
+        });
+        assertOutcome(1, "booked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingIsRetriedUnlessItHasChangedAnEarlierEntity(boolean changesEarlierEntity) throws Throwable {
+        AtomicInteger attemptCount = new AtomicInteger();
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            Executable booking = () -> bookSlot(request, () -> {
+                request.findRow().markBooked();
+                if (changesEarlierEntity) {
+                    shipment.weight++;
+                    request.manager().merge(shipment);
+                }
+                if (attemptCount.incrementAndGet() == 1) {
+                    assertDoesNotThrow(servers.get(0)::restart);
+                }
+            });
+            if (changesEarlierEntity) {
+                assertThrows(UnexpectedRollbackException.class, booking);
+                assertEquals(1, attemptCount.get());
+            } else {
+                booking.execute();
+            }
+        });
+        assertOutcome(changesEarlierEntity ? 0 : 1, changesEarlierEntity ? "new" : "booked");
+    }
+
+    @Test
+    void entityInsideAContainerIsFoundInTheArguments() throws Throwable {
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            List<String> detachedLabels = request.manager().find(Shipment.class, 1).labels;
+            request.manager().clear();
+            for (Object argument : List.of(Optional.of(row), Map.of(1, row), new BookingRow[] {row}, detachedLabels)) {
+                assertTrue(BoundEntityManagers.mayHaveEntities(new Object[] {argument}));
+            }
+            assertFalse(BoundEntityManagers.mayHaveEntities(new Object[] {null, Path.of("a"), Map.of(1, List.of(2))}));
+        });
+    }
+
+    @Test
+    void timeoutDoesNotFailTheNextTransactionOfTheRequest() throws Throwable {
+        runJpaRequest(request -> {
+            JtaTransactionManager manager = request.context().getBean(JtaTransactionManager.class);
+            TransactionTemplate template = request.createTemplate();
+            template.setTimeout(1);
+            CountDownLatch completion = new CountDownLatch(1);
+            TransactionStatus transaction = manager.getTransaction(template);
+            manager.getTransactionManager().getTransaction().registerSynchronization(new Synchronization() {
+                @Override
+                public void beforeCompletion() {
+                }
+
+                @Override
+                public void afterCompletion(int status) {
+                    completion.countDown();
+                }
+            });
+            assertTrue(completion.await(1, TimeUnit.MINUTES));
+            assertThrows(UnexpectedRollbackException.class, () -> manager.commit(transaction));
+            bookSlot(request, () -> request.findRow().markBooked());
+        });
+        assertOutcome(1, "booked");
+    }
+
+    @Test
+    void bookingFlushesItsEntityThroughARouterThatStartedEmpty() throws Throwable {
+        try (var other = startContext(Map.of(SKIP_PROPERTY, "database"), EmptyRouter.class, RouterFactory.class)) {
+            TenantRouter router = other.getBean(TenantRouter.class);
+            router.setTargetDataSources(Map.of("tenant",
+                    new ManagedPool().createDataSource(other.getEnvironment(), other.getBean(XalogNodes.class))));
+            router.initialize();
+            runRequest(other, manager -> bookSlot(other, manager.find(BookingRow.class, "booking")::markBooked));
+            assertOutcome(1, "booked");
+            assertTrue(new SourceVerdicts().allowsOtherConnections(router), "the pool may have a trusted driver");
+        }
+    }
+
+    @Test
+    void listenerMayDependOnTheDataSource() throws Exception {
+        try (var other = startContext(Map.of(), ManagedPool.class, DatabaseListener.class)) {
+            bookSlot(other, NO_HOOK);
+        }
+        assertOutcome(1, "new");
+    }
+
+    @Test
+    void unknownOutcomeIsNotReportedAsARollback() throws Exception {
+        try (var other = startContext(Map.of("spring.transaction.rollback-on-commit-failure", "true"))) {
+            JtaTransactionManager manager = other.getBean(JtaTransactionManager.class);
+            AtomicInteger completionStatus = new AtomicInteger(-1);
+            TransactionStatus transaction = manager.getTransaction(null);
+            TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                @Override
+                public void afterCompletion(int status) {
+                    completionStatus.set(status);
+                }
+            });
+            manager.getTransactionManager().getTransaction().enlistResource(new HookResource(null, null) {
+                @Override
+                public void commit(Xid xid, boolean isOnePhase) throws XAException {
+                    throw new XAException(XAException.XA_HEURHAZ);
+                }
+            });
+            assertThrows(HeuristicCompletionException.class, () -> manager.commit(transaction));
+            assertEquals(TransactionSynchronization.STATUS_UNKNOWN, completionStatus.get());
+        }
     }
 
     @Test

@@ -1,9 +1,19 @@
 package io.xalog.spring;
 
+import jakarta.persistence.AttributeConverter;
+import jakarta.persistence.CollectionTable;
+import jakarta.persistence.Convert;
+import jakarta.persistence.ElementCollection;
+import jakarta.persistence.Embeddable;
+import jakarta.persistence.Embedded;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManagerFactory;
+import jakarta.persistence.FetchType;
 import jakarta.persistence.Id;
+import jakarta.persistence.ManyToOne;
 import jakarta.persistence.Table;
+import jakarta.persistence.Version;
+import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
 import org.springframework.context.annotation.Bean;
@@ -29,12 +39,59 @@ final class JpaConfigurations {
         }
     }
 
+    @Embeddable
+    static class Address {
+        String city;
+    }
+
+    /** StringBuilder has no equals method, so no copy equals its original. */
+    static class NoteConverter implements AttributeConverter<StringBuilder, String> {
+        @Override
+        public String convertToDatabaseColumn(StringBuilder note) {
+            return note.toString();
+        }
+
+        @Override
+        public StringBuilder convertToEntityAttribute(String text) {
+            return new StringBuilder(text);
+        }
+    }
+
+    /** Has each kind of property. */
+    @Entity(name = "Shipment")
+    @Table(name = "shipments")
+    static class Shipment {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS shipments, labels;
+                CREATE TABLE shipments (id int, version int, weight int, seal bytea, city text, booking_id text,
+                    note text);
+                CREATE TABLE labels (shipment_id int, labels text);
+                INSERT INTO shipments VALUES (1, 0, 0, 'a', 'Oslo', 'booking', 'dry');
+                INSERT INTO labels VALUES (1, 'fragile')""";
+
+        @Id
+        int id;
+        @Version
+        int version;
+        int weight;
+        byte[] seal;
+        @Convert(converter = NoteConverter.class)
+        StringBuilder note;
+        @Embedded
+        Address address;
+        @ManyToOne(fetch = FetchType.LAZY)
+        BookingRow booking;
+        @ElementCollection
+        @CollectionTable(name = "labels")
+        List<String> labels;
+    }
+
     static class SpringFactory {
         @Bean
         LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
             LocalContainerEntityManagerFactoryBean bean = new LocalContainerEntityManagerFactoryBean();
             bean.setJtaDataSource(source);
-            bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName()));
+            bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

@@ -10,6 +10,8 @@ import javax.transaction.xa.XAResource;
 
 /** For the managers' adapters: the state of pgjdbc's connections that no XA call shows or changes. */
 public final class PostgresBranches {
+    private static final int XA_CALL_TIMEOUT_MILLIS = 20_000;
+
     private PostgresBranches() {
     }
 
@@ -72,6 +74,34 @@ public final class PostgresBranches {
             // A server that waits for a lock does not notice the closed socket.
             callMethod(callMethod(connection, "getQueryExecutor"), "sendQueryCancel");
         }
+    }
+
+    /**
+     * Limits the wait for each response on the connection of resource, unless it has a network timeout. A server that
+     * has lost its power resets no connection. Returns whether it set one. pgjdbc closes a connection that times out.
+     */
+    public static boolean setXaCallTimeout(XAResource resource) {
+        return replaceNetworkTimeout(resource, 0, XA_CALL_TIMEOUT_MILLIS);
+    }
+
+    /** Reverses {@link #setXaCallTimeout}, so that the application's statements may take longer. */
+    public static void clearXaCallTimeout(XAResource resource) {
+        replaceNetworkTimeout(resource, XA_CALL_TIMEOUT_MILLIS, 0);
+    }
+
+    private static boolean replaceNetworkTimeout(XAResource resource, int expectedMillis, int newMillis) {
+        boolean isReplaced = false;
+        for (Connection connection : listConnections(resource).toList()) {
+            try {
+                if (connection.getNetworkTimeout() == expectedMillis) {
+                    connection.setNetworkTimeout(Runnable::run, newMillis);
+                    isReplaced = true;
+                }
+            } catch (SQLException closedConnection) {
+                // Each call on it fails at once.
+            }
+        }
+        return isReplaced;
     }
 
     /** The ConnectionEventListeners, which identify a pool that enlists the driver's own resource. */

@@ -188,6 +188,15 @@ final class DatabaseProcess {
             case "crash-in-commit" -> transaction.enlistResource(new HookResource(null, HookResource.CRASH));
             case "disconnect-in-commit" ->
                     transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
+            case "commit-with-paused-backend" -> commitWithPausedBackend();
+            case "assert-no-network-timeout" -> assertEquals(0, statement.getConnection().getNetworkTimeout());
+            case "print-timeout-in-prepare" -> {
+                Connection physical = statement.getConnection().unwrap(BaseConnection.class);
+                transaction.enlistResource(new HookResource(() -> {
+                    System.out.println("result " + physical.getNetworkTimeout());
+                    return null;
+                }, null));
+            }
             case "commit-by-hand" -> decideByHand("COMMIT");
             case "roll-back-by-hand" -> decideByHand("ROLLBACK");
             case "print-completion" -> printCompletionStatus();
@@ -418,6 +427,26 @@ final class DatabaseProcess {
         }
         assertThrows(SystemException.class, () -> transaction.enlistResource(resources.get(1)));
         statement = source.getConnection().createStatement();
+    }
+
+    /** The server process of the branch stops after its vote, and resumes only when the commit has ended. */
+    private void commitWithPausedBackend() throws Exception {
+        String backendPid = Integer.toString(statement.getConnection().unwrap(BaseConnection.class).getBackendPID());
+        transaction.enlistResource(
+                new HookResource(() -> new ProcessBuilder("kill", "-STOP", backendPid).start().waitFor(), null));
+        Transaction suspended = manager.suspend();
+        FutureTask<Void> commit = new FutureTask<>(() -> {
+            manager.resume(suspended);
+            runStep("commit-with-any-hazard");
+            return null;
+        });
+        new Thread(commit).start();
+        try {
+            waitUntil("the commit ends", commit::isDone);
+            commit.get();
+        } finally {
+            new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
+        }
     }
 
     /** Acts as an operator once the earlier participants have voted. */

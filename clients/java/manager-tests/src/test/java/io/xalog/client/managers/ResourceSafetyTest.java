@@ -164,6 +164,30 @@ class ResourceSafetyTest extends DatabaseFixture {
     }
 
     @Test
+    void commitEndsAlthoughPostgresIsSilent() throws Exception {
+        assertEquals(Integer.toString(Status.STATUS_COMMITTED), runSteps("create-agroal-pool begin write-node"
+                + " borrow-from-agroal insert commit-with-paused-backend report-status-and-wait"));
+        waitUntil("the branch commits", () -> readCounters().equals(List.of(1L, 1L)));
+    }
+
+    @Test
+    void timeoutOfXaCallsDoesNotApplyToStatements() throws Exception {
+        assertEquals("20000", runSteps("use-one-connection create-agroal-pool begin write-node borrow-from-agroal"
+                + " insert interpose-assert-no-network-timeout print-timeout-in-prepare commit"
+                + " borrow-from-agroal assert-no-network-timeout"));
+        assertEquals("ok", jvm.readUntil("result "));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void knownBugXaCallOutsideAgroalHasNoTimeout(Manager manager) throws Exception {
+        String timeoutMillis =
+                runSteps(manager, "begin write-node enlist-database insert print-timeout-in-prepare commit", "");
+        assertEquals("ok", jvm.readUntil("result "));
+        expectFailure("silent-postgresql-blocks-other-pools", () -> assertEquals("20000", timeoutMillis));
+    }
+
+    @Test
     void recoverySurvivesTheLossOfAllConnections() throws Exception {
         runSteps("create-agroal-pool fill-pool begin write-node disconnect-in-commit borrow-from-agroal insert"
                 + " commit-with-any-hazard report-status-and-wait");

@@ -7,6 +7,7 @@ import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.RollbackException;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,6 +28,35 @@ final class GuardedTransaction extends TransactionImple {
     private final List<XAResource> checkedResources = new CopyOnWriteArrayList<>();
     /** Those of databases other than PostgreSQL, which their XAResource does not reveal. */
     private final List<Connection> pooledConnections = new CopyOnWriteArrayList<>();
+    private final List<XaCallTimeout> xaCallTimeouts = new CopyOnWriteArrayList<>();
+
+    /** Applies to a pooled PostgreSQL connection from the end of its statements to the end of its transaction. */
+    private static final class XaCallTimeout implements Synchronization {
+        private final XAResource resource;
+        private boolean isSet;
+        private boolean isCompleted;
+
+        XaCallTimeout(XAResource resource) {
+            this.resource = resource;
+        }
+
+        synchronized void setTimeout() {
+            isSet = isSet || !isCompleted && PostgresBranches.setXaCallTimeout(resource);
+        }
+
+        /** Later synchronizations may still run statements. */
+        @Override
+        public void beforeCompletion() {
+        }
+
+        @Override
+        public synchronized void afterCompletion(int status) {
+            isCompleted = true;
+            if (isSet) {
+                PostgresBranches.clearXaCallTimeout(resource);
+            }
+        }
+    }
 
     private GuardedTransaction(BasicAction action) {
         super(action);
@@ -76,6 +106,13 @@ final class GuardedTransaction extends TransactionImple {
         }
     }
 
+    /** The caller must register the result. */
+    Synchronization createXaCallTimeout(XAResource resource) {
+        XaCallTimeout timeout = new XaCallTimeout(resource);
+        xaCallTimeouts.add(timeout);
+        return timeout;
+    }
+
     void addPooledConnection(Connection connection) {
         pooledConnections.add(connection);
     }
@@ -85,7 +122,10 @@ final class GuardedTransaction extends TransactionImple {
         return CompletionStatus.correctStatus(action, super.getStatus());
     }
 
-    /** Precedes the branch's rollback. At a timeout, the application's thread may still be using the connection. */
+    /**
+     * Precedes the branch's prepare, one-phase commit or rollback. At a timeout, the application's thread may still be
+     * using the connection.
+     */
     @Override
     public void endAssociation(Xid xid, XAResource resource, int flags, int nextState) throws XAException {
         if (Thread.currentThread() instanceof ReaperWorkerThread) {
@@ -98,6 +138,8 @@ final class GuardedTransaction extends TransactionImple {
             } catch (SQLException exception) {
                 throw (XAException) new XAException(XAException.XAER_RMFAIL).initCause(exception);
             }
+        } else {
+            xaCallTimeouts.forEach(XaCallTimeout::setTimeout);
         }
         super.endAssociation(xid, resource, flags, nextState);
     }

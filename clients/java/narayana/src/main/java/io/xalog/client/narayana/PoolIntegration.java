@@ -81,7 +81,10 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
             throw new SQLException("cannot enlist the connection: " + exception.getMessage(), exception);
         }
         super.associate(connection, resource);
-        if (transaction != null && !PostgresBranches.isPostgresBranch(resource)) {
+        if (transaction != null && PostgresBranches.isPostgresBranch(resource)) {
+            // Narayana calls afterCompletion in the reverse order, so this precedes Agroal's release of the connection.
+            registry.registerInterposedSynchronization(transaction.createXaCallTimeout(resource));
+        } else if (transaction != null) {
             transaction.addPooledConnection(((ConnectionHandler) connection).rawConnection());
         }
     }

@@ -1,5 +1,6 @@
 package io.xalog.client.narayana;
 
+import io.xalog.client.jdbc.PostgresBranches;
 import java.sql.SQLException;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
@@ -29,7 +30,9 @@ final class RecoveryResource implements XAResource {
         try {
             XAConnection connection = connector.openConnection();
             try {
-                return call.callResource(connection.getXAResource());
+                XAResource resource = connection.getXAResource();
+                PostgresBranches.setXaCallTimeout(resource);
+                return call.callResource(resource);
             } finally {
                 closeConnection(connection);
             }

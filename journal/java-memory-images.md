@@ -11,7 +11,7 @@ After CRaC or the clone of a running VM, two JVMs have one series of ordered IDs
 | Event | Rule |
 |---|---|
 | A transaction would start on a stream that is newer than the proven time | The fleet draws a new series |
-| The fleet has no open stream | The transaction gets a series of its own, which nobody releases |
+| The fleet has no open stream | The transaction gets a random sequence number in a second series, which nobody releases. A series for each [used up the claims](bugs/outages-exhaust-claims.md) |
 | A release | It ends at the last ID that was drawn before the proven time |
 | A commit on several stores, under an unproven ID, after all proven streams have closed | It rolls back retryably, because the other copy may release its evidence |
 | A store refuses a running transaction with `OUTCOME_RELEASED` | The fleet draws a new series, and the error is retryable |

@@ -248,7 +248,7 @@ final class FleetBranch extends XaBranch {
     }
 
     private void releaseOrderedId() {
-        if (!branches.isEmpty() && !id.series().isSingleUse()) {
+        if (!branches.isEmpty() && !id.series().isUnreleased()) {
             fleet.getReleaser().addFinishedTransaction(
                     id, () -> fleet.getSeriesOwnership().isProven(id.series(), idTime), branches);
         }

@@ -26,7 +26,7 @@ final class SeriesOwnership {
             return series.createId();
         }
         if (clients.stream().allMatch(client -> client.getNode().findOpenStream() == null)) {
-            return ids.createSingleUseId();
+            return ids.createUnreleasedId();
         }
         ids.replaceSeries(series);
         return ids.createId();
@@ -45,7 +45,7 @@ final class SeriesOwnership {
 
     /** Whether another JVM may release the outcomes of an ID that was drawn at idTime, while they are evidence. */
     boolean mayBeShared(Series series, long idTime) {
-        return !series.isSingleUse() && !isProven(series, idTime) && !hasProvenStream(series);
+        return !series.isUnreleased() && !isProven(series, idTime) && !hasProvenStream(series);
     }
 
     private boolean hasProvenStream(Series series) {

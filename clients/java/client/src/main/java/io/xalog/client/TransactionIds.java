@@ -29,7 +29,7 @@ final class TransactionIds {
         private final AtomicLong nextSequence;
         /** See {@link SeriesOwnership}. 0 precedes every stream, so that no proof can follow. */
         private final AtomicLong provenTime = new AtomicLong();
-        private volatile boolean isSingleUse;
+        private volatile boolean isUnreleased;
 
         Series(long startUnixMillis, long highRandomBits, long lowRandomBits, AtomicLong nextSequence) {
             this.startUnixMillis = startUnixMillis;
@@ -62,8 +62,8 @@ final class TransactionIds {
             provenTime.accumulateAndGet(time, Math::max);
         }
 
-        boolean isSingleUse() {
-            return isSingleUse;
+        boolean isUnreleased() {
+            return isUnreleased;
         }
 
         TransactionId createId() {
@@ -90,10 +90,12 @@ final class TransactionIds {
 
     private final LongSupplier unixMillisClock;
     private final AtomicReference<Series> currentSeries;
+    private final AtomicReference<Series> unreleasedSeries;
 
     TransactionIds(LongSupplier unixMillisClock) {
         this.unixMillisClock = unixMillisClock;
-        currentSeries = new AtomicReference<>(createSeries());
+        currentSeries = new AtomicReference<>(createSeries(false));
+        unreleasedSeries = new AtomicReference<>(createSeries(true));
     }
 
     /**
@@ -108,44 +110,49 @@ final class TransactionIds {
         return RANDOM.nextLong() ^ System.nanoTime();
     }
 
-    private Series createSeries() {
+    private Series createSeries(boolean isUnreleased) {
         long creationTime = LogicalClock.advanceTime();
         Series series = new Series(unixMillisClock.getAsLong(), drawRandomBits(), drawRandomBits(), new AtomicLong());
         series.extendProof(creationTime);
+        series.isUnreleased = isUnreleased;
         return series;
     }
 
     Series getCurrentSeries() {
-        renewSeries(MAX_SERIES_AGE_MILLIS);
-        return currentSeries.get();
+        return renewSeries(currentSeries, MAX_SERIES_AGE_MILLIS);
     }
 
     TransactionId createId() {
         return getCurrentSeries().createId();
     }
 
-    /** The only ID of a new series. Its outcomes are left to the watermark, because a range would be no smaller. */
-    TransactionId createSingleUseId() {
-        Series series = createSeries();
-        series.isSingleUse = true;
-        return series.createId();
+    /**
+     * An ID whose outcomes are left to the watermark, so JVMs from one memory image may share its series. The sequence
+     * number is random, so that they share no ID. A series for each ID would use up the application's claims.
+     */
+    TransactionId createUnreleasedId() {
+        return new TransactionId(renewSeries(unreleasedSeries, MAX_SERIES_AGE_MILLIS), drawRandomBits() >>> 1);
     }
 
     void replaceSeries(Series series) {
-        currentSeries.compareAndSet(series, createSeries());
+        getReference(series).compareAndSet(series, createSeries(series.isUnreleased));
     }
 
     /** For a node that has refused the start time of series. Returns whether later IDs have another one. */
     boolean tryReplaceSeries(Series series) {
-        renewSeries(MIN_SERIES_AGE_MILLIS);
-        return !series.isSingleUse && currentSeries.get() != series;
+        return renewSeries(getReference(series), MIN_SERIES_AGE_MILLIS) != series;
+    }
+
+    private AtomicReference<Series> getReference(Series series) {
+        return series.isUnreleased ? unreleasedSeries : currentSeries;
     }
 
     /** The clock may have stepped back. */
-    private void renewSeries(long maxAgeMillis) {
-        Series series = currentSeries.get();
+    private Series renewSeries(AtomicReference<Series> reference, long maxAgeMillis) {
+        Series series = reference.get();
         if (Math.abs(unixMillisClock.getAsLong() - series.startUnixMillis()) > maxAgeMillis) {
             replaceSeries(series);
         }
+        return reference.get();
     }
 }

@@ -3,6 +3,7 @@ package io.xalog.client;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -10,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.RequestProxy.Fault;
 import io.xalog.client.TransactionIds.Series;
+import io.xalog.client.TransactionIds.TransactionId;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.MultiplexRequest;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,10 +121,26 @@ class MemoryImageTest extends FleetFixture {
         waitUntil("the streams are closed",
                 () -> fleet.getClients().stream().allMatch(store -> store.getNode().findOpenStream() == null));
         assertTrue(ownership.mayBeShared(series, LogicalClock.advanceTime()));
-        assertTrue(ownership.createId(fleet.getClients().get(0)).series().isSingleUse());
+        assertTrue(ownership.createId(fleet.getClients().get(0)).series().isUnreleased());
         nodes.get(0).start();
         waitUntilConnected(fleet.getClients().get(0));
         assertNotEquals(series, ownership.createId(fleet.getClients().get(0)).series());
+    }
+
+    /** Under access rules, each series takes one of the application's claims for as long as it has an outcome. */
+    @Test
+    void transactionsWithoutAStreamShareOneSeries() {
+        AtomicLong clock = new AtomicLong();
+        TransactionIds ids = new TransactionIds(clock::get);
+        List<TransactionId> drawnIds = Stream.generate(ids::createUnreleasedId).limit(1000).toList();
+        assertEquals(1, drawnIds.stream().map(TransactionId::series).distinct().count());
+        assertEquals(1000, drawnIds.stream().map(TransactionId::encodeXid).distinct().count());
+        Series series = drawnIds.get(0).series();
+        assertFalse(ids.tryReplaceSeries(series));
+        clock.set(Duration.ofMinutes(1).toMillis());
+        assertTrue(ids.tryReplaceSeries(series));
+        assertTrue(ids.createUnreleasedId().series().isUnreleased());
+        assertEquals(clock.get(), ids.createUnreleasedId().series().startUnixMillis());
     }
 
     /** Two clients with one XID stand for two JVMs whose managers have resumed from one image. */

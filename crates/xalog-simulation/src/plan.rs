@@ -232,11 +232,10 @@ impl World {
                 if reads_rows {
                     process.check_rows(workload).await?;
                 }
-                let first_step = process.model.borrow().get_step();
                 tokio::select! {
                     biased;
                     result = run_clients(process, workload, plan.action_count, seed) => result?,
-                    result = read_snapshots(process, &keys, seed, first_step), if reads_snapshots => match result? {},
+                    result = read_snapshots(process, &keys, seed), if reads_snapshots => match result? {},
                 }
                 if plan.drains_branches {
                     process.drain_branches(workload).await?;

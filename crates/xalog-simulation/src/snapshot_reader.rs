@@ -61,7 +61,7 @@ fn check_read_refusal(
             .as_ref()
             .is_some_and(|xid| process.model.borrow().explains_conflict(snapshot, operation, xid))
     {
-        process.coverage.borrow_mut().add_count("snapshot", "refuses a vote of unknown age", 1);
+        process.coverage.borrow_mut().add_count("snapshot", "refuses a vote from before an expiry", 1);
         return Ok(());
     }
     check_refusal(process, response)
@@ -113,19 +113,12 @@ async fn scan_in_log_order(
     Ok(Some(result))
 }
 
-/// `first_step` precedes every vote of `process`.
-pub async fn read_snapshots(
-    process: &Process<'_>,
-    keys: &[Vec<u8>],
-    seed: u64,
-    first_step: u64,
-) -> Result<Infallible> {
+pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) -> Result<Infallible> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let restart_step = process.has_outcome_retention.then_some(first_step);
     loop {
         let max_delay_ms = choose_one(random, &[3, 30, 300]);
         sleep(Duration::from_millis(random.random_range(1..=max_delay_ms))).await;
-        let mut snapshot = process.model.borrow().start_snapshot(restart_step);
+        let mut snapshot = process.model.borrow().start_snapshot();
         let reply = process.handle_request(Request::CreateSnapshot(CreateSnapshotRequest::default())).await?;
         process.print_trace(|| format!("{reply:?}"));
         process.model.borrow().finish_snapshot(&mut snapshot, reply.durable_at);

@@ -305,7 +305,7 @@ impl Node {
 
     /// Takes the cut before its first await, and ends `hold` right after it.
     async fn take_cut(self: &Arc<Self>, hold: Option<BudgetedHold>) -> Result<Arc<Cut>, RequestError> {
-        let pending_cut = PendingCut::start(&self.log, &self.state);
+        let pending_cut = PendingCut::start(self.get_store_view());
         let hold_result = hold.map_or(Ok(()), BudgetedHold::release_requests);
         let cut = self.run_blocking(move |node| pending_cut.finish(&node.state.index)).await?;
         hold_result.map(|()| Arc::new(cut))
@@ -336,7 +336,7 @@ impl Node {
         let shared_cut = cut.clone();
         let read_evidence = move |node: &Self, mode| match mode {
             ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
-            _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions)
+            _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions, first_question_index)
                 .and_then(|(evidence, reused_ids)| {
                     let owner_bytes = node.encode_commit_owners(&shared_cut, &all_questions, &evidence)?;
                     Ok((Content::Evidence(evidence, owner_bytes), reused_ids))

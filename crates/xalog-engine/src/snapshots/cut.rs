@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use xalog_index::{Index, IndexView, PendingView};
-use xalog_log::{Location, Log, PinHolder, SegmentPin};
+use xalog_log::{Location, PinHolder, SegmentPin};
 
 use crate::{
     format::records::PrepareRecord,
-    state::{State, branches::DecisionSignal, released::ReleasedRanges},
+    state::{branches::DecisionSignal, released::ReleasedRanges, retention::RetainedOutcomes},
+    store_view::StoreView,
 };
 
 pub struct InDoubtBranch {
@@ -25,6 +26,8 @@ pub struct Cut {
     pub view: IndexView,
     pub segments: SegmentPin,
     pub released: Arc<ReleasedRanges>,
+    /// From the time of the cut, like the votes' ages, because a client may pause before the next step.
+    pub(super) retained: RetainedOutcomes,
     pub branches: Vec<InDoubtBranch>,
 }
 
@@ -34,12 +37,13 @@ pub struct PendingCut {
     view: PendingView,
     segments: SegmentPin,
     released: Arc<ReleasedRanges>,
+    retained: RetainedOutcomes,
     branches: Vec<InDoubtBranch>,
 }
 
 impl PendingCut {
-    /// Fixes the cut at the end of `log`.
-    pub fn start(log: &Log, state: &State) -> Self {
+    /// Fixes the cut at the end of the log.
+    pub fn start(StoreView { log, state, retention_clock, .. }: StoreView) -> Self {
         let mut shards = state.branches.lock_all_shards();
         let (position, view) = (log.get_end_position(), state.index.start_view());
         // It follows the view, so it has every output of the cleaner that the view points at. A victim is
@@ -55,12 +59,13 @@ impl PendingCut {
             decision: branch.decision_signal.get_or_insert_default().clone(),
         });
         let (branches, released) = (branches.collect(), state.read_released().clone());
-        Self { sequence: position.sequence, view, segments, released, branches }
+        let retained = retention_clock.describe_retained_outcomes(&log.get_manifest());
+        Self { sequence: position.sequence, view, segments, released, retained, branches }
     }
 
     /// Blocks.
     pub fn finish(self, index: &Index) -> Cut {
-        let Self { sequence, view, segments, released, branches } = self;
-        Cut { sequence, view: index.finish_view(view), segments, released, branches }
+        let Self { sequence, view, segments, released, retained, branches } = self;
+        Cut { sequence, view: index.finish_view(view), segments, released, retained, branches }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     state::{
         accepted_loss::{list_intact_history, precedes_accepted_loss},
         released::Coverage,
-        retention::measure_vote_age_ms,
+        retention::{RetainedOutcomes, measure_vote_age_ms},
     },
     store_view::StoreView,
     xa::transaction_lookup::find_decided_branches,
@@ -90,11 +90,13 @@ pub fn choose_visibility(
     }
 }
 
-/// Returns one element for each of `questions`, and the cut's own branches whose XIDs are reused. Blocks.
+/// Returns one element for each of `questions`, and the cut's own branches whose XIDs are reused. The questions
+/// about the cut's branches start at `first_question_index`. Blocks.
 pub(super) fn collect_evidence(
     store: StoreView,
     cut: &Cut,
     questions: &[Question],
+    first_question_index: usize,
 ) -> Result<(Vec<Evidence>, BTreeSet<BranchId>), StoreError> {
     let mut votes = BTreeMap::<&[u8], Vec<&InDoubtBranch>>::new();
     for branch in &cut.branches {
@@ -109,10 +111,13 @@ pub(super) fn collect_evidence(
             point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
         })
     };
-    let retained_age_ms = store.retention_clock.get_retained_age_ms(&manifest);
-    let expiry_unix_s = store.retention_clock.get_expiry_timestamp();
-    let may_have_expired = |question: &Question| {
+    let RetainedOutcomes { expiry_unix_s, age_ms: retained_age_ms, first_sequence } = cut.retained;
+    let may_have_expired = |index: usize, question: &Question| {
+        // A commit follows the vote. Another store's vote may precede this store's first record.
+        let own_branch = index.checked_sub(first_question_index).and_then(|index| cut.branches.get(index));
+        let vote_sequence = own_branch.map_or(0, |branch| branch.sequence);
         OutcomeExpiry::from_format_id(question.id.get_format_id()) == OutcomeExpiry::AfterRetention
+            && first_sequence.is_none_or(|sequence| vote_sequence < sequence)
             && retained_age_ms
                 .is_some_and(|retained_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_ms))
     };
@@ -127,7 +132,7 @@ pub(super) fn collect_evidence(
     };
 
     let mut reused_ids = BTreeSet::new();
-    let find_evidence = |question: &Question| {
+    let find_evidence = |(index, question): (usize, &Question)| {
         let own_voters = Vec::from_iter(question.voters.iter().filter(|voter| voter.store == own_key));
         if own_voters.is_empty() && !question.voters.is_empty() {
             return Ok(Evidence::Inconclusive);
@@ -153,7 +158,7 @@ pub(super) fn collect_evidence(
         } else if !decided.is_complete
             || !own_voters.iter().all(is_intact)
             // After an expiry, even a rollback may be that of a late duplicate.
-            || may_have_expired(question)
+            || may_have_expired(index, question)
             || (may_lack_commit && may_have_discarded_commit(question))
         {
             Evidence::MayBeLost
@@ -163,6 +168,6 @@ pub(super) fn collect_evidence(
             Evidence::Inconclusive
         })
     };
-    let evidence = questions.iter().map(find_evidence).collect::<Result<_, StoreError>>()?;
+    let evidence = questions.iter().enumerate().map(find_evidence).collect::<Result<_, StoreError>>()?;
     Ok((evidence, reused_ids))
 }

@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xalog_log::{CREATION_VERSION_PROPERTY, Log, Manifest, REPLICATED_PROPERTY};
@@ -30,6 +31,10 @@ const CLOCK_PROPERTY: &str = "retention-clock";
 /// The manifest property with the highest value of [`RetentionClock::get_outcome_horizon`] so far. It outlasts
 /// the retention period's setting, and tells a backup's reader which outcomes may be missing.
 const HORIZON_PROPERTY: &str = "outcome-horizon";
+/// The manifest property with the latest [`UptimeBound`]s, oldest first. An old or missing value only adds doubt.
+const UPTIME_BOUNDS_PROPERTY: &str = "uptime-bounds";
+/// They span more than half of the retention period.
+const UPTIME_BOUND_COUNT: usize = SAVES_PER_RETENTION as usize / 2 + 2;
 /// A restart loses the uptime since the last save.
 const MAX_SAVE_INTERVAL_MS: u64 = 600_000;
 const MIN_SAVE_INTERVAL_MS: u64 = 1000;
@@ -57,6 +62,35 @@ impl ClockState {
         let Self { uptime_ms, timestamp_offset_ms, period_start_ms, expiry_offset_ms } = self;
         format!("{uptime_ms} {timestamp_offset_ms} {period_start_ms} {expiry_offset_ms}")
     }
+}
+
+/// Every record from `sequence` on was logged at `uptime_ms` or later. Unlike a vote's age, it outlasts a restart.
+#[derive(Clone, Copy)]
+struct UptimeBound {
+    sequence: u64,
+    uptime_ms: u64,
+}
+
+/// The result is not empty.
+fn read_uptime_bounds(manifest: &Manifest) -> Vec<UptimeBound> {
+    let parse_bound = |text: &str| {
+        let (sequence, uptime_ms) = text.split_once(':')?;
+        Some(UptimeBound { sequence: sequence.parse().ok()?, uptime_ms: uptime_ms.parse().ok()? })
+    };
+    let text = manifest.properties.get(UPTIME_BOUNDS_PROPERTY);
+    text.and_then(|text| text.split(' ').map(parse_bound).collect())
+        .unwrap_or_else(|| vec![UptimeBound { sequence: 0, uptime_ms: 0 }])
+}
+
+/// The outcomes that have not expired at one instant.
+#[derive(Clone, Copy)]
+pub(crate) struct RetainedOutcomes {
+    /// See [`RetentionClock::get_expiry_timestamp`].
+    pub expiry_unix_s: u32,
+    /// See [`RetentionClock::get_retained_age_ms`].
+    pub age_ms: Option<u64>,
+    /// No outcome that was logged at this sequence number or later has expired. `None` if no such number is known.
+    pub first_sequence: Option<u64>,
 }
 
 /// The node's progress at one tick of the monitor.
@@ -210,13 +244,44 @@ impl RetentionClock {
 
     /// A lower bound of the age below which no outcome has expired. `None` if no outcome of any age has.
     pub fn get_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
-        let start_age_ms = match manifest.properties.contains_key(CREATION_VERSION_PROPERTY) {
+        let start_age_ms = self.get_start_retained_age_ms(manifest);
+        let age_ms = start_age_ms.saturating_add(self.get_running_time_ms()).min(self.retention_ms / 2);
+        (self.get_highest_horizon(manifest) > 0).then_some(age_ms)
+    }
+
+    fn get_start_retained_age_ms(&self, manifest: &Manifest) -> u64 {
+        match manifest.properties.contains_key(CREATION_VERSION_PROPERTY) {
             true => self.start_retained_age_ms,
             // Release 0.1.0 may have discarded any outcome.
             false => self.start_retained_age_ms.min(self.start_uptime_ms),
+        }
+    }
+
+    pub fn describe_retained_outcomes(&self, manifest: &Manifest) -> RetainedOutcomes {
+        let (expiry_unix_s, uptime_ms) = (self.get_expiry_timestamp(), self.get_uptime_ms(Instant::now()));
+        // The first condition covers the retention periods of earlier starts.
+        let is_retained = |bound: &UptimeBound| {
+            self.start_uptime_ms < bound.uptime_ms.saturating_add(self.get_start_retained_age_ms(manifest))
+                && uptime_ms < bound.uptime_ms.saturating_add(self.retention_ms / 2)
         };
-        let age_ms = start_age_ms.saturating_add(self.get_running_time_ms()).min(self.retention_ms / 2);
-        (self.get_highest_horizon(manifest) > 0).then_some(age_ms)
+        let first_sequence =
+            read_uptime_bounds(manifest).into_iter().find(is_retained).map(|bound| bound.sequence);
+        RetainedOutcomes { expiry_unix_s, age_ms: self.get_retained_age_ms(manifest), first_sequence }
+    }
+
+    /// Returns the property's next value if a save is due. It uses the saved uptime, below which no restart falls.
+    fn extend_uptime_bounds(&self, log: &Log) -> Option<String> {
+        let manifest = log.get_manifest();
+        let uptime_ms = ClockState::parse_property(manifest.properties.get(CLOCK_PROPERTY)?)?.uptime_ms;
+        let mut bounds = read_uptime_bounds(&manifest);
+        if uptime_ms.saturating_sub(bounds.last()?.uptime_ms)
+            < (self.retention_ms / SAVES_PER_RETENTION).max(1)
+        {
+            return None;
+        }
+        bounds.push(UptimeBound { sequence: log.get_end_position().sequence + 1, uptime_ms });
+        let latest_bounds = bounds.iter().tail(UPTIME_BOUND_COUNT);
+        Some(latest_bounds.map(|bound| format!("{}:{}", bound.sequence, bound.uptime_ms)).join(" "))
     }
 
     fn get_save_interval_ms(&self) -> u64 {
@@ -245,6 +310,9 @@ impl RetentionClock {
         }
         if let Some(state) = due_state {
             save_property(CLOCK_PROPERTY, state.format_property()).await;
+        }
+        if let Some(bounds) = self.extend_uptime_bounds(log) {
+            save_property(UPTIME_BOUNDS_PROPERTY, bounds).await;
         }
         uptime_ms
     }

@@ -363,3 +363,64 @@ async fn a_vote_is_old_if_only_the_wall_clock_has_advanced() {
         nodes[0].scheduler.adjust_unix_time(retention.as_millis() as i64);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_expires_after_the_cut_shows_its_sibling() {
+    let retention = Duration::from_secs(10);
+    let nodes = create_fleet(EngineOptions { outcome_retention: Some(retention), ..get_small_options() });
+    sleep(2 * retention).await;
+    let (snapshot_ids, mut messages) = start_fleet_snapshot(&nodes).await.unwrap();
+    for node in &nodes {
+        node.start("booking", vec![put("booking", "")], Prepare).await.unwrap();
+    }
+    nodes[1].commit("booking").await.unwrap();
+    for step_number in 2..=5 {
+        if step_number == 4 {
+            sleep(2 * retention).await;
+            assert_eq!(get_code(nodes[1].commit("booking").await), UnknownXid);
+        }
+        messages = advance_all(&nodes, &messages).await.unwrap();
+    }
+    for (node, snapshot_id) in nodes.iter().zip(snapshot_ids) {
+        assert_eq!(get_visibility(node, snapshot_id, "booking").await, "shown");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vote_from_before_a_restart_is_refused_only_if_a_later_commit_may_have_expired() {
+    let retention = Duration::from_secs(160);
+    for store_age in [Duration::ZERO, 3 * retention] {
+        let node =
+            TestNode::create(EngineOptions { outcome_retention: Some(retention), ..get_small_options() });
+        sleep(store_age).await;
+        node.start("booking", vec![put("booking", "")], Prepare).await.unwrap();
+        sleep(retention / 8).await;
+        let node = node.restart_with_clock_step(0).await;
+        assert_eq!(get_visibility(&node, create_snapshot(&node).await, "booking").await, "flagged");
+
+        sleep(2 * retention).await;
+        node.engine.close().await;
+        let options = EngineOptions { outcome_retention: Some(100 * retention), ..get_small_options() };
+        let node = TestNode::open(node.disk, options);
+        for _ in 0..2 {
+            assert_eq!(get_visibility(&node, create_snapshot(&node).await, "booking").await, "refused");
+            sleep(10 * retention).await;
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/restart-blocks-fleet-export.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no commit can have expired")]
+async fn a_fleet_snapshot_flags_a_young_vote_from_before_a_restart() {
+    let retention = Duration::from_secs(60);
+    let [first, second] =
+        create_fleet(EngineOptions { outcome_retention: Some(retention), ..get_small_options() });
+    sleep(2 * retention).await;
+    for node in [&first, &second] {
+        node.start("booking", vec![put("booking", "")], Prepare).await.unwrap();
+    }
+    let nodes = [first.restart_with_clock_step(0).await, second];
+    let visibility = get_visibility(&nodes[0], create_fleet_snapshot(&nodes).await[0], "booking").await;
+    assert_eq!(visibility, "flagged", "no commit can have expired");
+}

@@ -53,6 +53,8 @@ impl<T: Copy + PartialEq + std::fmt::Debug> Stable<T> {
 /// The part of a branch that a crash discards unless it is prepared or decided.
 #[derive(Clone, Default)]
 pub struct Work {
+    /// The branch was in doubt while a retention period passed.
+    pub precedes_expiry: bool,
     pub token: Vec<u8>,
     pub locks: Vec<Lock>,
     pub changes: Changes,

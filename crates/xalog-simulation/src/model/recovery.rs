@@ -50,6 +50,9 @@ impl Model {
 
     /// Must directly follow [`Self::check_recovery`].
     pub fn expire_outcomes(&mut self) {
+        for branch in &mut self.branches {
+            branch.work.precedes_expiry = branch.get_phase() == Phase::Prepared;
+        }
         for branch in
             self.branches.iter_mut().filter(|branch| matches!(branch.get_phase(), Phase::Decided { .. }))
         {

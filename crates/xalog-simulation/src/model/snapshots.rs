@@ -12,8 +12,6 @@ use super::{
 
 pub struct SnapshotModel {
     start_step: Step,
-    /// The step at the start of a process that has a retention period.
-    restart_step: Option<Step>,
     /// The steps that explain every read so far.
     possible_steps: Vec<Step>,
     /// Of the reply to `CreateSnapshot`.
@@ -30,29 +28,26 @@ impl Branch {
             && writes.keys().chain(increments.keys()).any(|key| range.contains_key(key))
     }
 
-    /// A vote from before the restart is of unknown age, so the commit of a sibling may have expired.
-    fn refuses_read(&self, restart_step: Option<Step>, step: Step, range: &Lock) -> bool {
+    /// The commit of a sibling may have expired only if a retention period has passed since the vote.
+    fn refuses_read(&self, step: Step, range: &Lock) -> bool {
         OutcomeExpiry::from_format_id(self.xid.format_id) == OutcomeExpiry::AfterRetention
-            && restart_step.is_some_and(|restart_step| self.has_undecided_write([restart_step, step], range))
+            && self.work.precedes_expiry
+            && self.has_undecided_write([0, step], range)
     }
 }
 
 impl Model {
-    pub fn get_step(&self) -> Step {
-        self.step
-    }
-
     /// Whether the branch `xid` justifies a `LOCK_CONFLICT` of `operation`.
     pub fn explains_conflict(&self, snapshot: &SnapshotModel, operation: &Operation, xid: &Xid) -> bool {
         let range = Lock::from_operation(operation, None);
         self.branch_indexes.get(xid).is_some_and(|&index| {
             let mut steps = snapshot.possible_steps.iter();
-            steps.any(|&step| self.branches[index].refuses_read(snapshot.restart_step, step, &range))
+            steps.any(|&step| self.branches[index].refuses_read(step, &range))
         })
     }
 
-    pub fn start_snapshot(&self, restart_step: Option<Step>) -> SnapshotModel {
-        SnapshotModel { start_step: self.step, restart_step, possible_steps: Vec::new(), durable_at: 0 }
+    pub fn start_snapshot(&self) -> SnapshotModel {
+        SnapshotModel { start_step: self.step, possible_steps: Vec::new(), durable_at: 0 }
     }
 
     pub fn finish_snapshot(&self, snapshot: &mut SnapshotModel, durable_at: u64) {
@@ -68,7 +63,7 @@ impl Model {
     ) -> Result<()> {
         let (mut revealed_facts, mut last_error) = (None, Ok(()));
         snapshot.possible_steps.retain(|step| {
-            self.check_read_at(snapshot.start_step, snapshot.restart_step, *step, operation, result)
+            self.check_read_at(snapshot.start_step, *step, operation, result)
                 .map(|facts| _ = revealed_facts.get_or_insert(facts))
                 .map_err(|error| last_error = Err(error.context(format!("{operation:?} got {result:?}"))))
                 .is_ok()
@@ -81,14 +76,13 @@ impl Model {
     fn check_read_at(
         &self,
         start_step: Step,
-        restart_step: Option<Step>,
         step: Step,
         operation: &Operation,
         result: &OperationResult,
     ) -> Result<Vec<Fact>> {
         let range = Lock::from_operation(operation, result.resume_key.as_ref());
-        let is_refused = self.branches.iter().any(|branch| branch.refuses_read(restart_step, step, &range));
-        ensure!(!is_refused, "a vote of unknown age must refuse the read");
+        let is_refused = self.branches.iter().any(|branch| branch.refuses_read(step, &range));
+        ensure!(!is_refused, "a vote from before an expiry must refuse the read");
         let has_undecided_write =
             self.branches.iter().any(|branch| branch.has_undecided_write([start_step, step], &range));
         ensure!(

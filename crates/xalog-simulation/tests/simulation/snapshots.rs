@@ -17,7 +17,6 @@ fn snapshots_show_one_instant_and_whole_transactions() {
     for (category, name) in [
         ("snapshot", "read after cleaning"),
         ("snapshot", "scan in log order"),
-        ("snapshot", "refuses a vote of unknown age"),
         ("coordination", "a snapshot flags a key"),
         ("coordination", "a snapshot refuses a key"),
         ("coordination", "a snapshot's counter is checked"),
@@ -26,4 +25,18 @@ fn snapshots_show_one_instant_and_whole_transactions() {
     ] {
         assert!(coverage.get_count(category, name) > 0, "no run has {name:?}\n{coverage}");
     }
+}
+
+/// Few seeds have a retention period, and few of their votes stay in doubt while it passes.
+#[test]
+fn snapshots_refuse_exactly_the_votes_from_before_an_expiry() {
+    let mut coverage = Coverage::default();
+    let worlds = (0..).step_by(2).map(|seed| (seed, World::new(seed)));
+    for (seed, mut world) in worlds.filter(|(_, world)| world.options.outcome_retention.is_some()).take(24) {
+        if let Err(error) = world.run_snapshot_schedules(seed) {
+            panic!("repeat with `cargo run -p xalog-simulation -- --snapshots --trace {seed}`: {error:#}");
+        }
+        coverage.merge_counts(&world.coverage);
+    }
+    assert!(coverage.get_count("snapshot", "refuses a vote from before an expiry") > 0, "{coverage}");
 }

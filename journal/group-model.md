@@ -84,6 +84,7 @@ Every search is exhaustive, and found no violation. (5,3) is five voters with a 
 - Liveness, timing and `PRE_VOTE`. A search without mutations must only reach a state in which the last epoch serves with the last voter set.
 - `OWN_PROMISE_FIRST` has no mutation, because a campaign begins with that promise in one step. Neither has gossip, which only enables steps.
 - Changes that leave the voter set alone, and the conversion of format 3. Copies of a directory have [their own model](single-process.md).
+- `admit-member`, except in two searches, in which the member's disk has lost nothing.
 - A second forced removal, an old disk of its candidate, and any loss after its start. The removed member may keep running.
 - A rollback of a sole voter before several voters have acknowledged a batch. Spin finds losses there, so a grown node's guarantee begins when its first change has ended.
 - A removed member's old disk counts as the one loss for ever. An emptied disk loses its confirmations at once.

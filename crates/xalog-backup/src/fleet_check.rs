@@ -21,6 +21,17 @@ pub struct FleetCheckPlan {
     pub missing_store_ids: Vec<Vec<u8>>,
 }
 
+impl FleetCheckPlan {
+    /// For a check that lacks the status of a listed store. Only an unconfirmed store refuses one that its cut lacks, so
+    /// a confirmation would let that store pass the next check. Returns whether the plan had any.
+    pub fn remove_confirmations(&mut self) -> bool {
+        let had_confirmation = self.records.iter().any(|record| record.needs_confirmation);
+        self.records.iter_mut().for_each(|record| record.needs_confirmation = false);
+        self.records.retain(|record| !record.request.known_timelines.is_empty());
+        had_confirmation
+    }
+}
+
 pub struct PlannedRecord {
     pub store_index: usize,
     pub request: RecordTimelinesRequest,
@@ -76,7 +87,10 @@ impl CheckedStore {
 
     /// An unconfirmed store has shared no transaction since its restore, so any in `other` is one that it has discarded.
     fn check_unrelated_store(&self, other: &Self) -> Result<(), String> {
-        if !self.is_unconfirmed() || other.is_empty {
+        // The only store of a cut is confirmed from the start, so its first vote takes the place of the confirmation.
+        let is_unused_sole_store =
+            self.status.phase() == RestorePhase::Confirmed && self.list_partner_ids().next().is_none();
+        if !(self.is_unconfirmed() || is_unused_sole_store) || other.is_empty {
             return Ok(());
         }
         let (endpoint, cut_id, other_id) = (&self.endpoint, self.get_cut_id(), hex::encode(&other.store_id));
@@ -117,6 +131,10 @@ fn list_known_timelines(
     };
     let mut known_timelines = Vec::new();
     for other in stores.iter().filter(|other| other.store_id != store.store_id) {
+        // With the entry, it would have records, which a store outside a cut must not have.
+        if store.is_empty && store.get_cut_id().is_empty() && !other.get_cut_id().is_empty() {
+            continue;
+        }
         let is_partner = store.list_partner_ids().any(|store_id| *store_id == other.store_id);
         let is_waived = match is_partner {
             true => has_waiver(&other.store_id) || store.is_left_by(other),

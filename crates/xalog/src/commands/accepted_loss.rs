@@ -40,8 +40,9 @@ pub async fn check_accepted_losses(
     let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
-    check_restored_cuts(stores().map(|(endpoint, (status, _))| (endpoint, status)), &[], client_options)
-        .await?;
+    let nodes = stores().map(|(endpoint, (status, _))| (endpoint, status));
+    let unchecked_node = nodes.clone().find(|(_, status)| status.timeline.is_none());
+    check_restored_cuts(nodes, unchecked_node.map(|(endpoint, _)| endpoint), &[], client_options).await?;
     for point in points {
         let serves_store = |own: &HistoryPoint| own.store_id == point.store_id;
         let Some((endpoint, (_, client))) =

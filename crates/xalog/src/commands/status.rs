@@ -284,6 +284,10 @@ pub async fn run(
     let store_count = stores.len();
     let failures: Vec<ExitStatus> =
         stores.iter().filter_map(|(_, results)| find_store_exit_status(results)).collect();
+    let unchecked_endpoint = endpoints.iter().zip(&stores).find_map(|(endpoint, (_, results))| {
+        let has_timeline = results.iter().flatten().any(|status| status.timeline.is_some());
+        (!has_timeline || find_store_exit_status(results).is_some()).then(|| endpoint.trim())
+    });
     let (endpoints, results): (Vec<_>, Vec<_>) =
         stores.into_iter().flat_map(|(addresses, results)| addresses.into_iter().zip(results)).unzip();
     let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(&results);
@@ -304,6 +308,7 @@ pub async fn run(
     let nodes = endpoints.iter().zip(&results);
     let check = check_restored_cuts(
         nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))),
+        unchecked_endpoint,
         &waive_store,
         &options,
     )

@@ -93,7 +93,8 @@ async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> R
     };
     let responses = run_on_stores(stores, stores.iter().map(query_store)).await?;
     let nodes = stores.iter().zip(&responses).map(|(store, (status, _))| (store.endpoint, status));
-    check_restored_cuts(nodes, &[], options).await?;
+    let unchecked_node = nodes.clone().find(|(_, status)| status.timeline.is_none());
+    check_restored_cuts(nodes, unchecked_node.map(|(endpoint, _)| endpoint), &[], options).await?;
     let retained_ages_ms: Vec<_> = responses.iter().map(|(_, response)| response.retained_age_ms).collect();
     let mut vote_ages_ms = Vec::new();
     if retained_ages_ms.iter().any(Option::is_some) {

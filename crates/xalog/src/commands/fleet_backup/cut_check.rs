@@ -43,8 +43,11 @@ async fn send_records(
 }
 
 /// Fails unless the stores of each cut match, and may vote afterwards. Tells each store the others' timelines.
+///
+/// `unchecked_endpoint` is a listed store of which `nodes` has no leader. No restored store is confirmed without it.
 pub async fn check_restored_cuts<'a>(
     nodes: impl Iterator<Item = (&'a str, &'a NodeStatus)>,
+    unchecked_endpoint: Option<&str>,
     waived_ids: &[[u8; 16]],
     options: &ClientOptions,
 ) -> Result<()> {
@@ -69,19 +72,27 @@ pub async fn check_restored_cuts<'a>(
         );
         return Err(ExitStatus::InvalidArgument.with_message(message));
     }
-    let plan = plan_fleet_check(&stores, &waived_ids).map_err(|difference| {
+    let mut plan = plan_fleet_check(&stores, &waived_ids).map_err(|difference| {
         let message = format!(
             "{difference}, so their transactions may be split; restore both from one backup with the same flags, \
              remove a store that the backup lacks, or accept that with `xalog status --waive-store`, as docs/backup.md describes"
         );
         ExitStatus::DamagedStore.with_message(escape_bytes(message.as_bytes()))
     })?;
+    let unchecked_endpoint = unchecked_endpoint.filter(|_| plan.remove_confirmations());
     if let Err(error) = send_records(&stores, &plan.records, options).await {
         if !waived_ids.is_empty() || plan.records.iter().any(|record| record.needs_confirmation) {
             return Err(error);
         }
         // Without the record, a lookup may only lack the evidence for a decision.
         eprintln!("warning: {}", escape_bytes(format!("{error:#}").as_bytes()));
+    }
+    if let Some(endpoint) = unchecked_endpoint {
+        return Err(ExitStatus::Refused.with_message(format!(
+            "a restored store refuses votes and commits until it is checked together with the leader of {}; \
+             list the members of each group as one endpoint, joined by `+`",
+            escape_bytes(endpoint.as_bytes())
+        )));
     }
     if !plan.missing_store_ids.is_empty() {
         return Err(ExitStatus::Refused.with_message(format!(

@@ -16,6 +16,12 @@ use crate::{
 const TIMELINES_PROPERTY: &str = "timelines";
 /// Format 3 marked a stale store with this manifest property, whose value is the reason.
 pub const STALE_PROPERTY: &str = "stale";
+/// The sibling timelines whose loss this store has accepted, as hexadecimal IDs with commas, oldest first.
+const ABANDONED_SIBLINGS_PROPERTY: &str = "abandoned-siblings";
+/// Those for which it has marked itself stale, in the same form. The next accepted loss abandons them.
+const CONFLICTING_SIBLINGS_PROPERTY: &str = "conflicting-siblings";
+/// Of each property. Clients supply the IDs.
+const MAX_SIBLING_COUNT: usize = 256;
 /// Random IDs are at least this, and positive as signed integers. Those derived from format 3 are below it.
 const MIN_RANDOM_ID: u64 = 1 << 62;
 
@@ -64,6 +70,17 @@ pub enum PointOrigin {
     OtherTimeline,
 }
 
+/// What a point of a sibling timeline means for a running single node. Nothing in two such timelines orders them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SiblingState {
+    /// The manifest lists it as lost.
+    Abandoned,
+    /// A timeline's first start accepts the loss of every other history, but the manifest does not list this one yet.
+    NewlyAbandoned,
+    /// It may have served while this node was stopped, in which case this directory is the abandoned one.
+    Conflicting,
+}
+
 impl Timelines {
     /// Copies of a store replicate each other only if this is equal.
     pub fn get_current_id(&self) -> u64 {
@@ -97,15 +114,38 @@ impl Manifest {
         }
     }
 
-    /// Whether `timeline_ids` are those of another restore, which may have served while this running one was stopped.
-    ///
-    /// Nothing in two such timelines orders them. A timeline's first start accepts the loss of every other history,
-    /// but a later start may be that of an abandoned directory.
-    pub fn may_be_replaced_by_sibling(&self, timeline_ids: &[u64]) -> bool {
+    /// Returns `None` unless `timeline_ids` are those of a sibling of this running store's timeline.
+    pub fn find_sibling_state(&self, timeline_ids: &[u64]) -> Option<SiblingState> {
         let own_ids = self.timelines.list_point_ids();
+        own_ids.iter().zip(timeline_ids).find(|(own_id, id)| own_id != id)?;
         let starts =
             self.incarnations.iter().filter(|incarnation| incarnation.id >= self.get_accepted_loss_bound());
-        own_ids.iter().zip(timeline_ids).any(|(own_id, id)| own_id != id) && starts.count() > 1
+        // Only the last ID counts, because an accepted loss on an abandoned sibling may make that current again.
+        Some(if self.list_sibling_ids(ABANDONED_SIBLINGS_PROPERTY).contains(timeline_ids.last()?) {
+            SiblingState::Abandoned
+        } else if starts.count() > 1 {
+            SiblingState::Conflicting
+        } else {
+            SiblingState::NewlyAbandoned
+        })
+    }
+
+    fn list_sibling_ids(&self, property: &str) -> Vec<u64> {
+        let texts = self.properties.get(property).into_iter().flat_map(|value| value.split(','));
+        texts.filter_map(|text| u64::from_str_radix(text, 16).ok()).collect()
+    }
+
+    fn add_sibling_ids(&mut self, property: &str, timeline_ids: &[u64]) {
+        let (own_ids, mut ids) = (self.timelines.list_point_ids(), self.list_sibling_ids(property));
+        for id in &timeline_ids[timeline_ids.len().saturating_sub(MAX_SIBLING_COUNT)..] {
+            if !own_ids.contains(id) && !ids.contains(id) {
+                ids.push(*id);
+            }
+        }
+        if !ids.is_empty() {
+            let texts = ids[ids.len().saturating_sub(MAX_SIBLING_COUNT)..].iter().map(|id| format!("{id:x}"));
+            self.properties.insert(property.into(), Vec::from_iter(texts).join(","));
+        }
     }
 
     /// Returns `None` if the file needs no [`TIMELINES_PROPERTY`].
@@ -144,6 +184,18 @@ impl LogDirectory {
         })
     }
 
+    /// Durably lists the sibling with `timeline_ids`, so that it is [`SiblingState::Abandoned`] after a restart, or
+    /// after the next accepted loss if it conflicts.
+    pub fn record_sibling(&self, timeline_ids: &[u64]) -> Result<(), LogError> {
+        let property = match self.get_manifest().find_sibling_state(timeline_ids) {
+            Some(SiblingState::NewlyAbandoned) => ABANDONED_SIBLINGS_PROPERTY,
+            Some(SiblingState::Conflicting) => CONFLICTING_SIBLINGS_PROPERTY,
+            Some(SiblingState::Abandoned) | None => return Ok(()),
+        };
+        let _guard = self.hold_ownership()?;
+        self.update_manifest(|manifest| manifest.add_sibling_ids(property, timeline_ids))
+    }
+
     /// Durably accepts the loss of every record after `fork_sequence`, which is the last one. It needs neither the
     /// index nor space in the log. The log must not be running.
     pub fn start_timeline(&self, fork_sequence: u64, cut: Option<Cut>) -> Result<(), LogError> {
@@ -156,6 +208,9 @@ impl LogDirectory {
             ancestry.push(Timeline { id, parent_id, fork_sequence, incarnation_floor, cut });
             *unfinished_cut = None;
             manifest.properties.remove(STALE_PROPERTY);
+            let conflicting_ids = manifest.list_sibling_ids(CONFLICTING_SIBLINGS_PROPERTY);
+            manifest.add_sibling_ids(ABANDONED_SIBLINGS_PROPERTY, &conflicting_ids);
+            manifest.properties.remove(CONFLICTING_SIBLINGS_PROPERTY);
         })
     }
 }

@@ -10,6 +10,8 @@ use super::*;
 struct History {
     commits: Vec<usize>,
     losses: Vec<usize>,
+    /// The losses whose clients it has refused in the first run of a timeline.
+    refused_losses: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,16 +21,32 @@ enum Answer {
     LossAccepted,
 }
 
-fn predict_answer(copy: &History, client: &History) -> Answer {
+impl History {
+    fn has_served_on_timeline(&self) -> bool {
+        self.commits.last() > self.losses.last()
+    }
+
+    fn is_sibling_of(&self, other: &Self) -> bool {
+        !self.losses.starts_with(&other.losses) && !other.losses.starts_with(&self.losses)
+    }
+}
+
+fn list_expected_answers(copy: &History, client: &History) -> &'static [Answer] {
     if copy.commits.starts_with(&client.commits) {
-        Answer::Served
+        &[Answer::Served]
     } else if client.losses.starts_with(&copy.losses) {
-        Answer::MarkedStale
-    } else if !copy.losses.starts_with(&client.losses) && copy.commits.last() > copy.losses.last() {
-        // The copy has served and stopped, so the client's restore may have replaced it.
-        Answer::MarkedStale
+        &[Answer::MarkedStale]
+    } else if !copy.is_sibling_of(client)
+        || !copy.has_served_on_timeline()
+        || client.losses.last().is_some_and(|loss| copy.refused_losses.contains(loss))
+    {
+        &[Answer::LossAccepted]
+    } else if client.losses.last() > copy.losses.last() {
+        // The client's restore has replaced this copy.
+        &[Answer::MarkedStale]
     } else {
-        Answer::LossAccepted
+        // The mark is the open bug of `journal/bugs/late-old-client-stops-restarted-restore.md`, which has its own test.
+        &[Answer::LossAccepted, Answer::MarkedStale]
     }
 }
 
@@ -39,7 +57,8 @@ async fn present_point(engine: &Engine, known_point: Option<HistoryPoint>) -> Re
 
 async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (mut copies, mut clients) = (vec![(create_disk(random), History::default())], Vec::new());
+    let mut copies = vec![(create_disk(random), History::default())];
+    let mut clients: Vec<(Option<HistoryPoint>, History)> = Vec::new();
     for step in 0..12 {
         // Recent copies are preferred, so that ancestries become deep.
         let (source, history) = copies[copies.len().saturating_sub(3)..].choose(random).unwrap();
@@ -49,6 +68,18 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             history.losses.push(step);
         } else {
             let engine = open_engine(&disk, random);
+            // The clients of some earlier restores connect during the first run.
+            for (point, client) in clients.iter().step_by(2) {
+                if !history.has_served_on_timeline()
+                    && history.is_sibling_of(client)
+                    && client.losses.last() < history.losses.last()
+                {
+                    let response = present_point(&engine, point.clone()).await;
+                    let is_refused = matches!(response, Response::Error(error) if error.is_loss_accepted);
+                    assert!(is_refused, "violation in seed {seed}");
+                    history.refused_losses.extend(&client.losses);
+                }
+            }
             assert!(execute_branch(&engine, step, Completion::Commit).await);
             history.commits.push(step);
             let Response::GetStoreInfo(info) = present_point(&engine, None).await else {
@@ -61,7 +92,7 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
         copies.retain(|_| step > 0);
         copies.push((disk, history));
     }
-    for (disk, history) in &copies {
+    for (disk, history) in copies.iter().flat_map(|copy| [copy; 3]) {
         let (point, client_history) = clients.choose(random).unwrap();
         let engine = open_engine(&disk.fork(seed), random);
         let answer = match (present_point(&engine, point.clone()).await, present_point(&engine, None).await) {
@@ -73,7 +104,7 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             responses => panic!("violation in seed {seed}: {responses:?}"),
         };
         assert!(
-            answer == predict_answer(history, client_history),
+            list_expected_answers(history, client_history).contains(&answer),
             "violation in seed {seed}: {answer:?} from {history:?}, {client_history:?}"
         );
         answer_counts[answer as usize] += 1;

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_log::{PointOrigin, StoreId};
+use xalog_log::{PointOrigin, SiblingState, StoreId};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
     PROTOCOL_VERSION, RecoverRequest, RecoverResponse, Response,
@@ -156,15 +156,8 @@ impl Node {
             );
             let origin = self.log.get_manifest().find_point_origin(&point.timeline_ids, point.incarnation);
             let has_members = self.log.get_replicator().is_some_and(|replicator| replicator.has_members());
-            if origin == PointOrigin::OtherTimeline
-                && !(has_members || request.skip_stale_mark)
-                && self.log.get_manifest().may_be_replaced_by_sibling(&point.timeline_ids)
-            {
-                let reason = format!(
-                    "{reason}, on another restore of this store; start that restore, or run `xalog accept-data-loss` \
-                     if this one is current"
-                );
-                return Err(self.stale_mark.mark_stale(self.get_writer(), reason));
+            if origin == PointOrigin::OtherTimeline && !(has_members || request.skip_stale_mark) {
+                self.check_sibling(&point.timeline_ids, &reason).await?;
             }
             if origin == PointOrigin::OtherTimeline {
                 let message = format!(
@@ -208,6 +201,27 @@ impl Node {
             }),
             0,
         ))
+    }
+
+    /// Marks this single node stale if the restore with `timeline_ids` may have replaced it.
+    async fn check_sibling(self: &Arc<Self>, timeline_ids: &[u64], reason: &str) -> Result<(), RequestError> {
+        let result = match self.log.get_manifest().find_sibling_state(timeline_ids) {
+            None | Some(SiblingState::Abandoned) => return Ok(()),
+            Some(SiblingState::NewlyAbandoned) => Ok(()),
+            Some(SiblingState::Conflicting) => {
+                let reason = format!(
+                    "{reason}, on another restore of this store; if this one is current, run \
+                     `xalog accept-data-loss`, and otherwise start the other"
+                );
+                Err(self.stale_mark.mark_stale(self.get_writer(), reason))
+            }
+        };
+        let (node, timeline_ids) = (self.clone(), timeline_ids.to_vec());
+        let job = move || node.log.get_directory().record_sibling(&timeline_ids);
+        if let Some(Err(error)) = self.run_disk_job(job).await {
+            self.report_background_error(error.into());
+        }
+        result
     }
 
     pub fn get_last_forget_sequence(&self) -> u64 {

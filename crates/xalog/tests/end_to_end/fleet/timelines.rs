@@ -141,6 +141,82 @@ async fn a_store_that_the_cut_lacks_needs_a_waiver_unless_it_is_empty() {
     fleet.commit_everywhere("later").await;
 }
 
+/// Restores a fleet from a backup that precedes the returned store, which keeps its branch of a discarded booking.
+async fn restore_without_added_store(node_count: usize) -> (Fleet, TestNode) {
+    let (mut fleet, added_node) = (Fleet::start(node_count, &[]).await, TestNode::start());
+    fleet.back_up().assert_success();
+    let branch = fleet.prepare_branch("booking", 0).await;
+    prepare_branch(&added_node.create_client(), "booking", vec![operation::put("booking", "value")]).await;
+    branch.commit().await.unwrap();
+    added_node.create_client().commit(create_commit("booking")).await.unwrap();
+    for node_index in 0..node_count {
+        fleet.serve_restored_store(node_index, &format!("first-{node_index}")).await;
+    }
+    (fleet, added_node)
+}
+
+fn check_with_endpoint(fleet: &Fleet, endpoint: &str) -> CommandResult {
+    run_xalog(&["status", &format!("--endpoints={},{endpoint}", fleet.cluster.get_endpoints().join(","))])
+}
+
+#[tokio::test]
+async fn a_check_confirms_no_store_while_a_listed_one_does_not_answer() {
+    let (fleet, mut added_node) = restore_without_added_store(2).await;
+    let endpoint = added_node.process.get_endpoint();
+    added_node.process.kill().unwrap();
+    check_with_endpoint(&fleet, &endpoint).assert_failure(6, "not serving");
+    assert_writes_are_refused(&fleet, 0).await;
+    added_node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    check_with_endpoint(&fleet, &endpoint).assert_failure(8, "is not in that cut");
+}
+
+#[tokio::test]
+async fn a_check_confirms_no_store_while_a_listed_one_shows_only_a_follower() {
+    let (fleet, group) = (start_restored_fleet(2).await, TestGroup::start().await);
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+    let follower = &group.members[(group.wait_for_leader().await + 1) % 3];
+    let result = check_with_endpoint(&fleet, &follower.get_endpoint());
+    assert_ne!(result.exit_code, Some(0), "{result:?}");
+    assert_writes_are_refused(&fleet, 0).await;
+}
+
+#[tokio::test]
+async fn a_store_that_a_cut_of_one_store_lacks_needs_a_waiver() {
+    let (fleet, added_node) = restore_without_added_store(1).await;
+    let endpoint = added_node.process.get_endpoint();
+    check_with_endpoint(&fleet, &endpoint).assert_failure(8, "is not in that cut");
+    let endpoints_flag = format!("--endpoints={},{endpoint}", fleet.get_endpoint(0));
+    let added_id = added_node.process.read_store_id().unwrap().to_string();
+    run_xalog(&["status", &endpoints_flag, "--waive-store", &added_id]).assert_success();
+    check_with_endpoint(&fleet, &endpoint).assert_success();
+}
+
+/// `journal/bugs/omitted-added-store-passes-fleet-check.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the split fleet passes")]
+async fn a_store_that_the_first_check_omits_fails_the_next_one() {
+    let (fleet, added_node) = restore_without_added_store(2).await;
+    fleet.run_command(&["status"]);
+    let result = check_with_endpoint(&fleet, &added_node.process.get_endpoint());
+    assert_eq!(result.exit_code, Some(8), "the split fleet passes");
+}
+
+#[tokio::test]
+async fn an_unused_store_needs_no_waiver_after_earlier_checks_and_restores() {
+    let (mut fleet, mut unused_node) = (start_restored_fleet(2).await, TestNode::start());
+    unused_node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let endpoint = unused_node.process.get_endpoint();
+    run_xalog(&["status", &format!("--endpoints={},{endpoint}", fleet.get_endpoint(0))])
+        .assert_failure(4, &fleet.get_store_id(1));
+    (0..2).for_each(|_| _ = check_with_endpoint(&fleet, &endpoint).assert_success());
+    for node_index in 0..2 {
+        fleet.serve_restored_store(node_index, &format!("second-{node_index}")).await;
+    }
+    unused_node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    check_with_endpoint(&fleet, &endpoint).assert_success();
+    fleet.commit_everywhere("booking").await;
+}
+
 /// Returns the request of a client of the restore that the only store serves.
 async fn commit_on_restore(fleet: &Fleet, key: &str) -> GetStoreInfoRequest {
     let client = fleet.create_client(0);
@@ -171,6 +247,75 @@ async fn an_abandoned_restore_stops_serving_once_it_has_seen_the_current_one() {
     let result = fleet.create_client(0).get_store_info(current_request).await;
     assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
     assert_eq!(fleet.find_key("abandoned").await, [0]);
+}
+
+/// Returns whether the only store still serves new clients after it has refused `request`.
+async fn is_serving_after_refusal(fleet: &Fleet, request: &GetStoreInfoRequest) -> bool {
+    assert_refused(fleet.create_client(0).get_store_info(request.clone()).await, ErrorCode::StaleStore);
+    try_get(&fleet.create_client(0), "key").await.is_ok()
+}
+
+#[tokio::test]
+async fn a_restore_that_has_refused_a_sibling_in_its_first_run_serves_after_each_restart() {
+    let mut fleet = start_restored_fleet(1).await;
+    let request = commit_on_restore(&fleet, "abandoned").await;
+    fleet.serve_restored_store(0, "current").await;
+    for _ in 0..3 {
+        assert!(is_serving_after_refusal(&fleet, &request).await);
+        fleet.serve_directory(0, "current").await;
+    }
+
+    // An accepted loss makes the sibling the current restore again.
+    fleet.serve_directory(0, "first-0").await;
+    fleet.accept_loss(0).await;
+    let request = commit_on_restore(&fleet, "later").await;
+    fleet.serve_directory(0, "current").await;
+    assert!(!is_serving_after_refusal(&fleet, &request).await);
+}
+
+#[tokio::test]
+async fn a_sibling_marks_no_store_that_has_accepted_its_loss() {
+    let mut fleet = start_restored_fleet(1).await;
+    commit_on_restore(&fleet, "kept").await;
+    fleet.serve_restored_store(0, "second").await;
+    let request = commit_on_restore(&fleet, "discarded").await;
+    fleet.serve_directory(0, "first-0").await;
+    assert!(!is_serving_after_refusal(&fleet, &request).await);
+    fleet.accept_loss(0).await;
+    for _ in 0..2 {
+        fleet.serve_directory(0, "first-0").await;
+        assert!(is_serving_after_refusal(&fleet, &request).await);
+    }
+}
+
+/// `journal/bugs/late-old-client-stops-restarted-restore.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the current restore is stale")]
+async fn the_current_restore_serves_although_a_client_of_a_sibling_first_connects_after_a_restart() {
+    let mut fleet = start_restored_fleet(1).await;
+    let request = commit_on_restore(&fleet, "abandoned").await;
+    fleet.serve_restored_store(0, "current").await;
+    commit_on_restore(&fleet, "current").await;
+    fleet.serve_directory(0, "current").await;
+    assert!(is_serving_after_refusal(&fleet, &request).await, "the current restore is stale");
+}
+
+/// `journal/bugs/abandoned-group-restore-serves.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the abandoned restore serves")]
+async fn an_abandoned_restore_of_a_group_stops_serving_once_it_has_seen_the_current_one() {
+    let (mut current, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
+    let (backup_flag, path) = (current.get_backup_flag(), current.get_path("current"));
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    restore_group(&mut group, &[&backup_flag]).await;
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    run_xalog(&["restore", &backup_flag, "--data-directory", path.to_str().unwrap(), "--accept-data-loss"])
+        .assert_success();
+    current.serve_directory(0, "current").await;
+    let request = commit_on_restore(&current, "current").await;
+    group.start_members().await;
+    assert_refused(group.connect_to_leader().await.get_store_info(request).await, ErrorCode::StaleStore);
+    assert!(try_get(&group.create_client(), "current").await.is_err(), "the abandoned restore serves");
 }
 
 /// `journal/bugs/running-abandoned-restore-serves.md` describes this open bug.

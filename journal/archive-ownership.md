@@ -27,4 +27,4 @@ That list, and a flag for the fleet check, follow the round's other fields in it
 
 ## What no archiver can tell
 
-A clone of a store's disk has the archived position until either side writes. Whichever is archived first then counts, and the other's archiver warns of an old disk.
+A clone of a store's disk has the archived position until either side writes. Whichever is archived first then counts, and the other's archiver warns of an old disk. [That bug is open](bugs/idle-clone-is-archived.md).

@@ -315,3 +315,29 @@ async fn an_archiver_with_a_slow_clock_yields_to_another() {
     })
     .await;
 }
+
+/// `journal/bugs/idle-clone-is-archived.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the latest time lacks a commit")]
+async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
+    let (mut nodes, mut clone, archive) = ([TestNode::start()], TestNode::start(), TestArchive::create());
+    let archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    commit_booking(&nodes, "first").await;
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+    copy_directory(&mut nodes[0], "clone");
+    serve_directory(&mut clone, nodes[0].directory.path().join("clone").to_str().unwrap()).await;
+    nodes[0].create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    commit_booking(&nodes, "later").await;
+
+    let last_number = archive.read_last_round().await.number;
+    let mut archiver = archive.start_archiver(&[clone.process.get_endpoint()], &[]);
+    wait_until("the archiver exits or writes rounds", async || {
+        archiver.0.try_wait().unwrap().is_some() || archive.read_last_round().await.number > last_number + 10
+    })
+    .await;
+    drop(archiver);
+    let point = archive.open_reader().find_latest_point().await.unwrap().unwrap();
+    let keys = archive.list_latest_keys(&nodes).await;
+    assert!(point.round.number <= last_number || keys == ["first later"], "the latest time lacks a commit");
+}

@@ -125,6 +125,20 @@ async fn a_vote_whose_sibling_is_not_in_the_archive_needs_a_flag() {
     assert!(result.stderr.contains("needs --commit or --rollback for 1:booking:"), "{result:?}");
 }
 
+/// `journal/bugs/truncated-context-hides-unarchived-sibling.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the plan has decided the vote")]
+async fn a_vote_with_a_truncated_list_of_siblings_needs_a_flag() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    let java_context = format!("{} {}/00:01 ...", "f".repeat(32), nodes[1].process.read_store_id().unwrap());
+    let mut branch = create_branch(&nodes[0].create_client(), "booking");
+    branch.execute_and_prepare(vec![put("booking", "")], java_context.into()).await.unwrap();
+    let result = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms);
+    assert_eq!(result.exit_code, Some(0), "{result:?}");
+    let needs_flag = result.stderr.contains("needs --commit or --rollback for 1:booking:");
+    assert!(needs_flag, "the plan has decided the vote");
+}
+
 #[tokio::test]
 async fn a_commit_flag_is_refused_only_if_the_whole_log_lacks_a_participants_vote() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;

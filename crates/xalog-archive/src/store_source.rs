@@ -63,7 +63,7 @@ impl StoreSource {
         let client = client.map_err(|error| ArchiveError::InvalidArgument(error.to_string()))?;
         Ok(Self {
             endpoint: endpoint.into(),
-            client,
+            client: client.with_max_format(xalog_log::format::get_max_format()),
             store_id: None,
             new_base: None,
             proven_timeline_id: None,

@@ -3,7 +3,7 @@ use std::{collections::BTreeSet, iter};
 use tokio::time::{Instant, timeout};
 use tonic::{Status, transport::Channel};
 use xalog_proto::{
-    ErrorCode, GetLogEndRequest, LogEnd, ReadBatchesRequest, ReadBatchesResponse,
+    ErrorCode, GetLogEndRequest, LogEnd, MAX_FORMAT_METADATA, ReadBatchesRequest, ReadBatchesResponse,
     archive_source_client::ArchiveSourceClient,
 };
 
@@ -19,6 +19,7 @@ use crate::{
 pub struct ArchiveSource {
     members: MemberSet,
     options: ClientOptions,
+    max_format: Option<u32>,
     configured_addresses: Vec<String>,
     reported_addresses: Vec<String>,
     /// Has answered the last [`Self::get_log_end`].
@@ -43,11 +44,18 @@ impl ArchiveSource {
         Ok(Self {
             members: MemberSet::new(endpoint, options.clone())?,
             options,
+            max_format: None,
             configured_addresses: split_endpoint(endpoint).map(String::from).collect(),
             reported_addresses: Vec::new(),
             leader: None,
             refusal_time: None,
         })
+    }
+
+    /// Names the newest format whose batches the caller can parse. A store of a later one refuses
+    /// [`Self::get_log_end`], and assumes format 4 without this.
+    pub fn with_max_format(self, max_format: u32) -> Self {
+        Self { max_format: Some(max_format), ..self }
     }
 
     pub fn get_leader_address(&self) -> Option<&str> {
@@ -60,10 +68,13 @@ impl ArchiveSource {
             Some(leader) => leader,
             None => self.members.find_leader(self.options.expected_store_id.as_deref(), |_| true).await?,
         };
-        let call = create_store_call(
+        let mut call = create_store_call(
             GetLogEndRequest { includes_cursor },
             self.options.expected_store_id.as_deref(),
         );
+        if let Some(max_format) = self.max_format {
+            call.metadata_mut().insert(MAX_FORMAT_METADATA, max_format.into());
+        }
         let response = create_stub(leader.channel.clone()).get_log_end(call).await;
         let log_end = response.map_err(|status| convert_status(&leader.address, &status))?.into_inner();
         self.options.expected_store_id = Some(log_end.store_id.clone());

@@ -42,6 +42,9 @@ use crate::{
     tuning::{HEARTBEAT_INTERVAL, MEMBER_HEARTBEAT_TIMEOUT, STARTUP_WAIT_TIMEOUT},
 };
 
+/// Ten rounds of an archiver, and a third of the default `--timeout` of `finalize-upgrade`.
+const OUTDATED_ARCHIVER_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Default)]
 pub struct MemberOptions {
     pub data_directory: PathBuf,
@@ -89,6 +92,8 @@ pub struct GroupMember {
     unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
     /// Damage that has ended a leadership. The directory opens without a tip next.
     tail_damage: Mutex<Option<LogError>>,
+    /// The last call of an archiver that lacks this binary's newest format.
+    outdated_archiver_time: Mutex<Option<Instant>>,
     vm_generation: Option<VmGeneration>,
     failure: SetOnce<ReplicationError>,
 }
@@ -127,6 +132,7 @@ impl GroupMember {
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
             tail_damage: Mutex::default(),
+            outdated_archiver_time: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),
         });
@@ -293,6 +299,15 @@ impl GroupMember {
         self.failure.wait().await.clone()
     }
 
+    /// Makes `finalize-upgrade` wait, because an archiver that lacks this binary's newest format is running.
+    pub fn record_outdated_archiver(&self) {
+        *self.outdated_archiver_time.lock() = Some(Instant::now());
+    }
+
+    fn has_outdated_archiver(&self) -> bool {
+        self.outdated_archiver_time.lock().is_some_and(|time| time.elapsed() < OUTDATED_ARCHIVER_TIMEOUT)
+    }
+
     async fn handle_call(self: &Arc<Self>, call: Call) -> Reply {
         if let Request::Control(ControlRequest::Heartbeat(heartbeat)) = &call.request
             && let Some(record) = heartbeat.confirmed_record
@@ -307,6 +322,12 @@ impl GroupMember {
             Request::Control(ControlRequest::WaitForConfirmation(sequence)) => {
                 ControlResponse::ConfirmedRecord(self.answer_confirmation_request(sequence).await?)
             }
+            Request::Control(ControlRequest::FinalizeUpgrade(())) if self.has_outdated_archiver() => fail!(
+                Unreachable,
+                "an archiver without format {} has read this store in the last {OUTDATED_ARCHIVER_TIMEOUT:?}, and \
+                 could archive nothing of that format; upgrade that archiver first",
+                get_max_format()
+            ),
             Request::Control(request) => ControlResponse::Members(self.run_command(request).await?),
             _ => return self.call_directory(call).await,
         };

@@ -1,4 +1,4 @@
-//! The `ArchiveSource` service. It keeps no state for an archiver.
+//! The `ArchiveSource` service. It keeps no position for an archiver.
 
 use std::sync::Arc;
 
@@ -14,10 +14,10 @@ use tokio::sync::Semaphore;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::Environment;
 use xalog_history::{StreamError, read_batch_range};
-use xalog_log::{HistoryPosition, Location, SegmentId};
+use xalog_log::{HistoryPosition, Location, SegmentId, format::get_max_format};
 use xalog_proto::{
-    BatchCursor, ErrorCode, GetLogEndRequest, LogEnd, ReadBatchesRequest, ReadBatchesResponse,
-    RecoverRequest, Request, Response, put_bulk_field_header,
+    BatchCursor, ErrorCode, GetLogEndRequest, LogEnd, MAX_FORMAT_METADATA, ReadBatchesRequest,
+    ReadBatchesResponse, RecoverRequest, Request, Response, put_bulk_field_header,
 };
 
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
 const MAX_CALL_COUNT: usize = 4;
 /// The most threads that archivers take together.
 const MAX_READ_COUNT: usize = 1;
+/// The format of the first release with an archiver.
+const FIRST_ARCHIVE_FORMAT: u32 = 4;
 
 struct ArchiveSourceService {
     node: Arc<ServerState>,
@@ -68,10 +70,30 @@ fn convert_stream_error(error: StreamError) -> Status {
 }
 
 impl ArchiveSourceService {
+    /// An archiver parses the batches that it copies. One of release 0.3.0 does not name its newest format.
+    fn check_archiver_format(&self, metadata: &MetadataMap, active_format: u32) -> Result<(), Status> {
+        let max_format =
+            metadata.get(MAX_FORMAT_METADATA).and_then(|value| value.to_str().ok()?.parse().ok());
+        let max_format = max_format.unwrap_or(FIRST_ARCHIVE_FORMAT);
+        if max_format < active_format {
+            let message = format!(
+                "the store has format {active_format}, but the caller supports formats up to {max_format}; \
+                 upgrade this archiver"
+            );
+            return Err(convert_to_status(create_error(ErrorCode::InvalidState, message)));
+        }
+        if max_format < get_max_format() {
+            self.node.member.record_outdated_archiver();
+        }
+        Ok(())
+    }
+
     async fn get_log_end(&self, call: extract::Request) -> Result<LogEnd, Status> {
         let (parts, body) = call.into_parts();
         let GetLogEndRequest { includes_cursor } = decode_request(body).await?;
-        let engine = self.node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await?;
+        let metadata = MetadataMap::from_headers(parts.headers);
+        let engine = self.node.wait_for_engine(&metadata).await?;
+        self.check_archiver_format(&metadata, engine.get_log().get_directory().get_active_format())?;
         // Unlike `GetStoreInfo`, this passes the read barrier.
         let barrier = Request::Recover(RecoverRequest { page_size: 1, ..RecoverRequest::default() });
         // Before the barrier, which makes the decisions that it has seen durable.

@@ -20,6 +20,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 use xalog_client::{Client, operation::put};
 use xalog_harness::cluster::LocalNode;
+use xalog_log::format::{FORMAT_VERSION, TEST_FORMAT_VARIABLE};
 
 use crate::support::{group::TestGroup, *};
 
@@ -67,7 +68,8 @@ async fn each_restore_point_has_the_rows_of_its_time_after_failovers_crashes_and
 async fn a_leader_without_a_quorum_gives_no_position() {
     let group = TestGroup::start().await;
     let leader = group.wait_for_leader().await;
-    let mut source = xalog_client::ArchiveSource::new(&group.get_endpoint(), build_client_options()).unwrap();
+    let source = xalog_client::ArchiveSource::new(&group.get_endpoint(), build_client_options()).unwrap();
+    let mut source = source.with_max_format(FORMAT_VERSION);
     source.get_log_end(false).await.unwrap();
     (0..3).filter(|index| *index != leader).for_each(|index| group.members[index].pause().unwrap());
     tokio::time::sleep(std::time::Duration::from_millis(50)).await;
@@ -301,4 +303,33 @@ async fn a_pruned_plan_and_a_wrong_directory_are_not_called_damage() {
     archive
         .run_restore(&data_directory, &["--rehearsal"])
         .assert_failure(3, "has been pruned; the earliest restorable time is");
+}
+
+/// The node runs the next release, which is this binary with the test format.
+#[tokio::test]
+async fn finalize_upgrade_waits_for_the_upgrade_of_an_archiver() {
+    let (mut node, mut archive) = (TestNode::start(), TestArchive::create());
+    node.process.variables = vec![(TEST_FORMAT_VARIABLE, "1")];
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let endpoints = [node.process.get_endpoint()];
+    let finalize_upgrade = |timeout| run_xalog(&["finalize-upgrade", "--endpoint", &endpoints[0], timeout]);
+    let archiver = archive.start_archiver(&endpoints, &[]);
+    archive.wait_for_restore_point().await;
+    let result = finalize_upgrade("--timeout=2s");
+    assert!(result.exit_code != Some(0) && result.stderr.contains("upgrade that archiver"), "{result:?}");
+    write_rows(&node.create_client(), 0..1).await;
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+
+    archive.variables = vec![(TEST_FORMAT_VARIABLE, "1".into())];
+    let archiver = archive.start_archiver(&endpoints, &[]);
+    finalize_upgrade("--timeout=120s").assert_success();
+    write_rows(&node.create_client(), 1..2).await;
+    archive.wait_for_restore_point().await;
+    archive.run_verify().assert_success();
+    drop(archiver);
+
+    let mut source = xalog_client::ArchiveSource::new(&endpoints[0], build_client_options()).unwrap();
+    let error = source.get_log_end(false).await.unwrap_err();
+    assert!(error.to_string().contains("upgrade this archiver"), "{error}");
 }

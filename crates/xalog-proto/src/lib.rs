@@ -38,7 +38,8 @@ pub const MAX_XID_PART_LENGTH: usize = 64;
 pub const STORE_ID_METADATA: &str = "xalog-store-id";
 /// The call metadata that names the calling process.
 pub const CLIENT_NAME_METADATA: &str = "xalog-client-name-bin";
-/// The metadata of an `Admin` response with the newest format of the node's binary. Absent up to release 0.3.0.
+/// The metadata of an `Admin` response or a `GetLogEnd` request with the newest format of its sender's binary. Absent
+/// up to release 0.3.0.
 pub const MAX_FORMAT_METADATA: &str = "xalog-max-format";
 /// In bytes. A node truncates a longer name.
 pub const MAX_CLIENT_NAME_LENGTH: usize = 120;

@@ -105,3 +105,31 @@ def test_common_name_does_not_replace_the_alternative_names(start_node, connect,
     )
     with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname verification|peer name"):
         connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=files).get(b"a")
+
+
+@pytest.mark.parametrize("line_count", [1, 100])
+def test_commented_authority_is_not_trusted(node, connect, files, line_count):
+    def comment_lines(pem):
+        return "# " + pem.replace("\n", "\n# ", line_count - 1) + "\n"
+
+    own_pem, other_pem = files.ca.read_text(), trustme.CA().cert_pem.bytes().decode()
+    files.ca.write_text(comment_lines(other_pem) + own_pem)
+    assert connect(node.endpoint, tls=files).get(b"a") is None
+    files.ca.write_text(other_pem + comment_lines(own_pem))
+    with pytest.raises(xalog.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        connect(node.endpoint, tls=files).get(b"a")
+
+
+def test_ca_file_with_an_unreadable_certificate_is_refused(node, files):
+    pem = files.ca.read_text()
+    lines = pem.splitlines(keepends=True)
+    for damaged_pem in (
+        "".join(lines[:3]),
+        "".join(lines[1:]),
+        "".join(lines[:2] + lines[3:]),
+        pem.replace("CERTIFICATE", "TRUSTED CERTIFICATE"),
+    ):
+        for text in (pem + damaged_pem, damaged_pem + pem):
+            files.ca.write_text(text)
+            with pytest.raises(ValueError, match=r"tls\.ca "):
+                xalog.Client(node.endpoint, tls=files)

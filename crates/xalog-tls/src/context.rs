@@ -15,7 +15,7 @@ use tokio_rustls::rustls::{
 };
 use x509_parser::{certificate::X509Certificate, extensions::GeneralName, parse_x509_certificate};
 
-use crate::Role;
+use crate::{Role, pem_sections::decode_pem};
 
 const ALPN_HTTP2: &[u8] = b"h2";
 
@@ -67,24 +67,13 @@ pub(crate) struct Credentials {
     is_trusted: bool,
 }
 
-/// Returns the ASCII text of `bytes`, with each section and line at the start of a line, where the parser expects them.
-///
-/// Windows tools save PEM with a byte order mark or as UTF-16, also when they append to UTF-8. Joined files may lack
-/// the newline between them.
-fn decode_pem(bytes: &[u8]) -> String {
-    let text =
-        String::from_iter(bytes.iter().filter(|byte| matches!(byte, 1..=127)).map(|byte| char::from(*byte)));
-    let text = text.replace("-----BEGIN ", "\n-----BEGIN ");
-    Vec::from_iter(text.split(['\r', '\n']).map(str::trim)).join("\n")
-}
-
 /// Returns the certificates and their earliest expiry time.
 fn parse_certificates(
     part: &'static str,
     pem: &[u8],
 ) -> Result<(Vec<CertificateDer<'static>>, i64), TlsError> {
     let (mut certificates, mut expiry_times) = (Vec::new(), Vec::new());
-    let text = decode_pem(pem);
+    let text = decode_pem(pem).map_err(|reason| create_invalid_error(part, reason))?;
     for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
         let certificate = certificate.map_err(|error| create_invalid_error(part, error))?;
         let parsed =
@@ -109,7 +98,8 @@ fn parse_certificates(
 }
 
 fn parse_key(pem: &[u8]) -> Result<PrivateKeyDer<'static>, TlsError> {
-    PrivateKeyDer::from_pem_slice(decode_pem(pem).as_bytes()).map_err(|error| match error {
+    let text = decode_pem(pem).map_err(|reason| create_invalid_error("key", reason))?;
+    PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|error| match error {
         pem::Error::NoItemsFound => create_invalid_error(
             "key",
             "expected PEM with -----BEGIN PRIVATE KEY-----; `openssl pkey` converts an encrypted or DER key",

@@ -5,6 +5,7 @@ mod context;
 mod files;
 mod handshake;
 mod movable_stream;
+mod pem_sections;
 mod warnings;
 
 pub use caller::{Caller, PermissionDenied, Role};

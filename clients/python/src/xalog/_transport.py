@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 import socket
 import sys
@@ -13,7 +14,9 @@ from pathlib import Path
 import grpc
 
 from xalog._hosts import HostCache
+from xalog._pem import decode_pem
 
+_LOGGER = logging.getLogger("xalog")
 _MAX_CLIENT_NAME_LENGTH = 120
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -39,13 +42,10 @@ class TlsFiles:
 def _read_pem(tls: TlsFiles, name: str, label: str) -> bytes:
     # gRPC reports a wrong file only in its log, at the first connection.
     path = Path(getattr(tls, name))
-    # PEM is ASCII. Windows tools add a byte order mark or use UTF-16, also when they append to UTF-8.
-    text = path.read_bytes().decode("ascii", errors="ignore").replace("\0", "")
-    if f"{label}-----" not in text:
-        raise ValueError(f"tls.{name} {str(path)!r} contains no PEM {label} section")
-    # gRPC ignores a section that does not start a line, as after `cat` of a file without a final newline.
-    lines = text.replace("-----BEGIN ", "\n-----BEGIN ").splitlines()
-    return "".join(f"{line.strip()}\n" for line in lines if line.strip()).encode()
+    try:
+        return decode_pem(path.read_bytes(), label)
+    except ValueError as error:
+        raise ValueError(f"tls.{name} {str(path)!r} {error}") from None
 
 
 def _read_authorities(tls: TlsFiles) -> bytes:
@@ -78,6 +78,7 @@ class ChannelFactory:
         self._application_name = application_name or _get_program_name()
         self.hosts = HostCache()
         self._authorities = _read_authorities(tls) if tls else b""
+        self._authority_error = ""
         self._identity = _read_identity(tls) if tls else (b"", b"")
         # The application may change its working directory.
         self._tls = (
@@ -101,8 +102,14 @@ class ChannelFactory:
         with suppress(OSError, ValueError):
             self._identity = _read_identity(self._tls)
         # The removal of an authority takes effect even while the certificate or the key is unusable.
-        with suppress(OSError, ValueError):
-            self._authorities = _read_authorities(self._tls)
+        try:
+            self._authorities, self._authority_error = _read_authorities(self._tls), ""
+        except OSError:
+            pass
+        except ValueError as error:
+            if str(error) != self._authority_error:
+                self._authority_error = str(error)
+                _LOGGER.warning("the previous TLS authorities stay in use: %s", error)
         # The certificate must have the host's name, and not its IP address.
         options.append(("grpc.ssl_target_name_override", address.rpartition(":")[0].strip("[]")))
         return grpc.secure_channel(

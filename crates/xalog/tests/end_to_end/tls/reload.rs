@@ -203,3 +203,19 @@ async fn every_authority_of_a_joined_ca_file_is_trusted_or_the_file_is_refused()
     let result = run_with_tls(&start_node(&tls), &TlsOptions { ca_pem, ..tls.clone() }, &["status"]);
     assert!(result.stderr.contains("only 1 of its 2 certificates"), "{result:?}");
 }
+
+#[tokio::test]
+async fn commented_authority_is_not_trusted() {
+    let removed = Authority::generate();
+    let (removed_pem, tls) = (removed.0.pem(), Authority::generate().issue_certificate("127.0.0.1"));
+    let removed_tls = TlsOptions { ca_pem: tls.ca_pem.clone(), ..removed.issue_certificate("client") };
+    for commented_pem in
+        [format!("#{removed_pem}"), String::from_iter(removed_pem.lines().map(|line| format!("# {line}\n")))]
+    {
+        let ca_pem = [commented_pem.as_bytes(), &tls.ca_pem].concat();
+        let node = start_node(&TlsOptions { ca_pem, ..tls.clone() });
+        create_client(&node, Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let result = run_with_tls(&node, &removed_tls, &["get", "key"]);
+        assert!(result.stderr.contains("rejected the client's certificate"), "{result:?}");
+    }
+}

@@ -28,20 +28,21 @@ final class NodeTrustManager extends X509ExtendedTrustManager {
     private final X509ExtendedTrustManager delegate;
 
     NodeTrustManager(Path caFile) {
-        try (InputStream input = Files.newInputStream(caFile)) {
+        try (InputStream input =
+                PemSections.openSections(caFile, Files.readAllBytes(caFile), PemSections.CERTIFICATE_LABELS)) {
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
             authorities.load(null, null);
             for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
                 authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
             }
             if (authorities.size() == 0) {
-                throw new CertificateException("the file is empty");
+                throw new CertificateException("the file has no certificate");
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(authorities);
             delegate = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
         } catch (IOException | GeneralSecurityException exception) {
-            throw new IllegalArgumentException(caFile + " has no valid certificates", exception);
+            throw new IllegalArgumentException(caFile + " has no valid certificates, or an invalid one", exception);
         }
     }
 

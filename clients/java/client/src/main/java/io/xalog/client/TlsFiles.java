@@ -2,8 +2,8 @@ package io.xalog.client;
 
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -83,10 +83,12 @@ final class TlsFiles {
 
     private State buildState(List<ByteBuffer> contents, Identity identity) {
         NodeTrustManager authorities = new NodeTrustManager(caFile);
+        InputStream certificateInput =
+                PemSections.openSections(certificateFile, identity.certificatePem(), PemSections.CERTIFICATE_LABELS);
+        InputStream keyInput = PemSections.openSections(keyFile, identity.keyPem(), PemSections.KEY_LABELS);
         try {
             SslContext context = GrpcSslContexts.forClient()
-                    .keyManager(new ByteArrayInputStream(identity.certificatePem()),
-                            new ByteArrayInputStream(identity.keyPem()))
+                    .keyManager(certificateInput, keyInput)
                     .trustManager(authorities)
                     .build();
             return new State(contents, identity, context);

@@ -10,6 +10,7 @@ import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -141,6 +142,40 @@ class TlsTest extends NodeFixture {
         createCertificate("client-ca", null);
         String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, connect::run).getMessage();
         assertTrue(message.contains("valid certification path"), message);
+    }
+
+    private void fetchStoreIdWithCaText(String text) throws IOException {
+        Files.writeString(getFile("edited-ca.pem"), text);
+        fetchStoreId("node_1.test", "edited-ca");
+    }
+
+    @Test
+    void everyAuthorityIsTrustedUnlessItIsCommentedOut() throws Exception {
+        createCertificate("other-ca", null);
+        String ownPem = Files.readString(getFile("ca.pem"));
+        String otherPem = Files.readString(getFile("other-ca.pem"));
+        String utf16Pem = new String(ownPem.getBytes(StandardCharsets.UTF_16LE), StandardCharsets.ISO_8859_1);
+        for (String text : List.of(otherPem + ownPem.indent(2), otherPem.strip() + ownPem, otherPem + utf16Pem,
+                Files.readString(getFile("client.key")) + ownPem, "#" + otherPem + ownPem,
+                otherPem.replaceAll("(?m)^", "# ") + ownPem)) {
+            assertDoesNotThrow(() -> fetchStoreIdWithCaText(text), text);
+        }
+        for (String text : List.of(otherPem + "#" + ownPem, ownPem.replaceAll("(?m)^", "# ") + otherPem)) {
+            String message =
+                    assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> fetchStoreIdWithCaText(text)).getMessage();
+            assertTrue(message.contains("valid certification path"), message);
+        }
+    }
+
+    @Test
+    void caFileWithAnUnreadableCertificateIsRefused() throws Exception {
+        String pem = Files.readString(getFile("ca.pem"));
+        for (String damagedPem : List.of(pem.substring(1), pem.substring(0, 100) + "\n",
+                pem.replaceFirst("\n.*\n", "\n"), pem.replace("CERTIFICATE", "TRUSTED CERTIFICATE"))) {
+            for (String text : List.of(pem + damagedPem, damagedPem + pem)) {
+                assertThrows(IllegalArgumentException.class, () -> fetchStoreIdWithCaText(text), text);
+            }
+        }
     }
 
     private void assertRejected(XalogClient.Builder builder, String expectedCause) throws Exception {

@@ -236,6 +236,26 @@ impl<'a, S: EventSource> Planner<'a, S> {
 }
 
 impl Archive {
+    /// The position from which a change feed has the commits after each of `cuts`, which are those of `round`'s stores.
+    pub async fn list_feed_positions(
+        &self,
+        round: &Round,
+        cuts: &[HistoryPosition],
+    ) -> Result<Vec<HistoryPosition>> {
+        let mut positions = Vec::new();
+        for (store, cut) in round.stores.iter().zip(cuts) {
+            // Only the position before the first record depends on the format.
+            positions.push(match store.base.filter(|_| cut.sequence == 0) {
+                Some(base) => {
+                    let active_format = self.read_file_set(base).await?.manifest.get_active_format();
+                    cut.into_feed_position(store.store_id, active_format)
+                }
+                None => *cut,
+            });
+        }
+        Ok(positions)
+    }
+
     /// `round` is that of a restore point. For a branch in doubt since before a base, `staging_directory` holds the index
     /// of one base at a time. Calls `report_progress` with the bytes of each chunk that it has read.
     ///

@@ -1,6 +1,6 @@
 use std::{fmt, str::FromStr};
 
-use crate::{directory::LogDirectory, manifest::Manifest};
+use crate::{StoreId, directory::LogDirectory, manifest::Manifest};
 
 /// Earlier releases take the result of [`LogDirectory::get_initial_position`] for a diverged position.
 const MIN_INITIAL_POSITION_FORMAT: u32 = 5;
@@ -26,15 +26,26 @@ impl Manifest {
 impl LogDirectory {
     /// The position before the first record, with a part of the store's ID in place of an incarnation.
     pub fn get_initial_position(&self) -> HistoryPosition {
-        let incarnation = u128::from_be_bytes(self.get_identity().store_id.0) as u64;
-        HistoryPosition { incarnation, ..self.get_manifest().get_history_position(0) }
+        self.get_manifest().get_history_position(0).with_store_id(self.get_identity().store_id)
     }
 
     /// The position for a consumer of the change feed, which no other store accepts.
     pub fn get_feed_position(&self, sequence: u64) -> HistoryPosition {
-        match sequence == 0 && self.get_active_format() >= MIN_INITIAL_POSITION_FORMAT {
-            true => self.get_initial_position(),
-            false => self.get_manifest().get_history_position(sequence),
+        let position = self.get_manifest().get_history_position(sequence);
+        position.into_feed_position(self.get_identity().store_id, self.get_active_format())
+    }
+}
+
+impl HistoryPosition {
+    fn with_store_id(self, store_id: StoreId) -> Self {
+        Self { incarnation: u128::from_be_bytes(store_id.0) as u64, ..self }
+    }
+
+    /// See [`LogDirectory::get_feed_position`].
+    pub fn into_feed_position(self, store_id: StoreId, active_format: u32) -> Self {
+        match self.sequence == 0 && active_format >= MIN_INITIAL_POSITION_FORMAT {
+            true => self.with_store_id(store_id),
+            false => self,
         }
     }
 }

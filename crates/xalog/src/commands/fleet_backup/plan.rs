@@ -18,6 +18,7 @@ use xalog_archive::{
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
 use xalog_engine::{Environment, StoreId};
+use xalog_log::HistoryPosition;
 use xalog_proto::Xid;
 
 use super::{
@@ -155,11 +156,13 @@ fn build_manifest(
     url: String,
     round: &Round,
     RestorePlan { cuts, transactions }: RestorePlan,
+    feed_positions: Vec<HistoryPosition>,
     findings: &CutFindings,
 ) -> FleetManifest {
-    let store_cuts = round.stores.iter().zip(&cuts);
-    let feed_positions = store_cuts.clone().map(|(store, cut)| (store.store_id.to_string(), cut.to_string()));
-    let stores = store_cuts.map(|(store, cut)| StoreEntry {
+    let feed_positions = round.stores.iter().zip(feed_positions);
+    let feed_positions =
+        feed_positions.map(|(store, position)| (store.store_id.to_string(), position.to_string()));
+    let stores = round.stores.iter().zip(cuts).map(|(store, cut)| StoreEntry {
         endpoint: store.endpoint.clone(),
         store_id: store.store_id.to_string(),
         incarnation: cut.incarnation,
@@ -298,7 +301,8 @@ pub async fn run_plan(
     };
     // `restore` may run in another directory.
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
-    let manifest = build_manifest(url, &round, restore_plan, &findings);
+    let feed_positions = archive.list_feed_positions(&round, &restore_plan.cuts).await?;
+    let manifest = build_manifest(url, &round, restore_plan, feed_positions, &findings);
     let bytes = manifest.encode()?;
     let file = build_private_file_options().create(true).truncate(true).open(&plan);
     file.and_then(|mut file| file.write_all(&bytes)).with_context(|| format!("cannot write {plan:?}"))?;

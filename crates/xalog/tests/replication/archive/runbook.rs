@@ -130,3 +130,19 @@ async fn a_fleet_is_replaced_and_its_coordinator_and_archiver_continue() {
         );
     }
 }
+
+#[tokio::test]
+async fn plans_feed_position_of_an_empty_store_is_valid_only_on_that_store() {
+    let ([node, other_node], archive) = ([(); 2].map(|()| TestNode::start()), TestArchive::create());
+    let _archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let (plan, store_id) = (archive.read_plan(), node.process.read_store_id().unwrap().to_string());
+    let position = plan["archive"]["feed_positions"][store_id].as_str().unwrap();
+    assert!(position.ends_with("-0"), "{position}");
+    for node in [&node, &other_node] {
+        try_put(&node.create_client(), "first", "").await.unwrap();
+    }
+    let arguments = ["changes", "--from", position, "--limit=1"];
+    assert!(node.run_command(&arguments).assert_success().contains("first"));
+    other_node.run_command(&arguments).assert_failure(4, "HISTORY_DIVERGED");
+}

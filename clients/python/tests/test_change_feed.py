@@ -149,3 +149,16 @@ def test_position_expires_only_once_every_voter_lacks_it(start_node, cleanup, co
     follower.start()
     with pytest.raises(xalog.HistoryUnavailableError, match="HISTORY_EXPIRED"):
         client.subscribe(position)
+
+
+def test_feed_starts_while_one_of_its_two_learners_is_down(node, client, start_node, cleanup, connect):
+    learners = [
+        start_node(f"--peer={node.endpoint}", endpoint=reserve_address(cleanup), creates_store=False)
+        for _ in range(2)
+    ]
+    for learner in learners:
+        run_xalog("add-member", "--learner", learner.endpoint, "--endpoint", node.endpoint)
+    learners[1].kill()
+    with connect("+".join(learner.endpoint for learner in learners)).subscribe() as feed:
+        put_row(client, b"first")
+        assert next(feed).changes == [RowChange(b"first", b"")]

@@ -144,8 +144,9 @@ impl ChangeFeed {
             if let Some(members) = error.get_node_error().and_then(|error| error.members.as_ref()) {
                 self.record_members(members.voter_addresses.clone());
             }
-            (self.responses, self.address) = (None, self.find_next_address());
+            self.responses = None;
             failures.record_failure(address, error)?;
+            self.address = self.find_next_address(&failures);
             if let Some(refusal) =
                 failures.find_final_refusal(&self.configured_addresses, &self.reported_addresses)
             {
@@ -159,14 +160,16 @@ impl ChangeFeed {
         }
     }
 
-    fn record_members(&mut self, voter_addresses: Vec<String>) {
+    fn record_members(&mut self, mut voter_addresses: Vec<String>) {
+        voter_addresses.retain(|address| !address.is_empty());
         if self.request.prefers_leader && !voter_addresses.is_empty() {
             self.reported_addresses = voter_addresses;
         }
     }
 
-    fn find_next_address(&self) -> String {
-        let addresses = self.configured_addresses.iter().chain(&self.reported_addresses);
+    fn find_next_address(&self, failures: &FeedFailures) -> String {
+        let learners = failures.list_learners_to_query(&self.configured_addresses);
+        let addresses = self.configured_addresses.iter().chain(&self.reported_addresses).chain(learners);
         addresses.min_by_key(|address| (**address <= self.address, *address)).unwrap_or(&self.address).clone()
     }
 

@@ -282,8 +282,9 @@ impl MemberSet {
         let store_id = info.point.as_ref().map(|point| &point.store_id);
         let configured = &self.addresses.borrow().configured;
         let get_stated_id = |address: &String| {
-            get_stated_store_id(results, address)
-                .or(store_id.filter(|_| info.member_addresses.contains(address)))
+            let is_listed =
+                info.member_addresses.contains(address) || info.learner_addresses.contains(address);
+            get_stated_store_id(results, address).or(store_id.filter(|_| is_listed))
         };
         let stated_ids: Vec<_> = configured.iter().map(get_stated_id).collect();
         let count_addresses = |id| stated_ids.iter().filter(|stated_id| **stated_id == id).count();

@@ -20,7 +20,7 @@ use crate::{
     framing::{decode_request, send_encoded_messages},
     group::create_not_leader_error,
     metrics::{Metric, list_metrics},
-    node::ServerState,
+    node::{Phase, ServerState},
     status_code::{convert_to_status, create_error},
 };
 
@@ -176,6 +176,10 @@ pub(crate) async fn serve_subscription(State(node): State<Arc<ServerState>>, cal
         // Without a store, the metadata has not been checked, and the member might open any store meanwhile.
         let store_id = match phase.get_store_id() {
             Some(store_id) => store_id,
+            None if matches!(phase, Phase::Following(_)) => {
+                let message = "this member has no store yet, because no leader has filled its directory";
+                return Err(convert_to_status(create_error(ErrorCode::Unavailable, message)));
+            }
             None => phase.into_engine()?.get_store_id(),
         };
         let authorizer = Authorizer::new(&node, ConnectionInfo::from_extensions(&parts.extensions).caller);

@@ -207,11 +207,15 @@ class ChangeFeed:
         self._record_members(response.member_addresses)
 
     def _record_members(self, voter_addresses: Sequence[str]) -> None:
-        if self._request.prefers_leader and voter_addresses:
-            self._reported_addresses = list(voter_addresses)
+        if self._request.prefers_leader and any(voter_addresses):
+            self._reported_addresses = [address for address in voter_addresses if address]
 
-    def _find_next_address(self) -> str:
-        addresses = {*self._configured_addresses, *self._reported_addresses}
+    def _find_next_address(self, failures: FeedFailures) -> str:
+        addresses = {
+            *self._configured_addresses,
+            *self._reported_addresses,
+            *failures.list_learners_to_query(),
+        }
         if self._request.prefers_leader:
             # The client may have learned of members while this feed was not read.
             addresses.update(self._connection.members.list_addresses(self._store_id))
@@ -231,7 +235,7 @@ class ChangeFeed:
                 error = failure.error
             failures.record_failure(self._address, error)
             self._record_members(error.members.voter_addresses)
-            self._address = self._find_next_address()
+            self._address = self._find_next_address(failures)
             failure_time = failure_time or time.monotonic()
             failure_duration = time.monotonic() - failure_time
             if refusal := failures.find_final_refusal(self._reported_addresses):

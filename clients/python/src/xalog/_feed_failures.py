@@ -38,23 +38,58 @@ class FeedFailures:
             if (error := self._other_failures.get(address)) and error.code == proto.ERROR_CODE_STALE_STORE
         ]
 
+    def _has_members(self, error: proto.Error) -> bool:
+        """False for a member of 0.3.0, and for one address, whose feed reads from no other member."""
+        return len(self._configured_addresses) > 1 and bool(error.members.voter_addresses)
+
+    def _list_member_reports(self) -> list[proto.GroupAddresses]:
+        return [error.members for error in self._refusals.values() if self._has_members(error)]
+
+    def _has_refused(self, address: str) -> bool:
+        """A configured address may be an alias of the one that its member advertises."""
+        return address in self._refusals or any(
+            members.own_address == address for members in self._list_member_reports()
+        )
+
+    def _list_open_addresses(self) -> list[str]:
+        """The configured addresses whose member may have the history."""
+        return [
+            address
+            for address in self._configured_addresses
+            if not (self._has_refused(address) or self._list_stale_store_errors([address]))
+        ]
+
+    def list_learners_to_query(self) -> list[str]:
+        """A configured address that fails may be a learner's alias or a former member's.
+
+        The learners' refusals show that it does not matter which.
+        """
+        if self._other_failures.keys().isdisjoint(self._list_open_addresses()):
+            return []
+        return [address for members in self._list_member_reports() for address in members.learner_addresses]
+
     def find_final_refusal(self, reported_addresses: Sequence[str]) -> XalogError | None:
         """The refusal of every voter and configured learner, or STALE_STORE of every address."""
         configured_addresses = self._configured_addresses
         addresses = [*configured_addresses, *reported_addresses]
         if len(stale_store_errors := self._list_stale_store_errors(addresses)) == len(addresses):
             return stale_store_errors[0]
+        has_open_address = bool(self._list_open_addresses())
         required_addresses: set[str] = set()
-        refused_addresses = set(self._refusals)
-        for members in (error.members for error in self._refusals.values()):
-            if len(configured_addresses) > 1 and members.voter_addresses:
-                # The configured address may be an alias of the one that the member advertises.
-                refused_addresses.add(members.own_address)
-                required_addresses.update(members.voter_addresses)
-                required_addresses.update(set(members.learner_addresses).intersection(configured_addresses))
+        for error in self._refusals.values():
+            if self._has_members(error):
+                required_addresses.update(error.members.voter_addresses)
+                required_addresses.update(
+                    address
+                    for address in error.members.learner_addresses
+                    if has_open_address or address in configured_addresses
+                )
+            elif has_open_address:
+                # Any configured address may be a learner's.
+                return None
             else:
                 required_addresses.update(reported_addresses or configured_addresses)
-        if not (self._refusals and required_addresses <= refused_addresses):
+        if not (self._refusals and all(map(self._has_refused, required_addresses))):
             return None
         # A repair can restore damaged records.
         address, error = min(
@@ -68,8 +103,12 @@ class FeedFailures:
         if 2 * len(stale_store_errors) > len(self._configured_addresses):
             return stale_store_errors[0]
         failures = self._other_failures | self._refusals
-        if all(error.retryable for error in failures.values()):
-            return decode_error(failures[self._last_address], self._last_address)
+        last_error = failures[self._last_address]
+        if (
+            all(error.retryable for error in failures.values())
+            and last_error.code != proto.ERROR_CODE_NOT_LEADER
+        ):
+            return decode_error(last_error, self._last_address)
         reasons = "; ".join(f"{address}: {error.message}" for address, error in failures.items())
         error = create_unavailable(f"no member serves the change feed ({reasons})")
         return decode_error(error, "+".join(self._configured_addresses))

@@ -194,9 +194,10 @@ class LeaderSearch:
         self._check_deadline = min(self._check_deadline, time.monotonic() + _STORE_CHECK_TIMEOUT)
         probes = [self._probes[address] for address in set(self._members.configured_addresses)]
         store_id = info.point.store_id
+        listed_addresses = {*info.member_addresses, *info.learner_addresses}
         stated_ids = {
             probe.address: probe.get_stated_store_id()
-            or (store_id if probe.address in info.member_addresses else b"")
+            or (store_id if probe.address in listed_addresses else b"")
             for probe in probes
         }
         counts = Counter(stated_ids.values())

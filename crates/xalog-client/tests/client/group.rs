@@ -48,7 +48,7 @@ fn create_store_info(point: HistoryPoint, members: &[&ScriptedNode]) -> Response
         has_rollback_conditions: true,
         reports_expired_outcomes: true,
         protocol_version: xalog_proto::PROTOCOL_VERSION,
-        has_old_votes: None,
+        ..Default::default()
     })
 }
 

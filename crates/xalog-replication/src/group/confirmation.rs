@@ -71,15 +71,18 @@ impl GroupMember {
 
     /// The members that may have records which this one lacks.
     pub fn list_group_addresses(&self) -> GroupAddresses {
-        let machine = self.machine.lock();
-        let stored = machine.create_heartbeat().stored;
+        let stored = self.machine.lock().create_heartbeat().stored;
         let members = stored.membership.members.iter();
         let own_member = members.clone().find(|member| member.id == stored.id);
-        let learners = members.filter(|member| member.kind() == MemberKind::Learner);
+        let list_addresses = |is_learner: bool| {
+            let members =
+                members.clone().filter(|member| (member.kind() == MemberKind::Learner) == is_learner);
+            members.map(|member| member.address.clone()).collect()
+        };
         GroupAddresses {
             own_address: own_member.map(|member| member.address.clone()).unwrap_or_default(),
-            voter_addresses: machine.list_voter_addresses(),
-            learner_addresses: learners.map(|member| member.address.clone()).collect(),
+            voter_addresses: list_addresses(false),
+            learner_addresses: list_addresses(true),
         }
     }
 

@@ -318,3 +318,103 @@ async fn follower_checks_the_store_id_in_the_handshake_of_a_stream() {
         wait_until("the follower has checked the handshake", has_expected_code).await;
     }
 }
+
+/// Starts the members, and adds each spare as a learner. Returns the position before a commit to the key `first`.
+async fn start_with_learners(group: &mut TestGroup) -> String {
+    group.start_members().await;
+    for index in group.member_count..group.members.len() {
+        let argument = format!("--peer={}", group.members[0].get_endpoint());
+        group.members[index].serve_arguments.push(argument);
+        group.members[index].start().unwrap();
+        group
+            .change_members(group.wait_for_leader().await, &["add-member", "--learner"], &[index])
+            .assert_success();
+    }
+    let client = group.create_client();
+    commit_in_two_phases(&client, "earlier", vec![put("earlier", "")]).await;
+    let (position, _) = load_snapshot(&client).await;
+    commit_in_two_phases(&client, "first", vec![put("first", "")]).await;
+    position
+}
+
+async fn expire_position_on_voters(group: &TestGroup, position: &str) {
+    let mut round = 0;
+    for voter in &group.members[..group.member_count] {
+        let is_expired = async || {
+            round += 1;
+            write_rows(&group.connect_to_leader().await, 40 * round..40 * (round + 1)).await;
+            group.run_command(group.wait_for_leader().await, &["clean"]).assert_success();
+            let result = subscribe_from(&voter.get_endpoint(), Some(position)).await;
+            result.is_err_and(|error| error.get_code() == Some(ErrorCode::HistoryExpired))
+        };
+        wait_until("the voter lacks the position", is_expired).await;
+    }
+}
+
+fn build_pinned_options(group: &TestGroup, request_timeout: Duration) -> ClientOptions {
+    let expected_store_id = group.members[0].read_store_id().map(|store_id| store_id.0.into());
+    ClientOptions { expected_store_id, request_timeout, ..build_client_options() }
+}
+
+#[tokio::test]
+async fn position_does_not_expire_while_an_address_may_be_a_learners_alias() {
+    let mut group = TestGroup::create_with_spares(2, 1);
+    group.members[..2].iter_mut().for_each(|member| member.serve_arguments.push("--history-size=0".into()));
+    let position = start_with_learners(&mut group).await;
+    expire_position_on_voters(&group, &position).await;
+    let alias = start_delaying_proxy(group.members[2].get_endpoint(), Duration::ZERO);
+    let former_member = TestGroup::create_with_spares(1, 0);
+    let subscribe_with = async |group: &TestGroup, address: &str, request_timeout| {
+        let endpoint = format!("{}+{address}", group.get_endpoint());
+        ChangeFeed::subscribe(&endpoint, build_pinned_options(group, request_timeout), Some(&position), "")
+            .await
+    };
+    for address in [&alias, &former_member.get_endpoint()] {
+        let mut feed = subscribe_with(&group, address, LONG_TIMEOUT).await.unwrap();
+        assert_eq!(read_first_key(&mut feed).await, "first");
+    }
+    group.members[2].kill().unwrap();
+    let error = subscribe_with(&group, &alias, Duration::from_secs(2)).await.err().unwrap();
+    assert!(error.is_retryable(), "{error}");
+    let error = subscribe_from(&group.get_endpoint(), Some(&position)).await.err().unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryExpired));
+}
+
+#[tokio::test]
+async fn feed_starts_while_one_of_its_two_learners_is_down() {
+    let mut group = TestGroup::create_with_spares(1, 2);
+    let position = start_with_learners(&mut group).await;
+    group.members[2].kill().unwrap();
+    for index in [0, 1] {
+        let endpoint = [index, 2].map(|index| group.members[index].get_endpoint()).join("+");
+        let mut feed = subscribe_from(&endpoint, Some(&position)).await.unwrap();
+        assert_eq!(read_first_key(&mut feed).await, "first");
+    }
+}
+
+#[tokio::test]
+async fn position_expires_on_a_sole_voter_despite_former_members_addresses() {
+    let mut group = TestGroup::create_with_spares(1, 0);
+    group.add_arguments(&["--history-size=0"]);
+    let position = start_with_learners(&mut group).await;
+    expire_position_on_voters(&group, &position).await;
+    let former_members = TestGroup::create_with_spares(2, 0);
+    let endpoint = format!("{}+{}", former_members.get_endpoint(), group.get_endpoint());
+    let options = build_pinned_options(&group, LONG_TIMEOUT);
+    let error = ChangeFeed::subscribe(&endpoint, options, Some(&position), "").await.err().unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryExpired), "{error}");
+}
+
+#[tokio::test]
+async fn feed_on_a_member_without_a_store_is_unavailable() {
+    let mut group = TestGroup::create(3);
+    group.members[1].start().unwrap();
+    let options = ClientOptions { request_timeout: Duration::ZERO, ..build_client_options() };
+    let is_unavailable = async || {
+        let result = ChangeFeed::subscribe(&group.members[1].get_endpoint(), options.clone(), None, "").await;
+        let error = result.err().unwrap();
+        assert!(!error.to_string().contains("does not lead"), "{error}");
+        error.get_code() == Some(ErrorCode::Unavailable) && error.to_string().contains("no store")
+    };
+    wait_until("the member answers UNAVAILABLE", is_unavailable).await;
+}

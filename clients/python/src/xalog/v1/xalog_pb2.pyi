@@ -493,20 +493,22 @@ class Session(_message.Message):
     def __init__(self, owner_id: _Optional[bytes] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class GetStoreInfoResponse(_message.Message):
-    __slots__ = ("point", "has_rollback_conditions", "member_addresses", "reports_expired_outcomes", "protocol_version", "has_old_votes")
+    __slots__ = ("point", "has_rollback_conditions", "member_addresses", "reports_expired_outcomes", "protocol_version", "has_old_votes", "learner_addresses")
     POINT_FIELD_NUMBER: _ClassVar[int]
     HAS_ROLLBACK_CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     MEMBER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     REPORTS_EXPIRED_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     HAS_OLD_VOTES_FIELD_NUMBER: _ClassVar[int]
+    LEARNER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     point: HistoryPoint
     has_rollback_conditions: bool
     member_addresses: _containers.RepeatedScalarFieldContainer[str]
     reports_expired_outcomes: bool
     protocol_version: int
     has_old_votes: bool
-    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ..., member_addresses: _Optional[_Iterable[str]] = ..., reports_expired_outcomes: _Optional[bool] = ..., protocol_version: _Optional[int] = ..., has_old_votes: _Optional[bool] = ...) -> None: ...
+    learner_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ..., member_addresses: _Optional[_Iterable[str]] = ..., reports_expired_outcomes: _Optional[bool] = ..., protocol_version: _Optional[int] = ..., has_old_votes: _Optional[bool] = ..., learner_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetBranchRequest(_message.Message):
     __slots__ = ("xid",)

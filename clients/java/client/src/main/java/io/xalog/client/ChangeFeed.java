@@ -174,14 +174,16 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     }
 
     private void recordMembers(List<String> voterAddresses) {
-        if (request.getPrefersLeader() && !voterAddresses.isEmpty()) {
-            reportedAddresses = voterAddresses;
+        List<String> addresses = voterAddresses.stream().filter(voterAddress -> !voterAddress.isEmpty()).toList();
+        if (request.getPrefersLeader() && !addresses.isEmpty()) {
+            reportedAddresses = addresses;
         }
     }
 
-    private String findNextAddress() {
+    private String findNextAddress(FeedFailures failures) {
         NavigableSet<String> addresses = new TreeSet<>(configuredAddresses);
         addresses.addAll(reportedAddresses);
+        addresses.addAll(failures.listLearnersToQuery());
         if (request.getPrefersLeader()) {
             // The client may have learned of members while this feed was not read.
             addresses.addAll(connection.getOpener().getMembers().listAddresses(storeId));
@@ -201,7 +203,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 endSubscription();
                 failures.recordFailure(address, failure);
                 recordMembers(failure.getError().getMembers().getVoterAddressesList());
-                address = findNextAddress();
+                address = findNextAddress(failures);
                 failureNanos = failureNanos == null ? System.nanoTime() : failureNanos;
                 failureDuration = Duration.ofNanos(System.nanoTime() - failureNanos);
                 Optional<XalogException> refusal = failures.findFinalRefusal(reportedAddresses);

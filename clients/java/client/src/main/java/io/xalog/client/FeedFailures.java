@@ -46,21 +46,53 @@ final class FeedFailures {
         return failure != null && failure.getCode() == ErrorCode.ERROR_CODE_STALE_STORE;
     }
 
+    /** False for a member of 0.3.0, and for one address, whose feed reads from no other member. */
+    private boolean hasMembers(GroupAddresses members) {
+        return configuredAddresses.size() > 1 && members.getVoterAddressesCount() > 0;
+    }
+
+    private Stream<GroupAddresses> streamMemberReports() {
+        return refusals.values().stream().map(refusal -> refusal.getError().getMembers()).filter(this::hasMembers);
+    }
+
+    /** A configured address may be an alias of the one that its member advertises. */
+    private boolean hasRefused(String address) {
+        return refusals.containsKey(address)
+                || streamMemberReports().anyMatch(members -> members.getOwnAddress().equals(address));
+    }
+
+    private boolean mayHaveHistory(String address) {
+        return !hasRefused(address) && !isStaleStore(address);
+    }
+
+    /**
+     * A configured address that fails may be a learner's alias or a former member's. The learners' refusals show that
+     * it does not matter which.
+     */
+    List<String> listLearnersToQuery() {
+        if (configuredAddresses.stream().filter(otherFailures::containsKey).noneMatch(this::mayHaveHistory)) {
+            return List.of();
+        }
+        return streamMemberReports().flatMap(members -> members.getLearnerAddressesList().stream()).toList();
+    }
+
     /** The refusal of every voter and configured learner, or STALE_STORE of every address. */
     Optional<XalogException> findFinalRefusal(List<String> reportedAddresses) {
         if (Stream.concat(configuredAddresses.stream(), reportedAddresses.stream()).allMatch(this::isStaleStore)) {
             return Optional.of(otherFailures.get(configuredAddresses.get(0)));
         }
         Set<String> requiredAddresses = new HashSet<>();
-        Set<String> refusedAddresses = new HashSet<>(refusals.keySet());
+        boolean hasOpenAddress = configuredAddresses.stream().anyMatch(this::mayHaveHistory);
         for (XalogException refusal : refusals.values()) {
             GroupAddresses members = refusal.getError().getMembers();
-            if (configuredAddresses.size() > 1 && members.getVoterAddressesCount() > 0) {
-                // The configured address may be an alias of the one that the member advertises.
-                refusedAddresses.add(members.getOwnAddress());
+            if (hasMembers(members)) {
                 requiredAddresses.addAll(members.getVoterAddressesList());
-                members.getLearnerAddressesList().stream().filter(configuredAddresses::contains)
+                members.getLearnerAddressesList().stream()
+                        .filter(address -> hasOpenAddress || configuredAddresses.contains(address))
                         .forEach(requiredAddresses::add);
+            } else if (hasOpenAddress) {
+                // Any configured address may be a learner's.
+                return Optional.empty();
             } else {
                 requiredAddresses.addAll(reportedAddresses.isEmpty() ? configuredAddresses : reportedAddresses);
             }
@@ -68,7 +100,7 @@ final class FeedFailures {
         // A repair can restore damaged records.
         return refusals.values().stream()
                 .min(Comparator.comparing(refusal -> refusal.getCode() != ErrorCode.ERROR_CODE_DATA_CORRUPTED))
-                .filter(refusal -> refusedAddresses.containsAll(requiredAddresses));
+                .filter(refusal -> requiredAddresses.stream().allMatch(this::hasRefused));
     }
 
     /** Retryable, unless most of the configured addresses have answered STALE_STORE. */
@@ -79,7 +111,8 @@ final class FeedFailures {
         }
         Map<String, XalogException> failures = new LinkedHashMap<>(otherFailures);
         failures.putAll(refusals);
-        if (failures.values().stream().allMatch(XalogException::isRetryable)) {
+        if (failures.values().stream().allMatch(XalogException::isRetryable)
+                && lastFailure.getCode() != ErrorCode.ERROR_CODE_NOT_LEADER) {
             return lastFailure;
         }
         String reasons = failures.entrySet().stream()

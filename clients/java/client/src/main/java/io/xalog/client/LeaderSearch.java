@@ -268,8 +268,10 @@ final class LeaderSearch implements AutoCloseable {
         ByteString leaderId = leader.getStatedStoreId();
         List<Probe> configured = members.getConfiguredAddresses().stream().map(probes::get).toList();
         List<String> memberAddresses = leader.response.getMemberAddressesList();
+        Predicate<String> isListed = address ->
+                memberAddresses.contains(address) || leader.response.getLearnerAddressesList().contains(address);
         Function<Probe, ByteString> getStoreId = probe ->
-                probe.getStatedStoreId().isEmpty() && memberAddresses.contains(probe.address)
+                probe.getStatedStoreId().isEmpty() && isListed.test(probe.address)
                         ? leaderId : probe.getStatedStoreId();
         Map<ByteString, List<Probe>> stores =
                 new HashMap<>(configured.stream().collect(Collectors.groupingBy(getStoreId)));

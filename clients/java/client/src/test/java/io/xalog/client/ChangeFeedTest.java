@@ -128,6 +128,19 @@ class ChangeFeedTest extends NodeFixture {
     }
 
     @Test
+    void feedStartsWhileOneOfItsTwoLearnersIsDown() throws Exception {
+        XalogGroup group = closeAfterTest(new XalogGroup(directory));
+        XalogNode stoppedLearner = closeAfterTest(group.addLearner());
+        String endpoint = closeAfterTest(group.addLearner()).getEndpoint() + "+" + stoppedLearner.getEndpoint();
+        stoppedLearner.kill();
+        XalogClient consumer = closeAfterTest(configureClient(endpoint).setRequestTimeout(LONG_TIMEOUT).build());
+        ChangeFeed feed = closeAfterTest(consumer.subscribe(null, KEY));
+        useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        Retries.callTransaction(LONG_TIMEOUT, this::incrementCounters);
+        assertEquals(1, getCounter(feed.next()));
+    }
+
+    @Test
     void positionOfAnotherTimelineIsRefused() {
         assertThrows(HistoryUnavailableException.class, () -> client.subscribe("7-0-0", KEY));
         assertEquals(ErrorCode.ERROR_CODE_INVALID_ARGUMENT,

@@ -74,6 +74,13 @@ public final class XalogGroup implements AutoCloseable {
         return members.get(0).runCommand(command.toArray(new String[0]));
     }
 
+    /** The caller must close the learner, which getEndpoint and getMembers omit. */
+    public XalogNode addLearner() throws IOException {
+        XalogNode learner = startMember(XalogNode.allocateEndpoint());
+        runCommand("add-member", "--learner", learner.getEndpoint());
+        return learner;
+    }
+
     /** Returns the new member's address. */
     public String replaceFollower() throws Exception {
         int index = (waitForLeaderIndex() + 1) % MEMBER_COUNT;

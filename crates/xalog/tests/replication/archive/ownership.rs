@@ -216,7 +216,7 @@ async fn a_plan_names_a_store_that_was_added_later_and_its_fleet_check_needs_a_w
     let archiver = archive.start_archiver(&list_endpoints(&nodes[..1]), &[]);
     let unix_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
     drop(archiver);
-    let _archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    let archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
     wait_until("the store is added", async || archive.read_last_round().await.stores.len() == 2).await;
     commit_booking(&nodes, "booking").await;
 
@@ -226,6 +226,12 @@ async fn a_plan_names_a_store_that_was_added_later_and_its_fleet_check_needs_a_w
     run_fleet_check(&nodes, &[]).assert_failure(8, "was not");
     run_fleet_check(&nodes[..1], &[]).assert_failure(4, &added_id);
     run_fleet_check(&nodes[..1], &["--waive-store", &added_id]).assert_success();
+
+    drop(archiver);
+    let _archiver = archive.start_archiver(&list_endpoints(&nodes[..1]), &["--retire-store", &added_id]);
+    commit_booking(&nodes[..1], "later").await;
+    archive.wait_for_restore_point().await;
+    assert_eq!(archive.list_latest_keys(&nodes[..1]).await, ["later"]);
 }
 
 fn copy_directory(node: &mut TestNode, name: &str) {

@@ -301,11 +301,14 @@ impl Import<'_> {
         };
         let batch_counts = try_join_all(connections.iter().enumerate().map(count_batches)).await?;
         if let Some(retained_age) = self.create_writer(0).fetch_retained_age().await? {
-            let find_witness =
-                async |(index, connection): (usize, &ConnectionProgress)| match connection.unsettled_since {
-                    Some(_) => self.create_writer(index).has_witness(connection.batch_count).await,
-                    None => Ok(true),
-                };
+            let find_witness = async |(index, connection): (usize, &ConnectionProgress)| match connection
+                .unsettled_since
+            {
+                Some(_) => {
+                    self.create_writer(index).has_witness(connection.batch_count, batch_counts[index]).await
+                }
+                None => Ok(true),
+            };
             // The witnesses depend on the node's clock, and the age on this machine's.
             if start_time.elapsed().unwrap_or(Duration::MAX) >= retained_age
                 || try_join_all(connections.iter().enumerate().map(find_witness)).await?.contains(&false)

@@ -105,13 +105,61 @@ async fn an_import_does_not_resume_if_the_outcomes_of_a_killed_run_may_have_expi
     node.run_command(&["import", &input]).assert_failure(4, "may have expired");
 }
 
+type Connection = ((u64, u64), u64, Option<std::time::SystemTime>);
+type Progress = ([u8; 16], u64, [u8; 16], Vec<(Vec<u8>, u64, u64)>, u64, Vec<Connection>);
+
+fn edit_progress(path: &str, edit: impl FnOnce(&mut Progress)) {
+    let mut progress: Progress = metadata_file::decode(&fs::read(path).unwrap(), Path::new(path)).unwrap();
+    edit(&mut progress);
+    fs::write(path, metadata_file::encode(MIN_ACTIVE_FORMAT, &progress)).unwrap();
+}
+
 /// Moves the times in a progress file, as if the importer's wall clock had stepped back by `step`.
 fn advance_saved_times(path: &str, step: Duration) {
-    type Connection = ((u64, u64), u64, Option<std::time::SystemTime>);
-    type Progress = ([u8; 16], u64, [u8; 16], Vec<(Vec<u8>, u64, u64)>, u64, Vec<Connection>);
-    let mut progress: Progress = metadata_file::decode(&fs::read(path).unwrap(), Path::new(path)).unwrap();
-    progress.5.iter_mut().flat_map(|connection| &mut connection.2).for_each(|time| *time += step);
-    fs::write(path, metadata_file::encode(MIN_ACTIVE_FORMAT, &progress)).unwrap();
+    edit_progress(path, |progress| {
+        progress.5.iter_mut().flat_map(|connection| &mut connection.2).for_each(|time| *time += step);
+    });
+}
+
+/// Resumes a run as release 0.3.0 leaves it: without witnesses. It has saved no batch of its two connections, of
+/// which `commit_count` have committed one.
+async fn resume_run_without_witnesses(node: &TestNode, commit_count: u64) -> CommandResult {
+    const IMPORT_ID: [u8; 16] = [7; 16];
+    let input = create_blocked_input(node).await;
+    node.run_command(&["import", &input, "--connections=2", "--retry-timeout=0s"])
+        .assert_failure(5, "stopped after 4000 rows");
+    release_locked_key(node).await;
+    let mut epoch = 0;
+    edit_progress(&find_progress_path(&input, node), |progress| {
+        (progress.0, epoch) = (IMPORT_ID, progress.4);
+        progress.5.fill(((0, 0), 0, Some(std::time::SystemTime::now())));
+    });
+    for connection_index in 0..commit_count {
+        let fields = [epoch, connection_index, 0, 0].map(u64::to_be_bytes);
+        let xid = xalog_proto::Xid {
+            format_id: xalog_proto::IMPORT_FORMAT_ID,
+            global_transaction_id: [&IMPORT_ID[..], fields.as_flattened()].concat(),
+            branch_qualifier: Vec::new(),
+        };
+        let mut branch = xalog_client::Branch::new(&node.create_client(), xid);
+        branch.execute_and_commit(vec![operation::put("row/000000", "updated")]).await.unwrap();
+    }
+    node.run_command(&["import", &input])
+}
+
+#[tokio::test]
+async fn an_unsaved_commit_is_the_witness_of_an_import_of_the_previous_release() {
+    let node = TestNode::start_with(&["--outcome-retention=30d"]);
+    resume_run_without_witnesses(&node, 2).await.assert_success();
+    assert_updates_kept(&node, 1);
+}
+
+/// An open bug: see `journal/bugs/upgraded-import-refuses-to-resume.md`.
+#[tokio::test]
+#[should_panic(expected = "no outcome has expired")]
+async fn an_import_of_the_previous_release_resumes_if_a_connection_has_committed_nothing() {
+    let node = TestNode::start_with(&["--outcome-retention=30d"]);
+    assert_eq!(resume_run_without_witnesses(&node, 1).await.exit_code, Some(0), "no outcome has expired");
 }
 
 #[tokio::test]

@@ -140,11 +140,20 @@ impl BatchWriter {
         self.settle_attempt(self.create_witness_xid(batch_count), &mut retries).await.map(drop)
     }
 
-    /// Whether the store has an outcome from before this writer's commits after the first `batch_count`.
-    pub async fn has_witness(&self, batch_count: u64) -> Result<bool, ClientError> {
-        let request = GetBranchRequest { xid: Some(self.create_witness_xid(batch_count)) };
-        let branch = retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await?;
-        Ok(branch.state() != BranchState::Unspecified || branch.has_unproven_rollback)
+    /// Whether the store has an outcome from before any commit that [`Self::settle_batches`] has not found. That call
+    /// got `saved_count`, and returned `settled_count`.
+    pub async fn has_witness(&self, saved_count: u64, settled_count: u64) -> Result<bool, ClientError> {
+        let fetch_witness = async |batch_count| {
+            let request = GetBranchRequest { xid: Some(self.create_witness_xid(batch_count)) };
+            retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await
+        };
+        let branch = fetch_witness(saved_count).await?;
+        if branch.state() != BranchState::Unspecified || branch.has_unproven_rollback {
+            return Ok(true);
+        }
+        // Release 0.3.0 created no witness. Only a commit counts here, because a later run may have logged a rollback.
+        Ok(settled_count > saved_count
+            && fetch_witness(settled_count).await?.state() == BranchState::Committed)
     }
 
     /// The age up to which the store has every outcome, or `None` if none expire.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
@@ -42,6 +43,11 @@ public abstract class ManagerAdapter {
 
     /** Whether the log has seen the transaction begin. Requires that the XID has this manager's format and name. */
     protected abstract boolean hasSeenTransaction(Xid xid);
+
+    /** A Unix time in milliseconds, by the manager's clock, that precedes the transaction. Empty if xid has none. */
+    protected OptionalLong findEarliestStartMillis(Xid xid) {
+        return OptionalLong.empty();
+    }
 
     /** Whether recovery may see a branch that names no log, or an earlier run. */
     protected abstract boolean acceptsUnmarkedBranch(Xid xid);

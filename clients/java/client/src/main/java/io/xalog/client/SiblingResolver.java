@@ -206,6 +206,11 @@ final class SiblingResolver {
         }
         // No monotonic clock spans a restart, so the node's wall clock and the JVM's must both show a young vote.
         OptionalLong voteTime = vote.context().unixMillis();
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(vote.xid());
+        if (voteTime.isEmpty() && adapter != null) {
+            // The context of release 0.3 has no time. An earlier time only overstates the age.
+            voteTime = adapter.findEarliestStartMillis(vote.xid());
+        }
         return voteTime.isEmpty()
                 || Long.compareUnsigned(Math.abs(System.currentTimeMillis() - voteTime.getAsLong()), ageMillis) >= 0
                 || node.mayHaveReachedAge(vote.xid(), vote.branch().getInDoubt().getCoordinatorContext(), ageMillis);

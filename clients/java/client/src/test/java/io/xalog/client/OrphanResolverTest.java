@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,12 +41,15 @@ class OrphanResolverTest {
     private volatile String earlierRunId;
     /** By the node's clock. By the JVM's, the prepare has just happened. */
     private volatile Duration branchAge = Duration.ZERO;
+    /** The age of the node's time of the prepare, by the JVM's clock. */
+    private volatile Duration prepareAge = Duration.ZERO;
     private volatile boolean isSiblingFull;
     private volatile int siblingCount = 1;
     /** Empty after a restart of the node. */
     private volatile Optional<Duration> monotonicAge = Optional.empty();
     /** Replaces the JVM's time in each context. */
     private volatile String contextTime = "$0";
+    private volatile OptionalLong xidMillis = OptionalLong.empty();
     private final AtomicBoolean failsNextLookup = new AtomicBoolean();
     private volatile boolean failsWithError;
     /** The access rules refuse this branch, if it is not null. */
@@ -72,6 +76,11 @@ class OrphanResolverTest {
         @Override
         protected boolean hasSeenTransaction(Xid xid) {
             return true;
+        }
+
+        @Override
+        protected OptionalLong findEarliestStartMillis(Xid xid) {
+            return xidMillis;
         }
 
         @Override
@@ -106,7 +115,7 @@ class OrphanResolverTest {
         } else if (request.hasGetBranch()) {
             monotonicAge.ifPresent(age -> response.getGetBranchBuilder().setAgeMs(age.toMillis()));
             response.getGetBranchBuilder().setState(BranchState.BRANCH_STATE_PREPARED)
-                    .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis())
+                    .getInDoubtBuilder().setPrepareTimeUnixMs(System.currentTimeMillis() - prepareAge.toMillis())
                     .setCoordinatorContext(encodeContext(new XalogXid(request.getGetBranch().getXid())));
         } else if (request.hasRollback()) {
             rolledBackXids.add(new XalogXid(request.getRollback().getXid()));
@@ -155,8 +164,14 @@ class OrphanResolverTest {
             earlierRunId = new RunHistory(log).getCurrentRunId();
             sibling.getClient().getStoreId();
             OpenClients.addClient(sibling.getClient());
-            new OrphanResolver(new EmptyManager(log), node.getClient().getNode()).startResolution();
-            waitUntil("the last orphan is rolled back", () -> rolledBackXids.contains(LAST_XID));
+            ManagerAdapter manager = new EmptyManager(log);
+            manager.installAdapter();
+            try {
+                new OrphanResolver(manager, node.getClient().getNode()).startResolution();
+                waitUntil("the last orphan is rolled back", () -> rolledBackXids.contains(LAST_XID));
+            } finally {
+                manager.uninstallAdapter();
+            }
             return rolledBackXids.stream().distinct().toList();
         }
     }
@@ -218,8 +233,40 @@ class OrphanResolverTest {
     }
 
     @Test
+    void voteOfTheReleasedClientIsRolledBackIfItsXidHasARecentTime() throws Exception {
+        contextTime = "";
+        xidMillis = OptionalLong.of(System.currentTimeMillis());
+        assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
+    }
+
+    @Test
+    void recentTimeOfAnXidDoesNotHideTheAgeByTheNodesClock() throws Exception {
+        contextTime = "";
+        xidMillis = OptionalLong.of(System.currentTimeMillis());
+        branchAge = RETAINED_AGE.plusSeconds(1);
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void knownBugYoungVoteOfTheReleasedClientStaysInDoubtIfItsXidHasNoTime() throws Exception {
+        contextTime = "";
+        List<XalogXid> xids = runResolver();
+        KnownBugs.expectFailure("old-orphan-without-time-stays-in-doubt",
+                () -> assertEquals(List.of(FIRST_XID, LAST_XID), xids));
+    }
+
+    @Test
+    void oldTimeOfAnXidProvesNoAge() throws Exception {
+        contextTime = "";
+        xidMillis = OptionalLong.of(System.currentTimeMillis() - 2 * RETAINED_AGE.toMillis());
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    /** The node's clock has stepped back, so the vote's time is old only by the JVM's. */
+    @Test
     void restartedNodesClockAloneProvesNoAge() throws Exception {
         contextTime = "";
+        prepareAge = RETAINED_AGE.multipliedBy(2);
         assertEquals(List.of(LAST_XID), runResolver());
     }
 }

@@ -11,6 +11,7 @@ import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.transaction.xa.Xid;
@@ -58,6 +59,11 @@ final class NarayanaAdapter extends ManagerAdapter {
     @Override
     protected boolean hasSeenTransaction(Xid xid) {
         return XalogObjectStore.getSharedHistory().containsTransaction(xid);
+    }
+
+    @Override
+    protected OptionalLong findEarliestStartMillis(Xid xid) {
+        return OptionalLong.of(ProcessHistory.parseProcessStartMillis(xid));
     }
 
     /** Narayana compares the format and the whole node identifier itself. */

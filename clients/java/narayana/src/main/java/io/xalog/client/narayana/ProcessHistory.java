@@ -10,6 +10,7 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.TransactionRanges;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.TimeUnit;
 import javax.transaction.xa.Xid;
 
 /**
@@ -48,6 +49,11 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     void syncTransaction(Uid uid) throws IOException {
         UidFields fields = UidFields.parseUid(uid);
         ranges.syncTransaction(fields.process(), fields.counter());
+    }
+
+    static long parseProcessStartMillis(Xid xid) {
+        String process = UidFields.parseUid(new XidImple(xid).getTransactionUid()).process();
+        return TimeUnit.SECONDS.toMillis(Long.parseLong(process.substring(process.lastIndexOf(':') + 1), 16));
     }
 
     boolean containsTransaction(Xid xid) {

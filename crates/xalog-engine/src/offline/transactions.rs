@@ -39,10 +39,21 @@ impl OfflineStore {
 
     /// What `GetTransaction` would answer. `xid` must be valid.
     pub fn get_transaction(&self, xid: &Xid) -> Result<GetTransactionResponse, StoreError> {
+        self.get_transaction_with_expiry(xid, None)
+    }
+
+    /// `expiry_timestamp` is that of a `GetTransactionResponse` from after the store's last record. Without it, an
+    /// outcome in the second half of its retention period only adds doubt.
+    pub fn get_transaction_with_expiry(
+        &self,
+        xid: &Xid,
+        expiry_timestamp: Option<u32>,
+    ) -> Result<GetTransactionResponse, StoreError> {
         let (state, last_sequence) = self.require_state()?;
         let first_id = BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]);
         let manifest = self.directory.get_manifest();
         // The files lack the retention period, but no expired outcome has reached the horizon.
-        find_transaction(state, &manifest, last_sequence, &first_id, read_lookup_horizon(&manifest), None)
+        let expiry_unix_s = expiry_timestamp.unwrap_or_else(|| read_lookup_horizon(&manifest));
+        find_transaction(state, &manifest, last_sequence, &first_id, expiry_unix_s, None)
     }
 }

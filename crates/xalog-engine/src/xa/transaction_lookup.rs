@@ -233,5 +233,6 @@ pub(crate) fn find_transaction(
         timeline_id: manifest.timelines.get_current_id(),
         intact_history: list_intact_history(manifest, last_sequence),
         time_unix_ms,
+        expiry_timestamp: time_unix_ms.map(|_| expiry_unix_s),
     })
 }

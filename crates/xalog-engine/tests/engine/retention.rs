@@ -177,18 +177,26 @@ async fn an_outcome_that_a_member_with_an_older_clock_state_has_decided_gets_the
     }
 }
 
-/// Release 0.3.0 saved the horizon from the wall clock, which may have been ahead.
 #[tokio::test(start_paused = true)]
-async fn a_backup_reports_an_outcome_below_its_horizon_as_doubt() {
+async fn a_backup_shows_exactly_the_outcomes_that_its_node_has_not_expired() {
     let node = TestNode::create(build_options());
-    commit_branch(&node, "x").await;
-    node.engine.get_log().set_property("outcome-horizon", Some(&u32::MAX.to_string())).unwrap();
+    for name in ["expired", "retained"] {
+        commit_branch(&node, name).await;
+        run_for_days(2 * RETENTION_DAYS / 3).await;
+    }
+    let node_expiry = node.engine.get_transaction(to_xid("any")).await.unwrap().expiry_timestamp;
+    node.disk.lose_power();
     node.engine.close().await;
     let store =
         OfflineStore::open(&node.scheduler.create_environment(&node.disk), DATA_DIRECTORY.as_ref()).unwrap();
-    let responses = ["x", "y"].map(|name| store.get_transaction(&to_xid(name).unwrap()).unwrap());
-    assert_eq!(
-        responses.map(|response| (response.branches.len(), response.is_expired)),
-        [(0, true), (0, false)]
-    );
+    let describe_outcome = |name, expiry_timestamp| {
+        let response = store.get_transaction_with_expiry(&to_xid(name).unwrap(), expiry_timestamp).unwrap();
+        (response.branches.len(), response.is_expired)
+    };
+    assert_eq!(describe_outcome("retained", node_expiry), (1, false));
+    assert_eq!(describe_outcome("expired", node_expiry).0, 0);
+    assert_eq!(describe_outcome("unknown", node_expiry), (0, false));
+    // A node of release 0.3.0 reports no expiry timestamp.
+    assert_eq!(describe_outcome("retained", None), (0, true));
+    assert_eq!(describe_outcome("unknown", None), (0, false));
 }

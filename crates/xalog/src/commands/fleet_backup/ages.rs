@@ -12,11 +12,13 @@ const CONCURRENT_QUERY_COUNT: usize = 16;
 /// `TransactionBranch::age_ms` of each branch that is in doubt on one store.
 type VoteAges = HashMap<Option<Xid>, Option<u64>>;
 
-/// By store index, from shortly before the cut.
+/// By store index. The ages are from shortly before the cut.
 pub struct FleetAges {
     pub retained_ages_ms: Vec<Option<u64>>,
     /// Empty if no store discards outcomes.
     pub vote_ages_ms: Vec<VoteAges>,
+    /// From after the cut, so that they cover each XID that was reused before it. Empty if no store discards outcomes.
+    pub expiry_timestamps: Vec<Option<u32>>,
 }
 
 pub async fn query_vote_ages(address: &str, options: &ClientOptions) -> Result<VoteAges, ClientError> {

@@ -101,7 +101,18 @@ async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> R
         let queries = stores.iter().map(|store| query_vote_ages(&store.leader_address, options));
         vote_ages_ms = run_on_stores(stores, queries).await?;
     }
-    Ok(FleetAges { retained_ages_ms, vote_ages_ms })
+    Ok(FleetAges { retained_ages_ms, vote_ages_ms, expiry_timestamps: Vec::new() })
+}
+
+async fn query_expiry_timestamps(
+    stores: &[SourceStore<'_>],
+    options: &ClientOptions,
+) -> Result<Vec<Option<u32>>> {
+    let query_store = async |store: &SourceStore<'_>| {
+        let client = AdminClient::new(&store.leader_address, options.clone())?;
+        describe_store(&client).await.map(|(_, response)| response.expiry_timestamp)
+    };
+    run_on_stores(stores, stores.iter().map(query_store)).await
 }
 
 /// Returns the longest time for which a node held commits.
@@ -159,10 +170,13 @@ pub async fn back_up_fleet(
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_file_set)).await?;
         // A node that is replaced after this check loses its file set, which fails the cut.
         let inspection_time = Instant::now();
-        let ages = inspect_fleet(&stores, &transport.0).await?;
+        let mut ages = inspect_fleet(&stores, &transport.0).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let time_until_cut = inspection_time.elapsed();
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+        if ages.retained_ages_ms.iter().any(Option::is_some) {
+            ages.expiry_timestamps = query_expiry_timestamps(&stores, &transport.0).await?;
+        }
         let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
             let report = backup.copy_file_set(progress).await?;
             check_has_index(&report.summary).map(|()| report)

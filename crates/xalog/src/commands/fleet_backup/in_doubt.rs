@@ -20,11 +20,11 @@ const OPEN_STORE_COUNT: usize = 3;
 
 async fn read_stores<T: Send + 'static>(
     paths: &[PathBuf],
-    read_store: impl Fn(&OfflineStore) -> Result<T, StoreError> + Clone + Send + 'static,
+    read_store: impl Fn(usize, &OfflineStore) -> Result<T, StoreError> + Clone + Send + 'static,
 ) -> Result<Vec<T>> {
-    let results = stream::iter(paths).map(async |path| {
+    let results = stream::iter(paths).enumerate().map(async |(store_index, path)| {
         let (store_path, read_store) = (path.clone(), read_store.clone());
-        let job = move || read_store(&OfflineStore::open(&Environment::from_os(), &store_path)?);
+        let job = move || read_store(store_index, &OfflineStore::open(&Environment::from_os(), &store_path)?);
         tokio::task::spawn_blocking(job)
             .await?
             .with_context(|| format!("cannot read the branches of {path:?}"))
@@ -36,10 +36,11 @@ async fn read_stores<T: Send + 'static>(
 fn collect_responses(
     store: &OfflineStore,
     xids: &[Xid],
+    expiry_timestamp: Option<u32>,
 ) -> Result<Vec<Arc<GetTransactionResponse>>, StoreError> {
     let mut responses: Vec<Arc<GetTransactionResponse>> = Vec::new();
     for xid in xids {
-        let response = store.get_transaction(xid)?;
+        let response = store.get_transaction_with_expiry(xid, expiry_timestamp)?;
         let equal_response = responses.last().filter(|previous| ***previous == response).cloned();
         responses.push(equal_response.unwrap_or_else(|| response.into()));
     }
@@ -54,7 +55,7 @@ pub async fn assess_in_doubt_transactions(
     time_until_cut: Duration,
 ) -> Result<Vec<InDoubtTransaction>> {
     let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
-    for (store, xids) in stores.iter().zip(read_stores(paths, OfflineStore::list_in_doubt_xids).await?) {
+    for (store, xids) in stores.iter().zip(read_stores(paths, |_, store| store.list_in_doubt_xids()).await?) {
         for xid in xids {
             let transaction_xid = xid.to_transaction_xid();
             let (_, branches) =
@@ -63,7 +64,11 @@ pub async fn assess_in_doubt_transactions(
         }
     }
     let xids: Arc<[Xid]> = transactions.values().map(|(xid, _)| xid.clone()).collect();
-    let responses = read_stores(paths, move |store| collect_responses(store, &xids)).await?;
+    let expiry_timestamps: Arc<[Option<u32>]> = ages.expiry_timestamps[..].into();
+    let read_responses = move |store_index: usize, store: &OfflineStore| {
+        collect_responses(store, &xids, expiry_timestamps.get(store_index).copied().flatten())
+    };
+    let responses = read_stores(paths, read_responses).await?;
     let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
         let add_ages = |(store_index, responses): (usize, &Vec<Arc<GetTransactionResponse>>)| {
             ages.add_to_response(

@@ -355,3 +355,25 @@ async fn a_coordinator_whose_log_is_newer_than_the_cut_splits_no_transaction() {
         assert_eq!(fleet.find_key(key).await.len(), expected_count, "{key}");
     }
 }
+
+/// The horizon passes an outcome after half of its retention period. This raises the horizon instead of waiting.
+#[tokio::test]
+async fn restore_follows_an_unexpired_commit_below_the_horizon() {
+    let mut fleet = Fleet::start(2, &["--outcome-retention=1h"]).await;
+    fleet.prepare_branch("booking", 0).await;
+    fleet.prepare_branch("booking", 1).await.commit().await.unwrap();
+    let node = &mut fleet.cluster.nodes[1];
+    node.kill().unwrap();
+    let path = node.data_directory.join("log").join(MANIFEST_FILE_NAME);
+    let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    let horizon = UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
+    manifest.properties.insert("outcome-horizon".into(), horizon.to_string());
+    fs::write(&path, manifest.encode_file()).unwrap();
+    node.start().unwrap();
+    fleet.wait_until_ready().await;
+
+    assert_eq!(fleet.back_up().parse_json()["undecided_transaction_count"], 0);
+    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.serve_restored_stores().await;
+    assert_eq!(fleet.find_key("booking").await, [0, 1]);
+}

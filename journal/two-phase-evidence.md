@@ -8,7 +8,7 @@ Four implementations weigh the siblings of a branch in doubt: `assessment.rs`, s
 
 1. An outcome counts only while it is unexpired, and only if its branch had started. So no result depends on the time of a flush.
 2. If a vote may be as old as a store's `retained_age_ms`, only a commit on that store is evidence. A late duplicate may have started an XID again there, and then looks like a first use that is active, prepared or rolled back.
-3. The oldest vote counts, and an unknown age is old. The youngest sufficed while every vote preceded the commit, but a duplicate vote follows it.
+3. The oldest vote counts, and an unknown age is old, unless a snapshot's store [bounds it by its uptime](bugs/restart-blocks-last-committed-export.md). The youngest sufficed while every vote preceded the commit, but a duplicate vote follows it.
 4. A vote that follows an outcome of its own XID makes every outcome of the transaction doubtful.
 
 ## Options
@@ -18,7 +18,7 @@ Four implementations weigh the siblings of a branch in doubt: `assessment.rs`, s
 | One implementation | The inputs differ: snapshots exchange one value for each store, the planner has history that the nodes have discarded, and the resolver is in Java |
 | Cases as responses, like the one-sync table | They would have passed: most bugs were in what a node reports |
 | **Cases as events**, in `proto/two-phase-cases.txt` | The engine's test plays them on real engines. 22 runs failed at first |
-| An expired outcome adds doubt | The ages give the same doubt, also after a flush. Only a backup sets `is_expired`, because its horizon can hide an outcome that is younger than the retained age |
+| An expired outcome adds doubt | The ages give the same doubt, also after a flush. Only a backup sets `is_expired`, because without [its node's expiry timestamp](bugs/backup-omits-unexpired-commit.md) the horizon can hide an outcome that is younger than the retained age |
 
 ## Cost
 

@@ -194,7 +194,8 @@ impl Machine {
         }
     }
 
-    /// Whether this sole voter is an old image of a member of the group that `peer` leads.
+    /// Whether this sole voter is an old image of a member of the group that `peer` leads. A leader from before the change to
+    /// one voter has been replaced, and is no evidence.
     fn is_outgrown_by(&self, peer: &Heartbeat) -> bool {
         self.stored.is_sole_voter()
             && self.timers.election_count == 0
@@ -202,5 +203,6 @@ impl Machine {
             && peer.stored.store_id == self.stored.store_id
             && peer.timeline_id == self.log.timeline_id
             && !peer.stored.is_sole_voter()
+            && peer.stored.membership.version >= self.stored.membership.shrink_version
     }
 }

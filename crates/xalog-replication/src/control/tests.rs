@@ -236,6 +236,27 @@ fn no_member_follows_an_image_of_the_sole_voter() {
 }
 
 #[test]
+fn a_sole_voter_steps_down_only_for_a_leader_from_after_its_change_to_one_voter() {
+    let mut cluster = Cluster::new(1, 2, 3);
+    let earlier_heartbeat = cluster.get_machine(0).create_heartbeat();
+    cluster.run_command(Command::RemoveMember { address: "0".into() }).unwrap();
+    cluster.wait_until(200, |cluster| cluster.is_healthy() && list_addresses(cluster) == ["1"]);
+    let stored = cluster.nodes[1].disk.stored.clone();
+    cluster.run_command(cluster.create_addition(2, false)).unwrap();
+    cluster.wait_until_healthy();
+    let successor_id = cluster.nodes[2].disk.stored.id;
+    cluster.step_machine(1, Event::LogDrained { cause: TransferCause::Command, successor_id }).unwrap();
+    cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(2));
+    let later_heartbeat = cluster.get_machine(2).create_heartbeat();
+    for (heartbeat, stays_leader) in [(earlier_heartbeat, true), (later_heartbeat, false)] {
+        let mut machine = Machine::new(Config { process_id: 1, ..cluster.nodes[1].config.clone() });
+        machine.step(Event::EngineOpenedAlone { stored: stored.clone(), log: LogReport::default() });
+        machine.step(Event::HeartbeatReceived(heartbeat));
+        assert_eq!(machine.is_leader(), stays_leader);
+    }
+}
+
+#[test]
 fn a_learner_neither_confirms_nor_leads() {
     let mut cluster = Cluster::new(1, 2, 3);
     cluster.run_command(cluster.create_addition(2, true)).unwrap();

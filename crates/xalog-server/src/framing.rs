@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// A compression flag and a big-endian length.
-const PREFIX_LENGTH: usize = 5;
+pub(crate) const PREFIX_LENGTH: usize = 5;
 
 pub(crate) struct BodyReader {
     chunks: BodyDataStream,

@@ -45,7 +45,7 @@ use crate::{
     node::{OpenEngine, ServerState, check_store_id},
     pools::PendingBudgets,
     presence::PresenceMonitor,
-    replies::{ReplyBudget, copy_read, estimate_response_size},
+    replies::{EncodedResults, ReplyBudget, copy_read, estimate_response_size},
     request_metrics::{Call, RequestRecorder},
     requests::{ReceivedRequest, Refusal, decode_stream},
     sessions::{SessionGate, SessionRegistry},
@@ -79,6 +79,7 @@ struct RequestHeader {
 struct HeldReply {
     header: RequestHeader,
     reply: Reply,
+    results: EncodedResults,
     _reservation: Option<Reservation>,
 }
 
@@ -108,12 +109,9 @@ impl Session {
         reply
     }
 
-    fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
-        HeldReply {
-            header,
-            _reservation: self.reply_budget.reserve_reply(estimate_response_size(&reply.response)),
-            reply,
-        }
+    fn reserve_reply(&self, header: RequestHeader, mut reply: Reply) -> HeldReply {
+        let (results, _reservation) = self.reply_budget.reserve_stream_reply(&mut reply.response);
+        HeldReply { header, reply, results, _reservation }
     }
 }
 
@@ -285,7 +283,8 @@ impl MultiplexStream {
             if !budget.exceeds_node_memory(size) {
                 self.spare_future = Some(reply);
                 let _reservation = budget.reserve_reply(size);
-                return self.hold_reply(HeldReply { header, reply: result, _reservation });
+                let results = EncodedResults::default();
+                return self.hold_reply(HeldReply { header, reply: result, results, _reservation });
             }
             reply.set(ready(result));
         }
@@ -328,8 +327,9 @@ impl MultiplexStream {
         if durable_at > self.committed_sequence {
             self.committed_sequence = self.session.engine.get_log().get_committed_sequence();
         }
-        let HeldReply { header, mut reply, .. } =
+        let HeldReply { header, mut reply, results, .. } =
             self.held_replies.pop_front_if(|_| durable_at <= self.committed_sequence)?;
+        results.restore_into(&mut reply.response);
         let create_response = |response| MultiplexResponse {
             request_id: header.request_id,
             response: Some(response),

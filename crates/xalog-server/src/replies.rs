@@ -1,21 +1,25 @@
 //! Accounts for the memory of responses, from the engine's reply until the transport has written them.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    mem::take,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use axum::body::Body;
 use futures::FutureExt;
 use http_body_util::BodyExt;
-use prost::bytes::Bytes;
+use prost::{Message, bytes::Bytes};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xalog_engine::Reply;
 use xalog_platform::task_group::TaskGroup;
-use xalog_proto::{ErrorCode, ReadRequest, Request, Response};
+use xalog_proto::{ErrorCode, ExecuteResponse, ReadRequest, ReadResponse, Request, Response};
 
 use crate::{
     budget::{Budget, Reservation},
     connection::CloseSignal,
     eviction::{ReplyPool, SendProgress},
+    framing::PREFIX_LENGTH,
     pools::estimate_request_size,
     status_code::{create_buffer_error, create_error},
     tuning::{
@@ -33,8 +37,13 @@ pub(crate) fn copy_read(request: &Request) -> Option<ReadRequest> {
     }
 }
 
-/// The memory of `response` until it is encoded. A small row or result takes many times its encoded length.
+/// The memory of `response` until it is encoded.
 pub(crate) fn estimate_response_size(response: &Response) -> usize {
+    response.encoded_len() + estimate_decoding_overhead(response)
+}
+
+/// A small row or result takes many times its encoded length.
+fn estimate_decoding_overhead(response: &Response) -> usize {
     let results = match response {
         Response::Execute(response) => &response.results[..],
         Response::Read(response) => &response.results[..],
@@ -43,7 +52,46 @@ pub(crate) fn estimate_response_size(response: &Response) -> usize {
     let element_bytes =
         size_of_val(results) + results.iter().map(|result| size_of_val(&result.rows[..])).sum::<usize>();
     // `REQUEST_OVERHEAD` and the limit on the count of replies cover a few elements.
-    response.encoded_len() + element_bytes.saturating_sub(REQUEST_OVERHEAD)
+    element_bytes.saturating_sub(REQUEST_OVERHEAD)
+}
+
+/// The `results` field of a response that waits to be sent. Encoded, it takes no more memory than its client will read.
+#[derive(Clone, Default)]
+pub(crate) struct EncodedResults(Vec<u8>);
+
+impl EncodedResults {
+    /// Leaves results that are few in `response`.
+    fn take_from(response: &mut Response) -> Self {
+        Self(match (estimate_decoding_overhead(response), response) {
+            (1.., Response::Execute(response)) => {
+                ExecuteResponse { results: take(&mut response.results), ..Default::default() }.encode_to_vec()
+            }
+            (1.., Response::Read(response)) => {
+                ReadResponse { results: take(&mut response.results) }.encode_to_vec()
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    pub fn restore_into(self, response: &mut Response) {
+        let result = match response {
+            Response::Execute(response) => response.merge(&self.0[..]),
+            Response::Read(response) => response.merge(&self.0[..]),
+            _ => Ok(()),
+        };
+        result.expect("take_from has encoded the same message type");
+    }
+
+    /// `frame` is the gRPC message with the response's other fields. Protobuf accepts fields in any order.
+    fn append_to_frame(self, frame: Bytes) -> Bytes {
+        if self.0.is_empty() {
+            return frame;
+        }
+        let mut frame = [&frame[..], &self.0].concat();
+        let message_length = (frame.len() - PREFIX_LENGTH) as u32;
+        frame[1..PREFIX_LENGTH].copy_from_slice(&message_length.to_be_bytes());
+        frame.into()
+    }
 }
 
 /// The responses of one stream, or of the unary calls of one connection.
@@ -68,6 +116,28 @@ impl ReplyBudget {
         (size >= MIN_RESERVED_REPLY_SIZE).then(|| self.memory.reserve_bytes(size))
     }
 
+    /// For a stream's reply. Decoding its results again takes time, so they are encoded only if memory is short.
+    pub fn reserve_stream_reply(&self, response: &mut Response) -> (EncodedResults, Option<Reservation>) {
+        if self.memory.has_capacity() && !self.pool.memory.exceeds_total_limit() {
+            return (EncodedResults::default(), self.reserve_reply(estimate_response_size(response)));
+        }
+        self.reserve_encoded_reply(response)
+    }
+
+    /// [`attach_reservation`] adds the results that this takes out of `response`.
+    pub fn reserve_unary_reply(self: &Arc<Self>, response: &mut Response) -> Option<UnaryReservation> {
+        let (results, reservation) = self.reserve_encoded_reply(response);
+        let reservation =
+            reservation.or_else(|| (!results.0.is_empty()).then(|| self.memory.reserve_bytes(0)))?;
+        Some(UnaryReservation(self.clone(), Arc::new(reservation), results))
+    }
+
+    fn reserve_encoded_reply(&self, response: &mut Response) -> (EncodedResults, Option<Reservation>) {
+        let results = EncodedResults::take_from(response);
+        let reservation = self.reserve_reply(response.encoded_len() + results.0.len());
+        (results, reservation)
+    }
+
     /// Whether the node has no memory for a reply of `size` bytes, whatever this stream holds.
     pub fn exceeds_node_memory(&self, size: usize) -> bool {
         size >= MIN_LARGE_REPLY_SIZE && self.pool.memory.is_exhausted()
@@ -83,7 +153,7 @@ impl ReplyBudget {
     ) -> Reply {
         let refuse = |error| Reply::new(Response::Error(error), 0);
         loop {
-            let size = estimate_response_size(&reply.response);
+            let size = reply.response.encoded_len();
             if size < MIN_RESERVED_REPLY_SIZE {
                 return reply;
             }
@@ -188,14 +258,49 @@ impl Drop for ReservedBytes {
 
 /// An extension of a unary response.
 #[derive(Clone)]
-pub(crate) struct UnaryReservation(pub Arc<ReplyBudget>, pub Arc<Reservation>);
+pub(crate) struct UnaryReservation(Arc<ReplyBudget>, Arc<Reservation>, EncodedResults);
 
 /// Moves the reservation in a unary response's extensions into its bytes. HTTP/2 buffers a unary
 /// response whole, and frees those bytes only when the client's window has let them all through.
 pub(crate) async fn attach_reservation(mut response: axum::response::Response) -> axum::response::Response {
-    let Some(UnaryReservation(budget, reservation)) = response.extensions_mut().remove() else {
+    let Some(UnaryReservation(budget, reservation, mut results)) = response.extensions_mut().remove() else {
         return response;
     };
-    let attach = move |bytes| budget.track_bytes(bytes, reservation.clone());
-    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach))))
+    let mut attach =
+        move |bytes| budget.track_bytes(take(&mut results).append_to_frame(bytes), reservation.clone());
+    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut attach))))
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_proto::{KeyValue, OperationResult};
+
+    use super::*;
+    use crate::pools::Pools;
+
+    #[test]
+    fn a_stream_without_capacity_holds_results_at_their_encoded_length() {
+        let pool = Pools::default().replies;
+        let budget = ReplyBudget {
+            memory: Budget::new(&pool.memory),
+            pool: pool.clone(),
+            progress: Arc::default(),
+            _eviction_guard: CancellationToken::new().drop_guard(),
+        };
+        let rows = vec![KeyValue { key: "k".into(), value: "v".into() }; 1000];
+        let results = vec![OperationResult { rows, ..Default::default() }];
+        let execute =
+            ExecuteResponse { results: results.clone(), branch_token: "token".into(), ..Default::default() };
+        let backlog_bytes = 16 << 20;
+        let _backlog = budget.reserve_reply(backlog_bytes);
+        for expected in [Response::Execute(execute), Response::Read(ReadResponse { results })] {
+            let mut response = expected.clone();
+            let (results, _reservation) = budget.reserve_stream_reply(&mut response);
+            assert_eq!(estimate_decoding_overhead(&response), 0);
+            // The length prefix of the response differs by a byte.
+            assert!((pool.memory.get_total_bytes() - backlog_bytes).abs_diff(expected.encoded_len()) <= 1);
+            results.restore_into(&mut response);
+            assert_eq!(response, expected);
+        }
+    }
 }

@@ -12,7 +12,7 @@ use crate::{
     group::add_member_addresses,
     node::{ServerState, check_store_id},
     pools::PendingBudgets,
-    replies::{UnaryReservation, copy_read, estimate_response_size},
+    replies::copy_read,
     request_metrics::Call,
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
@@ -61,8 +61,8 @@ impl ResourceManagerService {
         authorizer.log_denial(call, &reply.response);
         add_member_addresses(&self.node.member, &mut reply.response);
         let mut extensions = Extensions::new();
-        if let Some(reservation) = reply_budget.reserve_reply(estimate_response_size(&reply.response)) {
-            extensions.insert(UnaryReservation(reply_budget, Arc::new(reservation)));
+        if let Some(reservation) = reply_budget.reserve_unary_reply(&mut reply.response) {
+            extensions.insert(reservation);
         }
         engine.wait_until_sendable(&reply).await.map_err(|_| stopping())?;
         let latency = arrival_time.elapsed();

@@ -233,3 +233,32 @@ async fn a_subscription_with_an_oversized_prefix_is_refused() {
     assert_eq!(status.code(), Code::InvalidArgument);
     assert!(status.message().contains("key_prefix length is 1048576"), "{status}");
 }
+
+#[tokio::test]
+async fn unread_unary_responses_of_small_rows_count_their_encoded_length() {
+    const ROW_COUNT: usize = 70_000;
+    let _permit = acquire_large_test_permit().await;
+    let (node, max_bytes) = start_sized_node(128);
+    let client = node.create_client();
+    for start in (0..ROW_COUNT).step_by(1000) {
+        let operations = (start..start + 1000).map(|index| put(format!("{index:05}"), "v")).collect();
+        commit_with_retries(&client, operations).await;
+    }
+    let (mut stub, mut bodies) = (Grpc::new(node.connect_channel().await), Vec::new());
+    // The responses take 54 MB encoded, and 340 MB decoded. A streaming call returns before it reads its response.
+    for index in 0..64 {
+        let request = create_execute(&index.to_string(), vec![scan("", "", 0)], Completion::Commit);
+        let path = PathAndQuery::from_static("/xalog.v1.ResourceManager/Execute");
+        stub.ready().await.unwrap();
+        let codec = ProstCodec::<_, ExecuteResponse>::default();
+        bodies.push(
+            stub.server_streaming(tonic::Request::new(request), path, codec).await.unwrap().into_inner(),
+        );
+    }
+    join_all(bodies.iter_mut().map(async |body| {
+        let response = body.message().await.unwrap().unwrap();
+        assert_eq!((response.state(), response.results[0].rows.len()), (BranchState::Committed, ROW_COUNT));
+    }))
+    .await;
+    assert_peak_memory(&node, max_bytes);
+}

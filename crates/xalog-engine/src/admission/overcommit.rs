@@ -5,7 +5,7 @@
 
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use xalog_proto::OverloadLimit;
 
@@ -27,7 +27,11 @@ impl Default for OvercommitQueue {
 }
 
 impl OvercommitQueue {
-    pub async fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, RequestError> {
+    /// `deadline` is when the caller gives the work up.
+    pub async fn acquire_permit(
+        &self,
+        deadline: Option<Instant>,
+    ) -> Result<SemaphorePermit<'_>, RequestError> {
         let refuse = |reason: String| {
             let message = format!("branch memory has no room for the scan, and {reason}");
             RequestError::from_limit(OverloadLimit::BranchMemory, message)
@@ -35,9 +39,17 @@ impl OvercommitQueue {
         let _waiter_permit = (self.waiter_permits.try_acquire())
             .map_err(|_| refuse(format!("{MAX_ADMISSION_WAITER_COUNT} other scans are waiting")))?;
         let _wait = start_wait(WaitKind::Queue);
-        let permit = timeout(MAX_OVERCOMMIT_WAIT, self.permits.acquire())
+        let remaining_time = deadline
+            .map(|deadline| deadline.saturating_duration_since(Instant::now()))
+            .filter(|remaining_time| *remaining_time < MAX_OVERCOMMIT_WAIT);
+        let permit = timeout(remaining_time.unwrap_or(MAX_OVERCOMMIT_WAIT), self.permits.acquire())
             .await
-            .map_err(|_| refuse(format!("it has waited for {MAX_OVERCOMMIT_WAIT:?} behind other scans")))?;
+            .map_err(|_| {
+                refuse(match remaining_time {
+                    Some(_) => "remaining_time_ms has expired before its turn".into(),
+                    None => format!("it has waited for {MAX_OVERCOMMIT_WAIT:?} behind other scans"),
+                })
+            })?;
         Ok(permit.expect("the semaphore is never closed"))
     }
 }

@@ -3,7 +3,7 @@
 //! A plan takes several times the bytes of its response. It is charged page by page, and is dropped before a wait for
 //! a lock. A scan that finds no memory drops its plan too, and queues for [`crate::admission::OvercommitQueue`].
 
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{SemaphorePermit, oneshot};
 use xalog_proto::KeyValue;
 
 use crate::{
@@ -41,11 +41,18 @@ impl OperationExecutor<'_> {
         Ok(is_charged)
     }
 
+    /// Fails at the caller's deadline, and as soon as the branch ends.
     pub async fn wait_for_overcommit(&mut self) -> Result<(), RequestError> {
         self.release_scan_memory()?;
-        self.scan_memory.overcommit_permit =
-            Some(Box::pin(self.node.admission.overcommit_queue.acquire_permit()).await?);
-        Ok(())
+        let (release_signal, release) = oneshot::channel();
+        self.lock_workspace()?.release_signal = Some(release_signal);
+        let permit = self.node.admission.overcommit_queue.acquire_permit(self.wait_parameters.get_deadline());
+        tokio::select! {
+            biased;
+            _ = release => {}
+            permit = Box::pin(permit) => self.scan_memory.overcommit_permit = Some(permit?),
+        }
+        self.lock_workspace().map(drop)
     }
 
     /// Ends a scan whose charge includes its result. That part stays until the request ends.

@@ -197,3 +197,43 @@ async fn a_last_committed_scan_over_keys_that_its_read_found_absent_takes_no_ran
     assert_eq!(page.rows, [KeyValue { key: "x".into(), value: "old".into() }]);
     assert!(page.has_undecided_write);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_leaves_the_overcommit_queue_at_its_deadline_and_when_its_branch_ends() {
+    const READ_POINT: &str = "read.before_lookup";
+    let node = create_node(200_000);
+    load_rows(&node, 10_000).await;
+    let scan_rows = || scan("", "a", 0);
+    let count_reads = || node.scheduler.get_visit_counts()[READ_POINT];
+    let earlier_read_count = count_reads();
+    node.start("first", vec![scan_rows()], Commit).await.unwrap();
+    // This scan stops at its last read, and keeps the permit for as long as it is not polled.
+    let hold = node.scheduler.hold_point_after(READ_POINT, count_reads() - earlier_read_count - 1);
+    let mut permit_holder = Box::pin(node.start("holder", vec![scan_rows()], Commit));
+    assert!(tokio::time::timeout(PAUSE, &mut permit_holder).await.is_err());
+    drop(hold);
+    let create_request = |name, remaining_time_ms| ExecuteRequest {
+        xid: to_xid(name),
+        operations: vec![put("x", "v"), scan_rows()],
+        completion: Commit.into(),
+        remaining_time_ms,
+        ..Default::default()
+    };
+
+    let start_time = Instant::now();
+    let error = node.execute(create_request("expired", Some(200))).await.unwrap_err();
+    assert_eq!((error.code(), error.state()), (ErrorCode::Overloaded, BranchState::RolledBack));
+    assert_eq!(start_time.elapsed().as_millis() / 100, 2, "{error:?}");
+
+    let start_time = Instant::now();
+    let roll_back = async {
+        sleep(PAUSE).await;
+        let request = RollbackRequest { xid: to_xid("cancelled"), ..Default::default() };
+        send_request(&node, Request::Rollback(request)).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(node.execute(create_request("cancelled", None)), roll_back);
+    assert_eq!(get_code(result), ErrorCode::AlreadyDecided);
+    assert_eq!(start_time.elapsed().as_secs(), PAUSE.as_secs());
+    assert_eq!(permit_holder.await.unwrap().results[0].rows.len(), 10_000);
+    assert_eq!(get_memory_bytes(&node), 0);
+}

@@ -31,6 +31,10 @@ impl FleetArguments {
         !self.endpoints.is_empty()
     }
 
+    pub fn with_endpoints(&self, endpoints: Vec<String>) -> Self {
+        Self { endpoints, connection: self.connection.clone() }
+    }
+
     pub fn list_endpoints(&self) -> Result<Vec<&str>> {
         let endpoints: Vec<&str> = split_endpoint_list(&self.endpoints);
         let mut seen_endpoints = BTreeSet::new();

@@ -127,8 +127,15 @@ pub async fn run_backup(
 ) -> Result<()> {
     if fleet.is_fleet() {
         raise_open_file_limit();
-        let run_attempt =
-            async |_| back_up_fleet(&fleet, FleetDirectory(&backup_directory), hold_timeout, json).await;
+        let run_attempt = async |_, endpoints| {
+            back_up_fleet(
+                &fleet.with_endpoints(endpoints),
+                FleetDirectory(&backup_directory),
+                hold_timeout,
+                json,
+            )
+            .await
+        };
         return repeat_after_leader_change(
             &fleet.list_endpoints()?,
             &fleet.build_client_options()?,
@@ -141,8 +148,9 @@ pub async fn run_backup(
     claim_linked_directories(&backup_directory)?;
     // A single address is first used as it is, so that a stale store can be backed up too.
     let has_several_addresses = split_endpoint(&connection.endpoint).count() != 1;
-    let run_attempt = async |attempt_index| {
-        back_up_single_store(connection, has_several_addresses || attempt_index > 0, &backup_directory, json)
+    let run_attempt = async |attempt_index, mut endpoints: Vec<String>| {
+        let connection = ConnectionArguments { endpoint: endpoints.remove(0), ..connection.clone() };
+        back_up_single_store(&connection, has_several_addresses || attempt_index > 0, &backup_directory, json)
             .await
     };
     repeat_after_leader_change(&[&connection.endpoint], &connection.build_client_options()?, run_attempt)

@@ -279,7 +279,7 @@ async fn a_backup_and_a_dump_recover_a_store_whose_index_repair_fails_at_a_damag
     }
 }
 
-async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: bool) {
+async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: bool, kills_leader: bool) {
     use std::{
         io::{BufRead, BufReader},
         process::{Command, Stdio},
@@ -287,7 +287,7 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
 
     use rustix::process::{Pid, Signal, kill_process};
 
-    let group = group::TestGroup::start().await;
+    let mut group = group::TestGroup::start().await;
     try_put(&group.create_client(), "key", "value").await.unwrap();
     let store_id = group.members[0].read_store_id().unwrap().to_string();
     let [backup_path, restored_path] =
@@ -308,7 +308,13 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
     let mut backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(backup.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.any(|line| line.contains("stopped by SIGSTOP")));
-    group.transfer_leadership((group.wait_for_leader().await + 1) % 3).await;
+    let leader_index = group.wait_for_leader().await;
+    group.transfer_leadership((leader_index + 1) % 3).await;
+    if kills_leader {
+        group.wait_until_redundant().await;
+        group.members[leader_index].kill().unwrap();
+        try_put(&group.create_client(), "other", "value").await.unwrap();
+    }
     let mut stderr = String::new();
     kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
     for line in lines {
@@ -337,12 +343,19 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn a_backup_resumes_on_the_next_leader() {
-    back_up_during_leader_change("--endpoint", true).await;
-    back_up_during_leader_change("--endpoint", false).await;
+    back_up_during_leader_change("--endpoint", true, false).await;
+    back_up_during_leader_change("--endpoint", false, false).await;
 }
 
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn a_fleet_backup_takes_another_cut_after_a_leader_change() {
-    back_up_during_leader_change("--endpoints", true).await;
+    back_up_during_leader_change("--endpoints", true, false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_backup_resumes_after_the_only_member_that_it_names_has_stopped() {
+    back_up_during_leader_change("--endpoint", false, true).await;
+    back_up_during_leader_change("--endpoints", false, true).await;
 }

@@ -15,7 +15,7 @@ A plan has 80 bytes for each row, and as many again for each row in the active m
 
 The first three were rejected by reasoning, and not built.
 
-An honest charge makes refusals more likely, and [a refused scan could starve](bugs/refused-scan-starves.md). A fair queue for freed memory would wait for hours behind branches in doubt, and would put a mutex on every release. So a scan that finds no memory drops its plan and queues for one permit, with which it runs uncharged. The holder keeps that permit for the following scans of its request. It gives it up before a lock wait or another operation, and must then fit its results into the limit. The queue therefore never waits for a branch. It has a timeout of 5 s, and room for 8,192 scans.
+An honest charge makes refusals more likely, and [a refused scan could starve](bugs/refused-scan-starves.md). A fair queue for freed memory would wait for hours behind branches in doubt, and would put a mutex on every release. So a scan that finds no memory drops its plan and queues for one permit, with which it runs uncharged. The holder keeps that permit for the following scans of its request. It gives it up before a lock wait or another operation, and must then fit its results into the limit. The queue therefore never waits for a branch. It has a timeout of 5 s, which the caller's deadline shortens, and room for 8,192 scans.
 
 ## Each call
 

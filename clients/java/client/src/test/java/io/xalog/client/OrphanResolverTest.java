@@ -24,8 +24,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A mock node lists two orphans. The first has a sibling on another mock, which has no record of it. */
+@Execution(ExecutionMode.SAME_THREAD) // Each test installs the only adapter of FORMAT_ID.
 class OrphanResolverTest {
     private static final int FORMAT_ID = 77;
     private static final XalogXid FIRST_XID = new XalogXid(FORMAT_ID, new byte[] {1}, new byte[] {1});

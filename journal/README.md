@@ -125,6 +125,18 @@ An option marked † was rejected by argument, and not built.
 | [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
 | [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 
+## Proof of identity and ownership
+
+- [The check of releases on admin calls](admin-releases.md)
+- [One fleet and one history for each archive](archive-ownership.md)
+- [Owners of branches, and whose evidence counts](branch-owners.md)
+- [Beside xalog, the Java client accepts only known resources](java-accepted-resources.md)
+- [Fleets that resume from one memory image](java-memory-images.md)
+- [The memory of waiting requests](request-memory.md)
+- [One process for each member ID](single-process.md)
+- [A write to a store and a change to an entity have one outcome](spring-entity-changes.md)
+- [What proves the decision of a two-phase branch](two-phase-evidence.md)
+
 ## Checks
 
 | Decision | Result | What lost |
@@ -151,44 +163,24 @@ An option marked † was rejected by argument, and not built.
 
 ## Bugs
 
-Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, which are not part of this repository, and K numbers are [entries of their list](known-bug-verdicts.md).
-
-### Open
-
-- [A bad sector needs an operator in three places, although it has taken no live data](bugs/bad-sector-needs-operator.md) (open, in part)
-- [A client that only read from a reverted disk marks the current disk stale](bugs/client-of-reverted-disk-stops-current-disk.md)
-- [Damage to one value of an earlier release makes the intact rows of its batch unreadable](bugs/dead-old-value-hides-intact-rows.md)
-- [Deleted claims of XIDs count as live until their segment is cleaned](bugs/deleted-claims-count-as-live.md)
-- [Different damaged batches of one segment on the node and its mirror prevent the start](bugs/distinct-damage-blocks-start.md) (open, in part)
-- [A store stops after its only mirror's volume is filled once during cleaning](bugs/filled-mirror-cannot-take-cleaner-output.md)
-- [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md) (open, in part)
-- [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
-- [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
-- [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md) (open, in part)
-- [A repeated decision was refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md) (open, in part)
-- [The leader of two voters keeps a damaged segment that its follower has cleaned](bugs/leader-of-two-keeps-damaged-segment.md)
-- [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md) (open, in part)
-- [After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0](bugs/node-refuses-coordinator-rollback-of-0.1.0-vote.md) (open, in part)
-- [The only mirror runs out of inodes if other files take them under load](bugs/only-mirror-still-runs-out-of-inodes.md) (open, in part)
-- [Refused bookings of a coordinator without `release_interval` use up a full node's reserve](bugs/refused-bookings-consume-the-reserve.md) (open, in part)
-- [Two transient read errors leave a damaged value in a restored store](bugs/transient-read-error-damages-restored-store.md) (open, in part)
-- [Another application can vote in a series on a store that has no claim of it](bugs/unclaimed-series-accepts-foreign-vote.md)
-- [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
-- [An upgraded decision log does not decide a transaction from before its last compaction](bugs/upgraded-log-forgets-earlier-runs.md)
-- [On XFS the inode reserve is lost, and deletes or all requests stop](bugs/xfs-loses-inode-reserve.md) (open, in part)
-- [A restart soon after an upgrade leaves a JVM's orphans to an operator](bugs/young-upgraded-group-leaves-orphans.md)
+Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, of which [reproductions/](../reproductions) keeps those of open bugs. K numbers are [entries of their list](known-bug-verdicts.md). [The README](../README.md#known-issues) lists the open bugs.
 
 ### Closed
 
+- [A restarted abandoned restore serves old rows](bugs/abandoned-restore-serves.md)
 - [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
 - [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [`accept-data-loss` fails on a full volume, although the reserve is intact](bugs/accept-data-loss-ignores-reserve.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [`add-mirror` and `replace-member` never returned if the new copy's disk had stalled](bugs/add-mirror-hangs-on-stalled-disk.md)
+- [One `AdvanceSnapshot` request takes over 2 GiB to decode](bugs/advance-snapshot-decodes-unbounded-list.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
 - [After another thread's setRollbackOnly, Agroal commits a repeated statement alone](bugs/agroal-concurrent-rollback-only-commits-row.md) (closed; another vendor's bug)
+- [A reader sees undecided writes by altering a fleet snapshot's message](bugs/altered-snapshot-shows-undecided-write.md)
 - [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
+- [The archiver continues from an old disk](bugs/archiver-accepts-reverted-disk.md)
+- [The archiver of a restored copy takes over `latest`](bugs/archiver-of-copy-takes-over-latest.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
@@ -200,6 +192,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Under Atomikos with DBCP, a statement after a failed suspend commits alone](bugs/atomikos-failed-suspend-commits-row.md)
 - [A clock that was once ahead makes a copy of an Atomikos log claim later runs](bugs/atomikos-fast-clock-claims-later-runs.md)
 - [Atomikos's forced shutdown deadlocks with a commit that fails](bugs/atomikos-forced-shutdown-deadlocks.md) (closed; another vendor's bug)
+- [After a failover to PostgreSQL's standby, recovery rolls back half of a logged commit](bugs/atomikos-forgets-unreplicated-commit.md)
 - [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
 - [An upgraded Atomikos JVM rolls back the committed branches of a JVM with a longer name](bugs/atomikos-imported-id-claims-longer-name.md)
 - [An imported transaction under Atomikos reports a commit that PostgreSQL has rolled back](bugs/atomikos-imported-one-phase-commit-hides-rollback.md)
@@ -220,9 +213,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
+- [A fleet backup ignores a sibling's commit during the second half of its retention](bugs/backup-omits-unexpired-commit.md)
 - [A fleet backup replaces the only consistent cut with a fleet that is restored in part](bugs/backup-replaces-cut-with-mixed-fleet.md)
 - [A bad sector in a mirror's unused space hid its intact batches](bugs/bad-sector-hides-mirror-batches.md)
 - [A bad sector on a node with mirrors was never repaired](bugs/bad-sector-is-never-repaired.md)
+- [A wall clock that is briefly ahead sets `retained_age_ms` to 0 for long](bugs/brief-clock-step-zeroes-retained-age.md)
 - [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
 - [On a full volume, branches that start with a delete and are rolled back use up the reserve](bugs/cancelled-deletes-consume-the-reserve.md)
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
@@ -236,11 +231,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The cleaner recycles a segment with a bad sector, and the node then cannot restart](bugs/cleaner-recycles-bad-sector.md)
 - [A client that connected to a single node does not learn of the members that are added](bugs/client-of-single-node-misses-its-growth.md)
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
+- [After a backward step of a node's clock, the Java resolver rolls back a branch whose sibling has committed](bugs/clock-step-rolls-back-java-orphan.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
+- [With two JVMs from one memory image, commit() returns without writing](bugs/clone-reports-unwritten-commits.md)
+- [A second JVM from one memory image splits the first one's commits](bugs/cloned-jvm-splits-commit.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
-- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md) (closed; another vendor's bug)
+- [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md)
 - [`RecordRestores` could replace the manifest of a closed log](bugs/closed-log-records-restores.md)
 - [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
+- [An authority that is commented out in the CA file stays trusted](bugs/commented-authority-stays-trusted.md)
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
@@ -249,14 +248,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The Spring context's close never ends if a bean removes its recovery helper](bugs/context-close-hangs-removing-recovery-helper.md)
 - [After two replacements, a restarted coordinator cannot reach a healthy group](bugs/coordinator-ignores-pin-after-two-replacements.md)
 - [A copy of a member's directory deposed the live leader](bugs/copied-directories-depose-leader.md)
+- [A leftover process with a member's ID wins an election beside the leader](bugs/copied-directory-wins-election.md)
 - [A running node counted a copy of one mirror as the other](bugs/copied-mirror-blocks-restart.md)
+- [A coordinator on a copy of a decision log releases a commit that it never saw](bugs/copy-releases-after-stale-scan.md)
 - [A `cp -al` copy changed the original if `log/` or `index/` was a link](bugs/copy-shares-linked-directory.md)
 - [Keys that were crafted to collide slowed the memtable and the lock table](bugs/crafted-keys-slow-the-memtable.md)
+- [After a crash during a renaming vote, the repeated `Prepare` denies a vote that has survived](bugs/crash-splits-rename.md)
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A store that once had an accepted loss passes the check of every later fleet restore](bugs/cut-check-skips-store-with-earlier-loss.md)
 - [A new leader could not repair a segment that its followers had already cleaned](bugs/damage-in-segment-that-others-cleaned.md)
 - [One damaged bit in the leader's checkpoint deleted the index of both followers](bugs/damaged-checkpoint-deletes-every-index.md)
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
+- [After a power loss, damage to the decision log's last batch splits a booking](bugs/damaged-last-batch-splits-booking.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
 - [One damaged bit in a backup's `log/replica` makes `restore` copy nothing](bugs/damaged-role-file-blocks-restore.md)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
@@ -271,9 +274,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
 - [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
 - [Repeated decisions that waited for an index repair blocked their whole stream](bugs/decisions-stall-behind-repair.md)
+- [Exports, salvaged rows and archives are readable by every user below a default ACL](bugs/default-acl-exposes-exports-and-archives.md)
+- [The starter's manager ignores spring.transaction.default-timeout](bugs/default-timeout-is-ignored.md)
 - [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
+- [One certificate's refusals keep other subjects out of the node's log](bugs/denials-suppress-the-audit-log.md)
 - [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md) (closed; another vendor's bug)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
+- [An S3 directory marker is taken for a round](bugs/directory-marker-counts-as-round.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
 - [A store served without rows that a dropped mirror still had](bugs/dropped-mirror-has-later-records.md)
@@ -285,12 +292,19 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md) (fixed; the rest is outside the fault model)
+- [A feed on a member with an empty disk ends with an undocumented error](bugs/empty-member-ends-feed-with-not-leader.md)
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
+- [A router without targets disables the checks of its factory](bugs/empty-router-disables-jpa-guards.md)
+- [A forged vote counts if two stores use one name for different applications](bugs/equal-names-on-two-stores-split-booking.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
+- [An application evicts another's claim, and then splits its committed booking](bugs/evicted-claim-splits-booking.md)
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
+- [A feed reports `HISTORY_EXPIRED` without asking a learner in its endpoint](bugs/expired-feed-skips-learner.md)
+- [An expired outcome decides a later transaction with the same XID](bugs/expired-outcome-decides-reused-xid.md)
 - [A branch is rolled back although its sibling on the same store had committed](bugs/expired-sibling-on-same-store.md)
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
+- [Under access rules, an operator's export waits for a half-committed transaction](bugs/export-waits-for-two-phase-branch.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A booking loses its Hibernate entities if the context closes without an event](bugs/factory-check-misses-context-close.md)
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
@@ -300,19 +314,37 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A node retried a failed sync of `log/replica`, and kept serving](bugs/failed-sync-of-replica-file-is-retried.md)
 - [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
+- [After two changes of leader, a fresh outcome expires at once](bugs/failover-expires-fresh-outcome.md)
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
+- [Every store's change feed accepts the position of another, empty store](bugs/feed-accepts-position-of-empty-store.md)
+- [A feed reports `HISTORY_EXPIRED` while the member that has the history is down](bugs/feed-expired-while-member-is-down.md)
+- [A running feed does not learn of replaced members](bugs/feed-forgets-new-members.md)
+- [A feed on two learners does not start while one of them is down](bugs/feed-needs-both-learners.md)
 - [A position with branches in doubt could exceed a feed's limits](bugs/feed-position-exceeds-limits.md)
+- [A change feed delivers the commits of another store that has taken one of its addresses](bugs/feed-reads-another-store.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
 - [A file transfer copies a damaged index table to the followers](bugs/file-transfer-copies-damaged-table.md)
+- [The documented upgrade order stops the archive](bugs/finalized-store-stops-old-archiver.md)
 - [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)
+- [The fleet check accepts a store that was added after the cut](bugs/fleet-check-accepts-added-store.md)
+- [The fleet check writes to an unused store, and then refuses it](bugs/fleet-check-refuses-empty-store.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
+- [A follower answers a position of a discarded timeline with a retryable error](bugs/follower-hides-diverged-feed.md)
+- [On a stream, a follower ignores `expected_store_id`](bugs/follower-ignores-expected-store-id-on-stream.md)
 - [A forced removal during a membership change lost a record, and was then refused](bugs/forced-removal-during-change.md)
+- [A forced removal does not force if the other voter has only just gone silent](bugs/forced-removal-just-after-failure-does-not-force.md)
+- [A forced removal is refused beside a leader without a quorum](bugs/forced-removal-refused-beside-leader.md)
+- [Any application can forget an operator's decision of another's XID outside a series](bugs/foreign-forget-removes-heuristic-decision.md)
 - [A follower of another group sends clients to the wrong store](bugs/foreign-leader-hint.md)
+- [Another application's vote makes recovery release a commit whose sibling is in doubt](bugs/foreign-participants-release-commit.md)
+- [One application's releases expire the ordered IDs of all others](bugs/foreign-releases-expire-ordered-ids.md)
+- [Another application's commit makes a snapshot show an undecided write](bugs/foreign-sibling-exposes-undecided-write.md)
+- [Another application's commit makes a fleet snapshot show half of a booking](bugs/foreign-sibling-splits-snapshot.md)
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
@@ -322,13 +354,19 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
 - [A node whose volume stays full answers `OVERLOADED`](bugs/full-volume-answers-overloaded.md)
+- [A release of a gap discards an outcome whose ID is a prefix of the gap's end](bugs/gap-release-discards-outcome.md)
 - [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md) (closed; another vendor's bug)
+- [A change of leader makes `xalog backup` report a damaged store](bugs/handover-makes-backup-report-corruption.md)
 - [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
+- [After an operator has decided a foreign vote, recovery applies that to the coordinator's branch](bugs/heuristic-foreign-vote-splits-booking.md)
+- [A store that loses only markers breaks later restores](bugs/idle-revert-breaks-later-restores.md)
+- [After a backward step of its clock, a resumed import writes its rows again](bugs/import-clock-step-rewrites-rows.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
 - [`import` silently drops a CSV row whose key and value are whitespace](bugs/import-drops-whitespace-rows.md)
+- [`xalog import` exits with 6, "nothing was sent", after it has written rows](bugs/import-exits-with-6-after-writing.md)
 - [A superseded import recreated its progress file, and every later import failed](bugs/import-fenced-run-blocks-file.md)
 - [A client takes an expired commit on a node of 0.2.0 for a rollback](bugs/import-into-0.2.0-overwrites-updates.md)
 - [The upgrade rolls back a logged commit whose record is damaged or deleted](bugs/import-omits-damaged-record.md)
@@ -339,11 +377,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
 - [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; mirror mode is withdrawn)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
+- [The Java client accepts a node's certificate by its common name](bugs/java-accepts-common-name.md)
+- [The Java and Python clients silently drop some authorities of a CA file](bugs/java-and-python-drop-authorities.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
 - [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
+- [The Java client creates its decision log's directory with the umask's mode](bugs/java-log-directory-follows-umask.md)
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
+- [An authority whose PEM section does not start a line is silently ignored](bugs/joined-ca-file-drops-an-authority.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md) (closed; what remains is outside the assumptions)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (closed; what remains is outside the assumptions)
@@ -388,26 +430,40 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [An import that is killed during its takeover lets the superseded run write again](bugs/killed-takeover-leaves-import-unfenced.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
+- [On a lagging member, a feed without a position starts in the past](bugs/lagging-member-feed-starts-in-the-past.md)
+- [A `last_committed` scan takes a range lock after 32 absent keys](bugs/last-committed-scan-takes-range-lock.md)
+- [The last leader's disk lacks acknowledged commits](bugs/last-leaders-disk-lacks-commits.md)
+- [A last resource's one-phase commit evades the fleet check](bugs/last-resource-commit-evades-fleet-check.md)
+- [The fleet check accepts an added store that answers only after the restored ones](bugs/late-added-store-passes-fleet-check.md)
+- [A late duplicate hides a commit from a plan](bugs/late-duplicate-hides-archived-commit.md)
+- [A late worker thread writes into a reused session's next transaction](bugs/late-worker-writes-into-next-transaction.md)
 - [A process aborted if it first needed a replication runtime without a free file descriptor](bugs/lazy-runtime-aborts-without-descriptors.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [A leader exited if it stepped down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
 - [A start adopted a dropped mirror's log if `--mirror` listed it](bugs/listed-dropped-mirror-skips-the-wait.md)
+- [A transaction listener that needs the DataSource fails the startup](bugs/listener-with-data-source-fails-startup.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
 - [Key locks took twice the memory that they were charged](bugs/lock-memory-undercharged.md)
+- [A restored copy of the decision log splits a booking that began after the copy](bugs/log-copy-splits-later-booking.md)
+- [A second recovery applies another application's commit to the coordinator's branch](bugs/logged-foreign-commit-splits-booking.md)
 - [A write with a long `--lock-timeout` reports a final refusal](bugs/long-lock-timeout-exit-status.md)
+- [A node identifier of 37 to 64 bytes passes the startup, and every booking fails](bugs/long-node-identifier-fails-every-booking.md)
 - [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [An inline sync wrote the manifest, so a lack of file descriptors blocked a request thread](bugs/manifest-write-blocks-request-thread.md)
+- [With MariaDB behind Agroal, a booking that times out can leave a row](bugs/mariadb-statement-commits-after-timeout.md)
 - [A copy that had lost both state files served alone](bugs/member-without-both-replica-files.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
+- [Membership commands act on another store that has one address of the endpoint](bugs/membership-commands-change-another-store.md)
 - [A catch-up from an old mirror erases an accepted loss, and recovery then splits commits](bugs/mirror-erases-accepted-loss.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
 - [A copy whose `index/` is missing receives no batch](bugs/mirror-without-index-directory-never-joins.md)
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
+- [A suspended import overwrites updates if another run names its progress file with `--progress-file`](bugs/named-progress-file-escapes-marker.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
 - [Narayana never repeats a commit that PostgreSQL has answered with `XAER_RMERR`](bugs/narayana-auto-commit-off-blocks-recovery.md)
@@ -426,13 +482,16 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
+- [Under `--outcome-retention`, an upgraded JVM never rolls back the orphans of a 0.3.0 JVM once their node has restarted](bugs/new-jvm-leaves-old-orphan-in-doubt.md)
 - [A disk from a mirror's first copy served although that mirror had lost its copy](bugs/new-member-skips-lost-copy-check.md)
 - [Values are refused for a moment after a mirror with room begins to count](bugs/new-mirror-with-room-is-noticed-late.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
+- [A client of an abandoned restore stops the current one at each restart](bugs/old-client-stops-restarted-restore.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md) (fixed; mirror mode is withdrawn)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
+- [Format 3's fleet check calls a half-upgraded fleet split](bugs/old-fleet-check-rejects-half-upgraded-fleet.md)
 - [A member's old index points into another leader's segment, and the group loses rows](bugs/old-index-names-other-leaders-segment.md)
 - [Recovery from an old copy of a JTA decision log splits a booking whose commit is in flight](bugs/old-jta-log-races-with-commit.md)
 - [After an upgrade, each concurrent read of a large old batch verified all of it again](bugs/old-large-batch-overloads-reads.md)
@@ -443,76 +502,146 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
 - [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
 - [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
-- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md) (closed; another vendor's bug)
+- [Format 3's `resolve --accept-data-loss` accepts a reverted disk of an upgraded store](bugs/old-resolve-trusts-unaccepted-loss.md)
+- [A survivor of 0.3.0 could not restart beside a silent voter](bugs/old-survivor-has-no-stop-notice.md)
+- [A backup that names one member does not resume when that member stops](bugs/one-address-backup-does-not-resume.md)
+- [After a restart behind a one-way cut, two followers elected no leader](bugs/one-way-cut-blocks-vote.md)
+- [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
+- [With open-in-view, a booking commits on xalog and drops its change to an entity](bugs/open-in-view-splits-booking.md)
+- [Any application can split the transactions of an operator's certificate](bugs/operator-branches-have-no-owner.md)
+- [An operator cannot resume an application's import](bugs/operator-cannot-resume-import.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
+- [Another fleet's archiver prunes an archive](bugs/other-fleets-archiver-prunes-archive.md)
 - [Another manager's old log makes a new log claim the transactions of a lost one](bugs/other-managers-old-log-claims-lost-log.md)
+- [A passing OutOfMemoryError ends the network thread of all Java clients](bugs/out-of-memory-ends-network-thread.md)
+- [A passing OutOfMemoryError ends the Java client's sender of decisions](bugs/out-of-memory-stops-decision-sender.md)
+- [Failovers use up an application's claims, and the store then refuses all its bookings](bugs/outages-exhaust-claims.md)
 - [On a full volume, outcomes use up the reserve, and deletes are then refused for good](bugs/outcomes-consume-the-reserve.md)
 - [Outcomes expired while the node answered nothing](bugs/outcomes-expire-while-nothing-is-served.md)
 - [A member whose name resolves to another member is never reached, or is counted twice](bugs/outdated-name-reaches-other-member.md)
+- [An oversized `coordinator_context` waits for locks, uncounted](bugs/oversized-context-waits-for-locks.md)
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
+- [The times of a partly restored fleet are restorable](bugs/partly-restored-fleet-is-archived.md)
+- [A group of three stops after one lost machine, if another member was paused before](bugs/pause-then-loss-stops-group.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
 - [A sole voter's `--peer` can list a sixth voter](bugs/peers-list-a-sixth-voter.md)
+- [A plan from the archive counts another application's vote](bugs/plan-counts-foreign-vote.md)
+- [A plan rolls back a JTA branch whose sibling is not archived](bugs/plan-ignores-unarchived-jta-sibling.md)
+- [A plan misses an operator's commit that precedes a sibling's vote](bugs/plan-misses-early-heuristic-commit.md)
+- [A plan misses an early read-only vote, and refuses `--commit`](bugs/plan-misses-early-read-only-vote.md)
+- [A plan's feed position for an empty store is valid on every store](bugs/plan-prints-position-of-any-empty-store.md)
+- [A plan rolls back a branch whose sibling's commit is archived](bugs/plan-rolls-back-archived-commit.md)
+- [A plan splits a transaction whose last resource commits in one phase](bugs/plan-splits-last-resource-commit.md)
+- [On two paths, a booking that is reported as rolled back leaves a row in PostgreSQL](bugs/postgresql-branch-commits-alone.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
 - [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; mirror mode is withdrawn)
 - [A pruned plan and a wrong directory were reported as damage](bugs/pruned-plan-called-damage.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the assumptions)
+- [After a backward step of its clock, Python's `resolve_outcome` reports an expired commit as rolled back](bugs/python-clock-step-hides-expired-commit.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
 - [`Branch.rollback()` leaves a prepared branch in doubt, without an error](bugs/python-prepared-branch-ignores-rollback.md)
 - [Python reports a refused decision as work to be retried](bugs/python-refused-decision-looks-retryable.md)
+- [After `--outcome-retention` is raised, a clock that is ahead overstates `retained_age_ms`](bugs/raised-retention-overstates-retained-age.md)
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
+- [A read-only PostgreSQL connection loses its half of a booking](bugs/read-only-pool-splits-booking.md)
+- [In a read-only transaction, a booking commits on xalog and drops its entity](bugs/read-only-transaction-commits-xalog-half.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
+- [After PostgreSQL restarts, recovery reuses a dead pooled connection](bugs/recovery-keeps-a-dead-connection.md)
+- [Bookings that wait for an in-doubt row keep recovery from committing it](bugs/recovery-waits-for-the-blocked-pool.md)
+- [While its own certificate is refused, a process keeps trusting a removed authority](bugs/refused-certificate-keeps-removed-authority.md)
 - [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md) (no broken promise)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
+- [One branch that a JVM may not decide stops its recovery of all later ones](bugs/refused-orphan-blocks-the-others.md)
+- [A refused forced removal deposed the leader](bugs/refused-removal-deposes-leader.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
+- [A scan can be refused for a minute beside other scans](bugs/refused-scan-starves.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
 - [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
+- [Below the watermark, `ReleaseOutcomes` ignores open branches](bugs/release-below-watermark-ignores-branches.md)
+- [`remove-member` succeeds on a leader that has just been cut off](bugs/removal-on-cut-off-leader-is-forgotten.md)
+- [`remove-member` of the leader waits for ever while the other two voters cannot reach each other](bugs/remove-leader-waits-silently.md)
 - [A removed member with an unacknowledged batch keeps the sole voter from starting](bugs/removed-peer-blocks-sole-voter.md)
+- [A new certificate leaves a half-committed booking in doubt](bugs/renamed-application-leaves-commit-in-doubt.md)
 - [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
 - [A node accepted any image of a mirror that it was repairing](bugs/repaired-mirror-loses-its-tip.md)
 - [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
 - [A segment that the cleaner once found damaged was never cleaned again](bugs/repaired-segment-is-never-cleaned.md)
 - [A follower listed an incarnation twice, and the store then contradicted its own history](bugs/repeated-incarnation-marks-store-stale.md)
+- [`replace-member` with a misspelled address reports that a learner counts](bugs/replace-member-accepts-unknown-address.md)
+- [`replace-member` never returns if the old member is down and the group needs it](bugs/replace-member-hangs-without-quorum.md)
 - [`replace-member` and `add-mirror` never returned while the new copy kept failing](bugs/replace-member-never-returns.md)
+- [`replace-member OLD LEARNER` waits for ever if its leader loses the request](bugs/replace-member-waits-for-lost-request.md)
 - [A replaced leader answers from its stale state](bugs/replaced-leader-answers-writes.md)
 - [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
+- [A restart during the replacement of a silent voter stopped the store](bugs/replacement-voids-stop-notice.md)
 - [A mirrored or restored node read its whole log before it used the copy of its checkpoint](bugs/replica-ignores-checkpoint-copy.md)
+- [An inner booking drops its change to a suspended entity](bugs/requires-new-booking-drops-entity.md)
+- [A REQUIRES_NEW step commits the entity changes of the outer booking](bugs/requires-new-commits-outer-entity.md)
 - [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
 - [After a correct fleet restore, `resolve` calls atomic transactions not atomic](bugs/resolve-calls-restored-fleet-not-atomic.md)
 - [`xalog resolve` blames a node that is down when a running one refuses its requests](bugs/resolve-hides-refusal.md)
 - [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
+- [A resolver applies one application's list of participants to another's branches](bugs/resolver-obeys-foreign-context.md)
+- [A foreign vote makes a resolver roll back a claimed series' unused XIDs](bugs/resolver-rolls-back-claimed-xids.md)
+- [With a RESOURCE_LOCAL factory, each booking commits on xalog and reports a failure](bugs/resource-local-factory-splits-booking.md)
 - [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
+- [After a restart under `--outcome-retention`, `export --last-committed` fails while any two-phase branch is in doubt](bugs/restart-blocks-last-committed-export.md)
+- [A restarted follower of two voters deletes its copy on a full volume](bugs/restarted-follower-discards-second-copy.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
 - [One unreadable block in a backup's segment makes `restore` copy nothing](bugs/restore-copies-nothing-at-bad-sector.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
+- [A restored fleet lacks a write that a restored transaction has read through a second Java resource](bugs/restore-lacks-write-that-was-read.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
 - [After an accepted loss, another application's rollback gets the branch's state](bugs/restored-store-shows-state-to-other-application.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
+- [A follower that returns from a pause counts as caught up for 2 s](bugs/resumed-follower-counts-as-caught-up.md)
+- [A replaced leader's list made `add-member` report a cancellation](bugs/resumed-leader-cancels-command.md)
+- [One heartbeat of a replaced leader stopped a sole voter for 10 s](bugs/resumed-leader-stops-sole-voter.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
+- [A retried booking drops or repeats its change to the caller's entity](bugs/retry-drops-or-repeats-entity-change.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (fixed; the rest is outside the fault model)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
+- [A store cannot be restored while its base has a branch in doubt under the XID of an expired outcome](bugs/reused-xid-makes-plan-unrestorable.md)
+- [A revoked certificate keeps its coordinator off the store](bugs/revoked-certificate-locks-out-coordinator.md)
 - [After a failover, a revoked application cannot decide its JTA branches](bugs/revoked-jta-branch-stays-locked.md)
 - [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
+- [A one-sync commit reports a rollback after an operator has committed a branch](bugs/rollback-reported-after-operator-commit.md)
 - [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
 - [Fast writes fill a smaller mirror past the limit for deletes](bugs/rows-fill-the-mirror-past-the-delete-limit.md)
+- [The runbook's restore leaves the archiver waiting for a removed store](bugs/runbook-omits-retired-store.md)
+- [`status --safe-to-stop` approves every node before 0.3.0](bugs/safe-to-stop-approves-old-release.md)
+- [`--safe-to-stop` counts a follower whose process has exited](bugs/safe-to-stop-counts-stopped-member.md)
+- [`--safe-to-stop` permits stopping the only member that reaches both others](bugs/safe-to-stop-ignores-cut-link.md)
 - [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
+- [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
+- [Only a request's first booking is retried](bugs/second-booking-is-not-retried.md)
+- [A refused second deployment in one JVM unlocks the decision log](bugs/second-class-loader-unlocks-log.md)
 - [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
+- [A second SIGTERM during a catch-up stopped the store beside a silent voter](bugs/second-restart-has-no-stop-notice.md)
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
+- [Reassigning a coordinator's former subject gives its series to another application](bugs/series-follows-its-former-subject.md)
 - [An upgraded JVM fails to start while a JVM of 0.2.0 books in the same directory](bugs/shared-directory-import-fails-under-load.md)
 - [A short catch-up from a mirror drops an accepted loss](bugs/short-catch-up-drops-accepted-loss.md)
 - [`restore` copies nothing if a short segment has lost only unused bytes](bugs/short-padding-restores-nothing.md)
+- [A short run delivers only the xalog half of its logged commits](bugs/short-run-skips-database-recovery.md)
 - [A node writes into a truncated spare segment, and then never starts again](bugs/short-spare-segment-blocks-restart.md)
+- [A leader without a handover sometimes panics at SIGTERM](bugs/sigterm-aborts-leader.md)
+- [A SIGTERM during a handover stopped the store beside a silent voter](bugs/sigterm-during-handover-stops-store.md)
+- [SIGTERM closes the pool under running commits, and acknowledged bookings stay half applied](bugs/sigterm-leaves-database-half-prepared.md)
+- [A silent PostgreSQL primary stops commits and Narayana's recovery](bugs/silent-postgresql-failover-stops-recovery.md)
+- [A second archiver's slow clock puts later writes into a restore](bugs/slow-archiver-clock-restores-later-writes.md)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
 - [A slow clock at an upgrade makes an expired commit look rolled back](bugs/slow-clock-at-upgrade-proves-rollback.md)
 - [An old decision log that has run with a slow clock splits a commit of a lost run](bugs/slow-clock-hides-lost-run.md)
@@ -521,10 +650,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
+- [A fleet snapshot shows half of a transaction if a commit expires between its cut and its next step](bugs/slow-snapshot-omits-expired-commit.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
+- [Responses with small rows count 5.6 times their size, so committed `Execute` calls get `UNAVAILABLE`](bugs/small-rows-discard-committed-response.md)
 - [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md)
+- [A fleet snapshot shows a state that no serial order produces](bugs/snapshot-is-not-serializable.md)
+- [After a suspension, a snapshot misses the expiry of a sibling's commit](bugs/snapshot-misses-expiry-after-suspension.md)
+- [A new member on a snapshot of a running single node deposes it](bugs/snapshot-of-single-node-takes-over.md)
 - [A snapshot's scan delays bookings](bugs/snapshot-scan-delays-bookings.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
+- [A snapshot shows half of a transaction if a store has discarded one branch's commit and has another branch](bugs/snapshot-splits-same-store-siblings.md)
+- [A snapshot takes an operator's commit under 0.1.0 for the manager's](bugs/snapshot-trusts-upgraded-heuristic.md)
+- [After a group has shrunk to one voter, an expired position is retryable for ever](bugs/sole-voter-never-reports-expiry.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
 - [The runbook's first option for a stale group never served](bugs/stale-group-runbook-never-serves.md)
@@ -536,19 +673,29 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A leader whose `index/` volume stalled was never replaced](bugs/stalled-index-volume-keeps-leader.md)
 - [A log collector that stopped reading hung every request](bugs/stalled-log-reader-hangs-requests.md)
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
+- [A stalled stream keeps a deposed leader's engine in memory](bugs/stalled-stream-keeps-closed-engine.md)
 - [A node whose sync never returned was healthy to `/health` and to every alert](bugs/stalled-sync-raises-no-alert.md)
 - [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
 - [With the application's own manager, the JVM does not exit after its Spring context closes](bugs/starter-leaves-recovery-thread-running.md)
 - [A starting node answered `no mirrors`](bugs/starting-node-lists-no-mirrors.md)
 - [`drop-mirror` on a starting node succeeds before the drop is stored](bugs/startup-drop-is-reported-before-it-is-stored.md) (fixed; mirror mode is withdrawn)
+- [`xalog status` counts another store that serves on one address of a group](bugs/status-counts-another-store.md)
+- [`XALOG_ENDPOINTS` overrides `xalog status --endpoint`](bugs/status-ignores-endpoint-flag.md)
+- [After `admit-member`, a former leader admitted an old disk by its stop notice, and commits were lost](bugs/stop-notice-outlives-admit-member.md)
 - [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
 - [An import that was taken over reconnects, and overwrites acknowledged updates](bugs/superseded-import-overwrites-updates.md)
+- [An import that is suspended while it connects overwrites later updates](bugs/suspended-import-overwrites-updates.md)
 - [A suspended import writes a batch again whose outcome has expired](bugs/suspended-import-rewrites-expired-batch.md)
+- [Under Narayana, another thread writes into a suspended transaction](bugs/suspended-session-accepts-write.md)
+- [JTA synchronizations get STATUS_COMMITTED for a booking that rolls back](bugs/synchronization-told-committed.md)
 - [Damage that reached the end of the log silently shortened the history](bugs/tail-damage-after-clean-stop.md)
+- [A subject with a TeletexString or BMPString skips its access rule, and gets a wider one](bugs/teletex-subject-skips-its-rule.md)
+- [A timeout fails the request's next transaction](bugs/timeout-fails-next-transaction.md)
+- [A booking that times out fails with a non-retryable DUPLICATE_XID](bugs/timeout-gives-duplicate-xid.md)
 - [A certificate that is not valid yet replaces a working one](bugs/tls-reload-accepts-unusable-certificate.md)
 - [A reload accepts a certificate that has lost its peer role or a name](bugs/tls-renewal-loses-role-or-name.md)
 - [A TLS renewal with unchanged names is refused](bugs/tls-renewal-with-same-names-refused.md)
@@ -556,6 +703,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
+- [`xalog transaction` advises a rollback beside a commit that format 3 has expired](bugs/transaction-trusts-old-release.md)
 - [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md) (closed; another vendor's bug)
 - [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
@@ -564,16 +712,23 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A fleet restore that is killed twice does not resume](bugs/twice-interrupted-fleet-restore-is-refused.md)
 - [An image from a mirror's first copy passed the test for a rollback](bugs/unadmitted-mirror-image-hides-successor.md)
 - [A unary call accepts a session and fences nothing](bugs/unary-session-fences-nothing.md)
+- [The starter accepts a plain pool inside a template, or added to a router](bugs/unchecked-data-source-splits-booking.md)
+- [Another application's vote under a booking's XID splits that booking](bugs/unclaimed-series-accepts-foreign-vote.md)
+- [The runbook's "Undoing bad writes" overwrites later good writes](bugs/undo-procedure-overwrites-good-writes.md)
 - [An unexpected exception stops the Java client's orphan resolver until the JVM restarts](bugs/unexpected-exception-stops-orphan-resolver.md)
 - [An unfinished generator stalls every thread of a Python client](bugs/unfinished-generator-stalls-client.md)
+- [Rollback listeners run for a committed booking](bugs/unknown-outcome-runs-rollback-listeners.md)
 - [`UNLESS_VOTED` rolls back a large branch whose `Prepare` is running](bugs/unless-voted-cancels-running-prepare.md)
 - [After a power loss during `add-mirror`, the start took the new mirror for a dropped one](bugs/unlisted-mirror-ahead-blocks-start.md)
+- [A scan without locks allocates for every undecided key in its range](bugs/unlocked-scans-keep-observers.md)
 - [Without a store ID, one silent node limits Narayana's recovery to one record in 10 s](bugs/unpinned-silent-node-blocks-recovery.md)
 - [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
 - [An unreadable file that an interrupted backup has staged fails every later run](bugs/unreadable-staged-file-blocks-backups.md)
+- [An unregistered client commits on an old disk](bugs/unregistered-client-accepts-old-disk.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (no broken promise)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
+- [`plan-restore --until` ignores a named time zone](bugs/until-ignores-time-zone.md)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md) (fixed; mirror mode is withdrawn)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)
@@ -585,5 +740,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`verify` reported an unreadable checkpoint as damage to the log](bugs/verify-calls-unreadable-checkpoint-log-damage.md)
 - [`verify` passed backups that `restore` refuses](bugs/verify-passes-unrestorable-backup.md)
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
+- [A vote whose `new_xid` is in a series loses its owner at a restart](bugs/vote-renamed-into-series-loses-owner.md)
+- [A waiting `replace-member` undoes the `remove-member` that cancels it](bugs/waiting-command-undoes-cancellation.md)
+- [A `Read` is in memory three times, and is charged once](bugs/waiting-read-has-three-copies.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
+- [Scans that wait for a branch in doubt keep megabytes that no limit counts](bugs/waiting-scans-keep-uncounted-plans.md)
+- [Transactions that wait for a silent store keep a fleet from finishing any other](bugs/waiting-transactions-starve-resolver.md)
 - [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)
+- [A caught SQL error splits a booking behind an application's wrapper](bugs/wrapper-splits-booking.md)
+- [After a rollback, the request's next booking drops its entity change](bugs/xalog-rollback-detaches-entities.md)

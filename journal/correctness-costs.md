@@ -126,3 +126,16 @@ WORKLOADS=skewed BACKENDS=xalog ROUND_COUNT=1 DURATION_SECONDS=40 WARMUP_SECONDS
 | p99, ms | 342, 340, 324 | 332, 328, 324 |
 
 The median is 2.8% higher and inside the old range, so the runs establish no cost.
+
+## The fixes since 0.3.0
+
+a9fe181b against 992e4b68, alternately, on a 32-core AMD EPYC VM with idle syncs of 0.19 to 0.47 ms. Both builds had no LTO, and each run measured 15 s, so these rank the two and are no published figures. The commands are those of [docs/performance.md](../docs/performance.md), at saturation: `single-node.toml`, and Narayana in 8 JVMs of 32 threads on 4 groups with TLS.
+
+| Bookings/s | 0.3.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| One node | 117,983; 158,464; 152,773 | 152,675; 166,112; 156,946 | Within the noise |
+| Narayana, one phase | 16,006; 18,789; 18,027 | 15,857; 16,214; 15,320 | -12% |
+| The same with reads | 10,892; 11,152; 11,674 | 10,729; 10,637; 10,108 | -5% |
+| Narayana, two phases | 7,637; 7,854; 8,529 | 7,106; 7,285; 6,617 | -10% |
+
+The p99 did not rise by more than its spread. No fix was timed by itself. The likely causes are that a group's commit [waits for the leader's own sync](bugs/last-leaders-disk-lacks-commits.md) again, and that the Java decision log [reserves no numbers](bugs/log-copy-splits-later-booking.md). These loads have no read-only branch and no access rules, so they show neither the cost of [readers that keep their locks](bugs/snapshot-is-not-serializable.md) nor that of [owners](branch-owners.md).

@@ -1,6 +1,7 @@
 # A bad sector needs an operator in three places, although it has taken no live data
 
 Status: open, in part
+Rank: 3
 Scripts: none
 
 - **Found by:** a model tester reported the first two cases as leads. A sweep over every block of a simulated store found the third. Nothing is lost in any of them.

@@ -1,6 +1,7 @@
 # A client that only read from a reverted disk marks the current disk stale
 
 Status: open
+Rank: 3
 Scripts: fixes16/client-of-reverted-disk-stops-current-disk
 
 - **Found by:** a model tester, on real processes.

@@ -1,6 +1,7 @@
 # Damage to one value of an earlier release makes the intact rows of its batch unreadable
 
 Status: open
+Rank: 3
 Scripts: storage8/dead-old-value-hides-intact-rows
 
 - **Found by:** a model tester, on real processes. It is the known cost of [the fix for misplaced values](misplaced-block-passes-checksums.md).

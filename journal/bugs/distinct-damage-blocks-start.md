@@ -1,6 +1,7 @@
 # Different damaged batches of one segment on the node and its mirror prevent the start
 
 Status: open, in part
+Rank: 3
 Scripts: core19/distinct-damage-blocks-start, storage20/scrubbed-mirror-blocks-repair
 
 - **Found by:** a model tester, on real processes. 0.2.0 has it too.

@@ -1,6 +1,7 @@
 # A store stops after its only mirror's volume is filled once during cleaning
 
 Status: open
+Rank: 3
 Scripts: core15/filled-mirror-cannot-take-cleaner-output
 
 - **Found by:** a model tester, in 3 of 3 runs with `xalog clean`. A plain overwrite load showed it with segments of 256 KiB and 1 MiB, and not with 4 MiB.

@@ -1,6 +1,7 @@
 # A damaged dead record makes an index repair fail for ever
 
 Status: open, in part
+Rank: 3
 Scripts: known/known-k26-repair-fails-at-dead-record (K26)
 
 - **Found by:** a model tester, on real processes.

@@ -1,6 +1,7 @@
 # A process that keeps filling the volume can take the reserve
 
 Status: open
+Rank: 3
 Scripts: none (K28)
 
 - **Found by:** a model's [tests on XFS](../file-systems.md).

@@ -1,6 +1,7 @@
 # A full btrfs volume nearly stops decisions
 
 Status: open
+Rank: 3
 Scripts: none (K30)
 
 - **Found by:** a model's [tests of file systems](../file-systems.md).

@@ -1,6 +1,7 @@
 # Damage to a cleaner output that no mirror has yet is not repaired online
 
 Status: open, in part
+Rank: 3
 Scripts: mirrors/known-k35-damaged-cleaner-output (K35)
 
 - **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.

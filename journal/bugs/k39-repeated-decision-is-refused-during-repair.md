@@ -1,6 +1,7 @@
 # A repeated decision was refused during an index repair
 
 Status: open, in part
+Rank: 4
 Scripts: none (K39)
 
 - **Found by:** a model developer, who recorded it as a limit of [the index repair](../index-repair.md).

@@ -1,6 +1,7 @@
 # The leader of two voters keeps a damaged segment that its follower has cleaned
 
 Status: open
+Rank: 3
 Scripts: none
 
 - **Found by:** the group simulation, in seed 401309 of ca609678 with `may_have_damaged_tables` drawn at probability 1. It was the only such failure in about 16,000 seeds.

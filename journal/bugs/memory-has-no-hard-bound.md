@@ -1,6 +1,7 @@
 # The sizing rule is not a hard bound on memory
 
 Status: open, in part
+Rank: 3
 Scripts: K45, core2/checkpoint-copies-overlap
 
 - **Found by:** a model, on real processes under a memory cap.

@@ -1,6 +1,7 @@
 # After an accepted loss, a node refuses the proven rollback of a vote of 0.1.0
 
 Status: open, in part
+Rank: 3
 Scripts: coordinator8/node-refuses-coordinator-rollback-of-0.1.0-vote
 
 - **Found by:** a model tester, on real processes, in [the fix for other managers](k19-restoring-one-store-splits-transactions.md). No release had it.

@@ -1,6 +1,7 @@
 # The only mirror runs out of inodes if other files take them under load
 
 Status: open, in part
+Rank: 3
 Scripts: groups12/only-mirror-still-runs-out-of-inodes
 
 - **Found by:** a model tester, as a gap in [the mirrors' inode reports](mirror-without-inodes-stops-store.md).

@@ -1,6 +1,7 @@
 # Refused bookings of a coordinator without `release_interval` use up a full node's reserve
 
 Status: open, in part
+Rank: 3
 Scripts: clients4/refused-bookings-consume-the-reserve
 
 - **Found by:** a model tester, on real processes, while testing the fixes.

@@ -1,6 +1,7 @@
 # A firewall that rejects connections has a running voter demoted
 
 Status: open
+Rank: 3
 
 - **Found by:** the model that fixed [the demotion of paused voters](pause-then-loss-stops-group.md), by reading.
 - **Symptom:** a firewall rejects the connections to one of three voters for more than 3 s, and another voter is lost before that ends. The two running members serve nothing until a forced removal. Nothing is lost.

@@ -1,6 +1,7 @@
 # Two transient read errors leave a damaged value in a restored store
 
 Status: open, in part
+Rank: 4
 Scripts: storage13/transient-read-error-damages-restored-store
 
 - **Found by:** a model tester, on real processes. It is a regression.

@@ -1,6 +1,7 @@
 # A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds
 
 Status: open, in part
+Rank: 3
 Scripts: operator2/upgraded-dead-value-blocks-backups, space2/upgraded-damaged-sector-blocks-backups
 
 - **Found by:** a model tester, in the fix of another bug.

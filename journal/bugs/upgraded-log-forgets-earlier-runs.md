@@ -1,6 +1,7 @@
 # An upgraded decision log does not decide a transaction from before its last compaction
 
 Status: open
+Rank: 3
 Scripts: coordinator8/upgraded-log-forgets-earlier-runs
 
 - **Found by:** a model tester, on real processes, in [the fix of a split](slow-clock-hides-lost-run.md). No release had it.

@@ -1,6 +1,7 @@
 # On XFS the inode reserve is lost, and deletes or all requests stop
 
 Status: open, in part
+Rank: 3
 Scripts: core15/xfs-loses-inode-reserve
 
 - **Found by:** a model tester.

@@ -1,6 +1,7 @@
 # A restart soon after an upgrade leaves a JVM's orphans to an operator
 
 Status: open
+Rank: 3
 Scripts: java13/young-upgraded-group-leaves-orphans, operator17/import-cannot-resume-after-upgrade
 
 - **Found by:** a model tester, on real processes.

@@ -1,0 +1,11 @@
+# A hot key that saturates the nodes delays and refuses bookings on other keys
+
+Status: open
+Rank: 4
+Scripts: none
+
+**Found by:** a model that read the manual and the journal of 0.3.0.
+
+A hot key delays and refuses bookings on other keys once its first attempts saturate the nodes: their p99 is 83 to 119 ms under overload, and about 3 s at 15,000/s on TLS groups. The brief says that other keys stay fully available. [journal/overload-isolation.md](../../journal/overload-isolation.md), [journal/measurements-0.3.0.md](../../journal/measurements-0.3.0.md).
+
+Observed. No test. An unreleased variant, 641161fa, had 24 to 29 ms.

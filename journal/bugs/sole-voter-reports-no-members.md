@@ -1,0 +1,28 @@
+# After a forced removal, new clients refuse the serving survivor although most of their addresses are members
+
+Status: open
+Rank: 3
+Scripts: groups/sole-voter-reports-no-members
+
+**Found by:** a model tester, on real processes. No fix has been tried.
+
+**Severity:** outage for clients that start without a store ID; the error names the remedy.
+
+**Promise:** promise (a), promise (b) (docs/replication.md: a client that starts needs the store's ID only "once half of an endpoint's addresses are no longer members").
+
+**Trigger:** two ordinary faults and the manual's procedure. C of three is down and demoted, B is lost, and the operator forces B's removal on A. A serves, and `xalog members` lists A and C.
+
+**Expected:** `xalog get --endpoint A+B+C` works, as it did with C down before. **Got:** exit status 6, "it serves, but is outdated or not confirmed by most of the endpoint's addresses", until C returns. The Python and Java clients have the same rule, by reading.
+
+**Runs:** 4 of 4; control (C is restarted) 0 of 4.
+
+**Cause:** `list_voter_addresses` (`xalog-replication/src/control/report.rs:182`) is empty for a sole voter, even one with demoted members. `is_endpoint_store` (`xalog-client/src/members.rs`) therefore counts one address of three.
+
+**Suggested fix:** report the addresses whenever another member is meant to vote.
+
+**Test:** [`reproductions/groups/sole-voter-reports-no-members`](../../reproductions/groups/sole-voter-reports-no-members/run), which is expected to fail.
+
+The promises:
+
+- (a) A connected client learns of new voters by itself, and a new one needs the store ID once half of its endpoint's addresses are no longer members.
+- (b) `remove-member --accept-split-brain-risk` makes the remaining voter the only one, with every commit unless its disk was rolled back.

@@ -24,6 +24,9 @@ use crate::{
 
 /// More than any subject with its labels. It bounds the memory of a decoded one.
 const MAX_OWNER_LENGTH: usize = 4096;
+/// A store reports no former claimants once its owners have its equal share of this size, which is a quarter of the
+/// limit for all messages. An omitted owner can only make a proof [`CommitProof::Missing`].
+const MAX_FORMER_CLAIMANT_BYTES: usize = 8 << 20;
 
 /// Of all stores' proofs, the greatest counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,13 +44,19 @@ impl Node {
         self.options.has_access_rules && get_series(id).is_none()
     }
 
-    fn list_commit_owners(&self, id: &BranchId, sequence: u64) -> Vec<Option<Vec<u8>>> {
+    fn list_commit_owners(
+        &self,
+        id: &BranchId,
+        sequence: u64,
+        includes_former_claimants: bool,
+    ) -> Vec<Option<Vec<u8>>> {
         if self.keeps_commit_owner(id) {
             let owner = self.state.branches.lock_shard(id).commit_owners.find_owner(sequence);
             return vec![owner.map(|owner| encode_owner(owner.as_deref()))];
         }
         match &self.xid_claims.list_claimants(id)[..] {
             [] => vec![Some(Vec::new())],
+            [.., claimant] if !includes_former_claimants => vec![Some(encode_owner(Some(claimant)))],
             claimants => claimants.iter().map(|claimant| Some(encode_owner(Some(claimant)))).collect(),
         }
     }
@@ -58,6 +67,7 @@ impl Node {
         cut: &Cut,
         questions: &[Question],
         evidence: &[Evidence],
+        store_count: usize,
     ) -> Result<Vec<u8>, StoreError> {
         let mut bytes = Vec::new();
         for (index, question) in questions.iter().enumerate() {
@@ -68,9 +78,11 @@ impl Node {
                 (question.id.get_transaction_key(), self.retention_clock.get_expiry_timestamp());
             let decided =
                 find_decided_branches(&self.state, Some(&cut.view), transaction_key, expiry_unix_s)?;
-            let mut owners = Vec::from_iter(
-                decided.list_commits().flat_map(|(id, sequence)| self.list_commit_owners(id, sequence)),
-            );
+            let includes_former_claimants = bytes.len() < MAX_FORMER_CLAIMANT_BYTES / store_count;
+            let mut owners =
+                Vec::from_iter(decided.list_commits().flat_map(|(id, sequence)| {
+                    self.list_commit_owners(id, sequence, includes_former_claimants)
+                }));
             // The commit may have expired since `evidence` was collected.
             owners.push(None);
             owners.sort_unstable();

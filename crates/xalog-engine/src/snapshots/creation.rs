@@ -324,6 +324,7 @@ impl Node {
         cut: Arc<Cut>,
         contents: Contents,
     ) -> Result<(Step, Content), RequestError> {
+        let store_count = contents.len();
         let (mut all_questions, mut first_question_index) = (Vec::new(), 0);
         for (store_id, content) in contents {
             if store_id == self.log.get_store_id().0 {
@@ -338,7 +339,8 @@ impl Node {
             ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
             _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions, first_question_index)
                 .and_then(|(evidence, reused_ids)| {
-                    let owner_bytes = node.encode_commit_owners(&shared_cut, &all_questions, &evidence)?;
+                    let owner_bytes =
+                        node.encode_commit_owners(&shared_cut, &all_questions, &evidence, store_count)?;
                     Ok((Content::Evidence(evidence, owner_bytes), reused_ids))
                 })
                 .map_err(ReadFailure::Store),

@@ -69,3 +69,75 @@ async fn operator_resumes_an_applications_import_and_another_application_cannot(
     assert!(!message.contains("PERMISSION_DENIED"), "{message}");
     assert!(billing.read(create_get("billing/1", LONG_TIMEOUT)).await.unwrap().results[0].value.is_some());
 }
+
+/// Returns the state in which a resolver leaves a vote whose subject has moved to another application.
+async fn resolve_moved_subjects_vote(has_committed_sibling: bool) -> BranchState {
+    let fleet = Fleet::<2>::start_nodes();
+    let ([_, claimant], voters) = (fleet.connect_clients("billing"), fleet.connect_clients("billing-2"));
+    let (context, xid) = (create_marked_context(&voters).await, create_coordinator_xid(1));
+    prepare_xid(&claimant, &create_coordinator_xid(0), operation::put("billing/0", ""), &[]).await;
+    prepare_xid(&voters[0], &xid, operation::put("billing/1", ""), &context).await;
+    if has_committed_sibling {
+        prepare_xid(&claimant, &xid, operation::put("billing/1", ""), &context).await;
+        commit_xid(&claimant, &xid).await.unwrap();
+    }
+    let rules = RULES
+        .replace(r#", { CN = "billing-2" }"#, "")
+        .replace(r#"{ CN = "inventory" }"#, r#"{ CN = "inventory" }, { CN = "billing-2" }"#);
+    fleet.deployment.replace_rules(&fleet.nodes.each_ref().map(|node| &node.process), &rules).await;
+
+    let (mut watcher, _files) = fleet.deployment.start_watcher("resolver", &fleet.endpoints);
+    fleet.wait_for_resolver(1, &xid).await;
+    let state = get_state(&fleet.connect_clients("operator")[0], &xid).await;
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+    state
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_vote_is_rolled_back_after_its_subject_has_moved_to_another_application() {
+    assert_eq!(resolve_moved_subjects_vote(false).await, BranchState::RolledBack);
+}
+
+/// An open bug: see `journal/bugs/moved-subject-mismatches-its-sibling.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the vote is still in doubt")]
+async fn vote_follows_its_committed_sibling_after_its_subject_has_moved_to_another_application() {
+    assert_eq!(resolve_moved_subjects_vote(true).await, BranchState::Committed, "the vote is still in doubt");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn former_claimants_do_not_exceed_the_size_limit_of_a_snapshots_messages() {
+    // 17 subjects of 900 bytes for each branch are more than 32 MiB.
+    const BRANCH_COUNT: u64 = 2300;
+    let fleet = Fleet::<2>::start_nodes();
+    let rules = "[[application]]\nname = 'staff'\nsubjects = [{ OU = 'staff' }]\nwrite = ['billing/']\n";
+    fleet.deployment.replace_rules(&fleet.nodes.each_ref().map(|node| &node.process), rules).await;
+    let connect_claimant = |index: u64| fleet.connect_clients(&format!("{index:x>900}"));
+    for index in 0..16 {
+        let ([_, client], xid) = (connect_claimant(index), create_coordinator_xid(BRANCH_COUNT + index));
+        prepare_xid(&client, &xid, operation::put("billing/first", ""), &[]).await;
+        commit_xid(&client, &xid).await.unwrap();
+    }
+    let clients = &connect_claimant(16);
+    for first_index in (0..BRANCH_COUNT).step_by(100) {
+        futures::future::join_all((first_index..first_index + 100).map(|index| async move {
+            let xid = create_coordinator_xid(index);
+            for client in clients {
+                prepare_xid(client, &xid, operation::put(format!("billing/{index}"), ""), &[]).await;
+            }
+            commit_xid(&clients[1], &xid).await.unwrap();
+        }))
+        .await;
+    }
+
+    let clients = fleet.connect_clients("operator");
+    let ids = create_fleet_snapshot(&clients, |index, request| clients[index].send_request(request)).await;
+    // The last question is beyond the limit for former claimants.
+    let key = format!("billing/{}", BRANCH_COUNT - 1);
+    for (client, snapshot_id) in clients.iter().zip(ids) {
+        let get = Get { key: key.clone().into(), snapshot_id, ..Default::default() };
+        let operations = vec![Operation { kind: Some(xalog_proto::operation::Kind::Get(get)) }];
+        let response = client.read(ReadRequest { operations, lock_timeout_ms: Some(0) }).await.unwrap();
+        assert!(response.results[0].value.is_some());
+    }
+}

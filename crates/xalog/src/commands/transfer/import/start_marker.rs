@@ -21,6 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::commands::transfer::get_parent_directory;
 
 const MARKER_PREFIX: &str = ".xalog-import-";
+const MARKER_RANDOM_LENGTH: usize = 32;
+const MARKER_SUFFIX: &str = ".marker";
 
 /// The markers in the directory of one import's progress file.
 pub struct MarkerSet {
@@ -45,7 +47,11 @@ impl MarkerSet {
 
     pub fn create_marker(&self) -> io::Result<StartMarker> {
         loop {
-            let file = NamedTempFile::with_prefix_in(MARKER_PREFIX, &self.directory)?;
+            let file = tempfile::Builder::new()
+                .prefix(MARKER_PREFIX)
+                .rand_bytes(MARKER_RANDOM_LENGTH)
+                .suffix(MARKER_SUFFIX)
+                .tempfile_in(&self.directory)?;
             // The run that ends may be another user's. A file system without modes refuses this, and needs none.
             let _ = file.as_file().set_permissions(Permissions::from_mode(0o622));
             // Until it is locked, a run that ends takes it for that of a killed run, and deletes it.
@@ -59,7 +65,7 @@ impl MarkerSet {
     pub fn report_end(&self, store_id: &[u8]) -> io::Result<()> {
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
-            if !entry.file_name().as_bytes().starts_with(MARKER_PREFIX.as_bytes()) {
+            if !is_marker_name(entry.file_name().as_bytes()) {
                 continue;
             }
             let flags =
@@ -100,6 +106,13 @@ fn format_import_id(mut file_name: &[u8], store_id: &[u8]) -> String {
     format!("{store_id} {:016x}", xxh3_64(file_name))
 }
 
+/// The directory is the user's, whose own files may have the prefix.
+fn is_marker_name(name: &[u8]) -> bool {
+    name.strip_prefix(MARKER_PREFIX.as_bytes())
+        .and_then(|rest| rest.strip_suffix(MARKER_SUFFIX.as_bytes()))
+        .is_some_and(|random_part| random_part.len() == MARKER_RANDOM_LENGTH)
+}
+
 fn try_lock_file(file: &File) -> io::Result<bool> {
     match file.try_lock() {
         Ok(()) => Ok(true),
@@ -126,6 +139,15 @@ mod tests {
         let results = runs.map(|(marker, id_byte)| marker.has_import_ended(&[id_byte; 16]).unwrap());
         assert_eq!(results, [true, false, false, false]);
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn an_end_keeps_a_progress_file_with_the_prefix_of_markers() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(".xalog-import-orders");
+        fs::write(&path, "progress").unwrap();
+        MarkerSet::new(&directory.path().join("rows")).unwrap().report_end(&[1; 16]).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "progress");
     }
 
     #[test]

@@ -41,8 +41,10 @@ async fn votes_of_a_former_claimant_are_resolved_after_its_labels_have_become_un
     let advice = fleet.inspect_transaction(&committed_xid);
     assert!(advice.contains("Decision: commit"), "{advice}");
     let (mut watcher, _files) = fleet.deployment.start_watcher("resolver", &fleet.endpoints);
+    // Node 0 may reload the rules at any time, and then refuses the revoked subject.
+    let [operator, _] = fleet.connect_clients("operator");
     for (key, expected) in [("billing/0", true), ("billing/1", false)] {
-        let response = billing[0].read(create_get(key, LONG_TIMEOUT)).await.unwrap();
+        let response = operator.read(create_get(key, LONG_TIMEOUT)).await.unwrap();
         assert_eq!(response.results[0].value.is_some(), expected, "{key}");
     }
     watcher.kill().and_then(|()| watcher.wait()).unwrap();

@@ -347,6 +347,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Another application's commit makes a fleet snapshot show half of a booking](bugs/foreign-sibling-splits-snapshot.md)
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
+- [Former claimants make a snapshot's messages exceed 32 MiB](bugs/former-claimants-overflow-snapshot.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
 - [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
 - [A healthy group on equal volumes stops after deletes that large branches follow](bugs/full-follower-stops-group.md)
@@ -365,6 +366,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a backward step of its clock, a resumed import writes its rows again](bugs/import-clock-step-rewrites-rows.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
+- [An import deletes every file named `.xalog-import-*` in its directory, including progress files](bugs/import-deletes-progress-file.md)
 - [`import` silently drops a CSV row whose key and value are whitespace](bugs/import-drops-whitespace-rows.md)
 - [`xalog import` exits with 6, "nothing was sent", after it has written rows](bugs/import-exits-with-6-after-writing.md)
 - [A superseded import recreated its progress file, and every later import failed](bugs/import-fenced-run-blocks-file.md)
@@ -463,6 +465,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
+- [A dead coordinator's only vote stays in doubt after its subject moves to another application](bugs/moved-subject-leaves-vote-in-doubt.md)
 - [A suspended import overwrites updates if another run names its progress file with `--progress-file`](bugs/named-progress-file-escapes-marker.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)

@@ -336,6 +336,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
 - [A follower answers a position of a discarded timeline with a retryable error](bugs/follower-hides-diverged-feed.md)
 - [On a stream, a follower ignores `expected_store_id`](bugs/follower-ignores-expected-store-id-on-stream.md)
+- [An upgraded follower votes for a copy of a member of 0.3.0, and two leaders acknowledge commits](bugs/follower-votes-for-copy-of-old-member.md)
 - [A forced removal during a membership change lost a record, and was then refused](bugs/forced-removal-during-change.md)
 - [A forced removal does not force if the other voter has only just gone silent](bugs/forced-removal-just-after-failure-does-not-force.md)
 - [A forced removal is refused beside a leader without a quorum](bugs/forced-removal-refused-beside-leader.md)
@@ -508,7 +509,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Format 3's `resolve --accept-data-loss` accepts a reverted disk of an upgraded store](bugs/old-resolve-trusts-unaccepted-loss.md)
 - [A survivor of 0.3.0 could not restart beside a silent voter](bugs/old-survivor-has-no-stop-notice.md)
 - [A backup that names one member does not resume when that member stops](bugs/one-address-backup-does-not-resume.md)
-- [After a restart behind a one-way cut, two followers elected no leader](bugs/one-way-cut-blocks-vote.md)
 - [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
 - [With open-in-view, a booking commits on xalog and drops its change to an entity](bugs/open-in-view-splits-booking.md)
 - [Any application can split the transactions of an operator's certificate](bugs/operator-branches-have-no-owner.md)

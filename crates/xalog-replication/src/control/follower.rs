@@ -132,9 +132,8 @@ impl Machine {
             return None;
         }
         // `SINGLE_PROCESS`. A mirror of format 3 knows no address until its first vote.
-        let is_from_member = own.membership.voters.ids.is_empty()
-            || self.peers.is_from_member(peer, &own.membership)
-            || self.is_admitted_by_claim(peer);
+        let is_from_member =
+            own.membership.voters.ids.is_empty() || self.peers.is_from_member(peer, &own.membership);
         // `SINGLE_VOTE`
         let grants_vote = peer.requests_votes
             && is_from_member

@@ -22,16 +22,6 @@ impl Machine {
         })
     }
 
-    /// Whether the process of `peer` is admitted, and the latest claim names it. It has then answered a leader or its voters
-    /// at its member's address, even if this member cannot connect to it.
-    pub(super) fn is_admitted_by_claim(&self, peer: &Heartbeat) -> bool {
-        peer.is_admitted
-            && self
-                .process_claims
-                .get(&peer.stored.id)
-                .is_some_and(|claim| claim.process_id == peer.process_id)
-    }
-
     /// An admitted process may be claimed only by the winner of an election, who has the claims of all its voters.
     /// Otherwise it could stay admitted beside the process that has replaced it.
     pub(super) fn claim_process(&mut self, member_id: u64, process_id: u64, epoch: u64) {

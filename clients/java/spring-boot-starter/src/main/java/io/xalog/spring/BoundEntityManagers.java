@@ -89,6 +89,12 @@ final class BoundEntityManagers {
         return states.stream().map(EntityState::captureCurrentState).toList();
     }
 
+    /** Whether the request's EntityManagers may have entities or proxies, which a rollback would detach. */
+    static boolean mayHaveManagedEntities() {
+        return listUnjoinedManagers().values().stream()
+                .anyMatch(manager -> !EntityState.getContext(manager).isEmpty());
+    }
+
     /** Whether an argument is or contains an entity. A rollback keeps its changes, so a retry would repeat those. */
     static boolean mayHaveEntities(Object[] arguments) {
         return containsEntity(arguments, Collections.newSetFromMap(new IdentityHashMap<>()));

@@ -29,6 +29,11 @@ interface EntityState {
         /** The result has the entities that are managed now, with their stored values at its evaluation. */
         Supplier<List<EntityState>> captureStoredStates();
 
+        /** Whether it is known to have no entity and no proxy. */
+        default boolean isEmpty() {
+            return false;
+        }
+
         /** Completes a rollback that the manager's timeout ran on another thread. */
         default void completeDelayedRollback() {
         }

@@ -36,6 +36,16 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         return value instanceof PersistentCollection<?> collection && !collection.wasInitialized();
     }
 
+    @Override
+    public boolean isEmpty() {
+        try {
+            return ObjectUtils.isEmpty(session.getPersistenceContextInternal().getEntityHoldersByKey());
+        } catch (LinkageError missingMethod) {
+            // The method is internal to Hibernate, but the public entity count omits uninitialized proxies.
+            return false;
+        }
+    }
+
     /** Omits read-only entities, which have no stored values, and which no transaction would write. */
     @Override
     public Supplier<List<EntityState>> captureStoredStates() {

@@ -34,7 +34,10 @@ final class RetryInterceptor implements MethodInterceptor {
         if (status != Status.STATUS_NO_TRANSACTION && status != Status.STATUS_COMMITTED) {
             return invocation.proceed();
         }
-        if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities(invocation.getArguments())) {
+        // An attempt may initialize a proxy or collection of an earlier entity. No baseline has its values, so the next
+        // attempt could commit without a change to it.
+        if (OptionalLibraries.HAS_JPA && (BoundEntityManagers.mayHaveManagedEntities()
+                || BoundEntityManagers.mayHaveEntities(invocation.getArguments()))) {
             return invocation.proceed();
         }
         List<EntityState> states = OptionalLibraries.HAS_JPA ? BoundEntityManagers.captureRequestStates() : List.of();

@@ -9,8 +9,8 @@ import java.lang.annotation.Target;
 /**
  * Repeats a {@code @Transactional} method with {@link io.xalog.client.Retries}, for up to xalog.retry-timeout.
  * The method must have no effects outside its transaction. A call from within a transaction is not repeated,
- * nor is one that gets a JPA entity, or that has changed one which the request loaded before the call under
- * open-in-view: no rollback restores those.
+ * nor is one that gets a JPA entity, whose request already has one under open-in-view, or that has changed one which
+ * an earlier rollback detached: no rollback restores those.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -281,23 +281,16 @@ class DatabaseSafetyTest extends StarterFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bookingIsRetriedUnlessTheRollbackHasDetachedTheCallersEntities(boolean loadsEarly) throws Throwable {
-        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
-            runRequest(other, manager -> {
-                BookingRow earlyRow = loadsEarly ? manager.find(BookingRow.class, "booking") : null;
-                AtomicInteger attemptCount = new AtomicInteger();
-                Executable booking = () -> bookSlot(other, () -> {
-                    if (attemptCount.incrementAndGet() == 1) {
-                        servers.get(0).restart();
-                    }
-                    return (loadsEarly ? earlyRow : manager.find(BookingRow.class, "booking")).markBooked();
-                });
-                if (loadsEarly) {
-                    assertThrows(UnexpectedRollbackException.class, booking);
-                } else {
-                    booking.execute();
-                }
-            });
-        }
+        runJpaRequest(request -> {
+            BookingRow earlyRow = loadsEarly ? request.findRow() : null;
+            Executable booking = () -> bookSlotWithOneFailure(request, new AtomicInteger(),
+                    () -> (loadsEarly ? earlyRow : request.findRow()).markBooked());
+            if (loadsEarly) {
+                assertThrows(UnexpectedRollbackException.class, booking);
+            } else {
+                booking.execute();
+            }
+        });
         assertOutcome(loadsEarly ? 0 : 1, loadsEarly ? "new" : "booked");
     }
 
@@ -447,30 +440,50 @@ class DatabaseSafetyTest extends StarterFixture {
         assertOutcome(1, "booked");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void bookingIsRetriedUnlessItHasChangedAnEarlierEntity(boolean changesEarlierEntity) throws Throwable {
-        AtomicInteger attemptCount = new AtomicInteger();
-        runJpaRequest(request -> {
-            Shipment shipment = request.manager().find(Shipment.class, 1);
-            Executable booking = () -> bookSlot(request, () -> {
-                request.findRow().markBooked();
-                if (changesEarlierEntity) {
-                    shipment.weight++;
-                    request.manager().merge(shipment);
-                }
-                if (attemptCount.incrementAndGet() == 1) {
-                    assertDoesNotThrow(servers.get(0)::restart);
-                }
-            });
-            if (changesEarlierEntity) {
-                assertThrows(UnexpectedRollbackException.class, booking);
-                assertEquals(1, attemptCount.get());
-            } else {
-                booking.execute();
+    /** Restarts the node after work in the first attempt, which then fails with a retryable error. */
+    private void bookSlotWithOneFailure(Request request, AtomicInteger attemptCount, Runnable work) {
+        bookSlot(request, () -> {
+            work.run();
+            if (attemptCount.incrementAndGet() == 1) {
+                assertDoesNotThrow(servers.get(0)::restart);
             }
         });
-        assertOutcome(changesEarlierEntity ? 0 : 1, changesEarlierEntity ? "new" : "booked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"property", "association", "collection", "reference"})
+    void bookingThatChangesAnEarlierEntityIsNotRetried(String changeType) throws Throwable {
+        AtomicInteger attemptCount = new AtomicInteger();
+        runJpaRequest(request -> {
+            EntityManager manager = request.manager();
+            Shipment shipment = changeType.equals("reference") ? null : manager.find(Shipment.class, 1);
+            BookingRow row = shipment == null ? manager.getReference(BookingRow.class, "booking") : shipment.booking;
+            assertThrows(UnexpectedRollbackException.class, () -> bookSlotWithOneFailure(request, attemptCount, () -> {
+                if (changeType.equals("property")) {
+                    request.findRow().markBooked();
+                    shipment.weight++;
+                    manager.merge(shipment);
+                } else if (!changeType.equals("collection")) {
+                    row.markBooked();
+                } else if (!shipment.labels.contains("booked")) {
+                    shipment.labels.add("booked");
+                    manager.flush();
+                }
+            }));
+        });
+        assertEquals(1, attemptCount.get());
+        assertOutcome(0, "new");
+    }
+
+    @Test
+    void knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity() throws Throwable {
+        runJpaRequest(request -> {
+            request.manager().find(Shipment.class, 1);
+            assertThrows(AssertionFailedError.class, () -> assertDoesNotThrow(
+                    () -> bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findRow().markBooked())),
+                    "journal/bugs/second-booking-is-not-retried.md appears to be fixed");
+        });
+        assertOutcome(0, "new");
     }
 
     @Test

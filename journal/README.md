@@ -296,6 +296,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [A router without targets disables the checks of its factory](bugs/empty-router-disables-jpa-guards.md)
+- [With equal labels on two stores, one application has a resolver roll back another's unused XIDs](bugs/equal-labels-roll-back-claimed-xids.md)
 - [A forged vote counts if two stores use one name for different applications](bugs/equal-names-on-two-stores-split-booking.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
 - [An application evicts another's claim, and then splits its committed booking](bugs/evicted-claim-splits-booking.md)
@@ -466,7 +467,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
-- [A dead coordinator's only vote stays in doubt after its subject moves to another application](bugs/moved-subject-leaves-vote-in-doubt.md)
 - [A suspended import overwrites updates if another run names its progress file with `--progress-file`](bugs/named-progress-file-escapes-marker.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
@@ -610,6 +610,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One heartbeat of a replaced leader stopped a sole voter for 10 s](bugs/resumed-leader-stops-sole-voter.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
+- [`@RetryTransaction` commits a booking without its change to a lazily loaded entity](bugs/retry-drops-lazy-entity-change.md)
 - [A retried booking drops or repeats its change to the caller's entity](bugs/retry-drops-or-repeats-entity-change.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (fixed; the rest is outside the fault model)
@@ -629,7 +630,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
-- [Only a request's first booking is retried](bugs/second-booking-is-not-retried.md)
 - [A refused second deployment in one JVM unlocks the decision log](bugs/second-class-loader-unlocks-log.md)
 - [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
 - [A second SIGTERM during a catch-up stopped the store beside a silent voter](bugs/second-restart-has-no-stop-notice.md)

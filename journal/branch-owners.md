@@ -11,7 +11,7 @@
 3. **A request that acts on evidence names the vote that it came from,** as `expected_vote`. The node compares owner and context under the branch's lock.
 4. **A mismatch is no answer.** The models and `one-sync-cases.txt` already have that case, so the commit protocol has no new step, and the simulation, which has no rules, is unchanged.
 5. **An XID does not identify a transaction.** A coordinator's recovery [resolves each distinct vote](bugs/foreign-participants-release-commit.md) by itself, and [logs no decision](bugs/logged-foreign-commit-splits-booking.md) that it took from one.
-6. **Labels are local.** Those of another store count [only for an unknown subject](bugs/equal-names-on-two-stores-split-booking.md), and a claim keeps its [former claimants](bugs/renamed-application-leaves-commit-in-doubt.md). For an unknown XID, [equal labels suffice](bugs/moved-subject-leaves-vote-in-doubt.md).
+6. **Labels are local.** Those of another store count [only for an unknown subject](bugs/equal-names-on-two-stores-split-booking.md), and a claim keeps its [former claimants](bugs/renamed-application-leaves-commit-in-doubt.md).
 7. **Snapshots and plans compare owners too.** Outside a series, a commit's owner is [only in memory](bugs/foreign-sibling-splits-snapshot.md).
 
 | Option | Result |

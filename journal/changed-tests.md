@@ -296,3 +296,10 @@ A model that wrote none of them read each change to an existing test, checker or
 | The feed's tests decode a page's commits, and `head_allocation.rs`, `change_feed.rs` and the watcher's test share helpers | No assertion changes |
 | `feed-first-batch-repeated` and `snapshot-marks-changed-keys` follow their code | The same faults, and both are caught |
 | `another_applications_vote_on_a_store_without_a_claim_decides_no_booking` | A new expected failure, for [an open bug](bugs/unclaimed-series-accepts-foreign-vote.md) |
+
+## Two preconditions that the fixes after 0.3.0 made unreliable
+
+| Test | Cause | Change |
+|---|---|---|
+| `repeated_reads_that_wait_for_a_branch_do_not_block_its_decision` | It needs eight reads that run again because their responses exceed the stream's budget. In about 1 of 20 runs, the client read fast enough that only four to seven did. A first change, which blocked the client only until the second vote, still failed 3 of 120 runs | The client reads nothing until the reads have run. The first commit therefore comes from the command line; the second still shares the reads' stream. The assertions are the same |
+| `restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released` | It took a lookup without the outcome for its discard. A lookup now omits an expired outcome that the store still has, so the backup sometimes proved the commit | It repeats the cleaning until a node without a retention lacks the outcome. The assertions are the same |

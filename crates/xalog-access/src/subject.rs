@@ -89,14 +89,6 @@ impl Subject {
         self.list_attributes().eq(other.list_attributes())
     }
 
-    /// Whether both have an application's name and a checksum of its `write` list, and those are equal.
-    pub fn has_same_labels(&self, other: &Self) -> bool {
-        let labels = [APPLICATION_NAME_LABEL, WRITE_CHECKSUM_LABEL];
-        labels
-            .iter()
-            .all(|label| self.find_label(label).is_some_and(|value| other.find_label(label) == Some(value)))
-    }
-
     /// Whether this subject has every attribute of `pattern`, which an empty pattern never is.
     pub(crate) fn matches_pattern(&self, pattern: &Self) -> bool {
         !pattern.0.is_empty() && pattern.0.iter().all(|attribute| self.0.contains(attribute))
@@ -115,19 +107,6 @@ impl fmt::Display for Subject {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn labels_are_the_same_only_if_both_are_present_and_equal() {
-        let create_owner = |common_name, name, checksum| {
-            Subject::from_attributes([("CN", common_name)]).with_labels(name, checksum)
-        };
-        let owner = create_owner("a1", "a", Some("1"));
-        assert!(owner.has_same_labels(&create_owner("a2", "a", Some("1"))));
-        for (name, checksum) in [("b", Some("1")), ("a", Some("2")), ("a", None)] {
-            assert!(!owner.has_same_labels(&create_owner("a2", name, checksum)), "{name} {checksum:?}");
-        }
-        assert!(!create_owner("a1", "a", None).has_same_labels(&create_owner("a2", "a", None)));
-    }
 
     #[test]
     fn undecodable_attribute_empties_the_subject_only_if_a_rule_can_name_it() {

@@ -49,7 +49,7 @@ impl Node {
         };
         let owners = owner.map_or_else(|| self.xid_claims.list_claimants(id), |owner| vec![owner.clone()]);
         let expected_context = &expected.coordinator_context;
-        let field = if !self.is_expected_owner(expected, permissions, &owners, lookup)? {
+        let field = if !self.is_expected_owner(expected, permissions, &owners)? {
             "owner"
         } else if !expected_context.is_empty() && context.is_some_and(|context| context != expected_context) {
             "coordinator_context"
@@ -70,7 +70,6 @@ impl Node {
         expected: &ExpectedVote,
         permissions: CallerPermissions,
         owners: &[Arc<Subject>],
-        lookup: &BranchLookup,
     ) -> Result<bool, RequestError> {
         let Some((permissions, (owner, former_owners))) = permissions.zip(owners.split_last()) else {
             return Ok(true);
@@ -83,12 +82,7 @@ impl Node {
         let expected_owner: Subject = postcard::from_bytes(&expected.owner).map_err(|_| {
             RequestError::from_invalid_argument("expected_vote.owner is not one that a store returned")
         })?;
-        // The vote's subject may have moved to another application. Equal labels do not prove that, so they count only
-        // for an unknown XID: it has no vote, and a wrong match can only prevent a later one.
-        let has_claimants_labels =
-            matches!(lookup, BranchLookup::Unknown) && expected_owner.has_same_labels(owner);
-        Ok(has_claimants_labels
-            || permissions.is_same_owner(&expected_owner, owner)
+        Ok(permissions.is_same_owner(&expected_owner, owner)
             || former_owners.iter().any(|former| permissions.is_former_owner(&expected_owner, former)))
     }
 }

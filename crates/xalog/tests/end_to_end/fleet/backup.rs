@@ -161,21 +161,37 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         ..Default::default()
     };
     client.release_outcomes(release).await.unwrap();
-    wait_until("the outcome has been discarded", async || {
-        for index in 0..20 {
-            try_put(&client, &format!("row-{index}"), vec![0; 10_000]).await.unwrap();
-        }
-        run_xalog(&["clean", "--endpoint", &fleet.get_endpoint(1)]).assert_success();
+    let is_absent = |fleet: &Fleet| {
         let report = fleet.run_command(&["transaction", "--json", "1:expired:"]).parse_json();
         report["stores"][1]["branches"][0].is_null()
+    };
+    // Under a retention, a lookup also omits an expired outcome that the store still has.
+    wait_until("the outcome has been discarded", async || {
+        let client = fleet.create_client(1);
+        let mut was_absent = false;
+        wait_until("a cleaning pass has followed the outcome's expiry", async || {
+            for index in 0..20 {
+                try_put(&client, &format!("row-{index}"), vec![0; 10_000]).await.unwrap();
+            }
+            run_xalog(&["clean", "--endpoint", &fleet.get_endpoint(1)]).assert_success();
+            std::mem::replace(&mut was_absent, is_absent(&fleet))
+        })
+        .await;
+        // A crash would otherwise undo the compaction that has discarded it.
+        run_xalog(&["checkpoint", "--endpoint", &fleet.get_endpoint(1)]).assert_success();
+        // The store must remember that it once had a retention period.
+        let retention_flag = fleet.cluster.nodes[1].serve_arguments.pop();
+        fleet.cluster.nodes[1].restart().unwrap();
+        fleet.wait_until_ready().await;
+        if is_absent(&fleet) {
+            return true;
+        }
+        fleet.cluster.nodes[1].serve_arguments.extend(retention_flag);
+        fleet.cluster.nodes[1].restart().unwrap();
+        fleet.wait_until_ready().await;
+        false
     })
     .await;
-    // A crash would otherwise undo the compaction that has discarded it.
-    run_xalog(&["checkpoint", "--endpoint", &fleet.get_endpoint(1)]).assert_success();
-    // The store must remember that it once had a retention period.
-    fleet.cluster.nodes[1].serve_arguments.pop();
-    fleet.cluster.nodes[1].restart().unwrap();
-    fleet.wait_until_ready().await;
     assert_eq!(fleet.back_up().parse_json()["undecided_transaction_count"], 2);
 
     fleet.restore_backup("restored", &[]).assert_failure(4, "may have discarded an expired outcome");

@@ -167,7 +167,19 @@ async fn repeated_reads_that_wait_for_a_branch_do_not_block_its_decision() {
     wait_until("the reads wait", async || node.get_metric("lock_waits_total").await >= 40).await;
     let second = create_execute("second", vec![put("row/", "2")], Completion::Prepare);
     let vote = client.execute(ExecuteRequest { lock_timeout_ms: Some(u32::MAX), ..second });
-    client.commit(create_commit("first")).await.unwrap();
+    wait_until("the vote waits", async || node.get_metric("lock_waits_total").await >= 41).await;
+    // These commands block the client's only thread, so it reads no response before the reads have had their turn.
+    node.run_command(&["commit", &create_xid("first").to_string()]).assert_success();
+    // Each read frees branch memory when it has run.
+    let read_memory =
+        || node.run_command(&["status", "--json"]).parse_json()[0]["branch_memory_bytes"].take();
+    loop {
+        let earlier_memory = read_memory();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        if read_memory() == earlier_memory {
+            break;
+        }
+    }
     vote.await.unwrap();
     // The responses exceed the stream's budget, so some reads run again, and find the second branch.
     wait_until("reads wait again", async || node.get_metric("lock_waits_total").await >= 41 + 8).await;

@@ -203,7 +203,7 @@ fn a_voter_behind_a_rejecting_firewall_stands_in_for_a_lost_leader() {
 
 /// Known bug: journal/bugs/one-way-cut-blocks-vote.md.
 #[test]
-#[should_panic(expected = "the condition does not hold")]
+#[should_panic(expected = "the condition does not hold after 40 ticks")]
 fn a_follower_votes_for_a_restarted_voter_that_it_cannot_connect_to() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.blocked_connections.push((1, 2));

@@ -1,10 +1,10 @@
 # With TLS, a member that is 250 ms away never connects
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: core/distant-learner-never-connects
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of that member.
 
@@ -19,9 +19,11 @@ Scripts: core/distant-learner-never-connects
 
 **Cause:** `exchange_heartbeats` (`crates/xalog-replication/src/group/heartbeats.rs:22`) applies `MEMBER_HEARTBEAT_TIMEOUT` (1 s) to the whole call, which includes opening the connection (`ElectionPeer::call` in `append_connection.rs`). TCP, TLS, the preface and the heartbeat take four round trips. The timeout drops the unfinished connection, so each attempt starts again. `clients/distant-client-never-reaches-group` is the same mistake in other code.
 
-**Suggested fix:** open the connection outside the heartbeat's timeout, under its own `connect_timeout`, and keep an attempt running across heartbeats. That also fixes `member-never-tries-second-address` and `slow-lookup-fails-add-member`.
+**Fix:** `Peer::open_connection` opens the connection before the heartbeat's timeout starts. `ElectionPeer` keeps each attempt until its own `connect_timeout`, beside the newer ones, and takes the first that succeeds. A command waits for the name's lookup and for its whole attempt. One attempt at a time lost, by reading: after a partition or a change of address, the next would start up to 3 s later instead of 1 s.
 
-**Test:** [`reproductions/core/distant-learner-never-connects`](../../reproductions/core/distant-learner-never-connects/run), which is expected to fail.
+**Cost:** a command for a silent address fails after 3 s instead of 1 s. A silent member has up to three pending connections from each other member.
+
+**Test:** `a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_joins`, which failed without the fix.
 
 The promises:
 

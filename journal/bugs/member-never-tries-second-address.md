@@ -1,10 +1,10 @@
 # Members never try a name's second IP address while the first is silent
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: core/member-never-tries-second-address
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage. The group runs without that voter, and stops at the next failure.
 
@@ -19,9 +19,9 @@ Scripts: core/member-never-tries-second-address
 
 **Cause:** `HostCache::connect_socket` divides `connect_timeout` (3 s) among the addresses, so the second is tried after 1.5 s. `exchange_heartbeats` (`crates/xalog-replication/src/group/heartbeats.rs:22`) drops the attempt after 1 s, and the next starts with the first address again. `clients/rust-group-never-tries-second-address` has another timeout, so its fix may not cover this.
 
-**Suggested fix:** see `distant-learner-never-connects`. Also try the addresses concurrently, or start with the last one that worked: otherwise each new connection of a failover waits 1.5 s.
+**Fix:** that of [the distant member](distant-learner-never-connects.md).
 
-**Test:** [`reproductions/core/member-never-tries-second-address`](../../reproductions/core/member-never-tries-second-address/run), which is expected to fail.
+**Test:** `a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_joins`, which failed without the fix.
 
 The promises:
 

@@ -1,10 +1,10 @@
 # A slow name server makes `add-member` refuse a healthy member
 
-Status: open
+Status: fixed
 Rank: 4
 Scripts: core/slow-lookup-fails-add-member
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** other promise.
 
@@ -19,9 +19,9 @@ Scripts: core/slow-lookup-fails-add-member
 
 **Cause:** `inspect_directory` (`crates/xalog-replication/src/group/commands.rs`) calls `exchange_heartbeats`, whose timeout of 1 s includes `wait_for_first_lookup`, and turns every error into `Refused`, which the command does not repeat.
 
-**Suggested fix:** wait for the first lookup before the timeout starts, and return `Unreachable` for a timeout.
+**Fix:** that of [the distant member](distant-learner-never-connects.md).
 
-**Test:** [`reproductions/core/slow-lookup-fails-add-member`](../../reproductions/core/slow-lookup-fails-add-member/run), which is expected to fail.
+**Test:** `add_member_waits_for_the_first_lookup_of_the_new_name`, which failed without the fix.
 
 The promises:
 

@@ -19,7 +19,7 @@ use bytes::{BufMut, BytesMut};
 use futures::{
     FutureExt, SinkExt, StreamExt,
     future::{BoxFuture, ready},
-    stream::{self, BoxStream},
+    stream::{self, BoxStream, FuturesUnordered},
 };
 use parking_lot::Mutex;
 use prost::Message;
@@ -212,26 +212,56 @@ pub(crate) async fn open_stream(
 /// Makes one call at a time on a connection of [`ConnectionKind::Election`].
 #[derive(Clone)]
 pub(crate) struct ElectionPeer {
-    pub destination: Arc<(String, ClientOptions)>,
+    destination: Arc<(String, ClientOptions)>,
     /// A call that fails or is dropped takes the connection with it.
-    pub idle_stream: Arc<Mutex<Option<CallStream>>>,
+    idle_stream: Arc<Mutex<Option<CallStream>>>,
+    /// An attempt outlasts its caller's timeout, or a distant peer or a name's second address would never be reached.
+    /// Each caller adds one, because TCP's backoff delays the earlier ones after a partition.
+    attempts: Arc<tokio::sync::Mutex<FuturesUnordered<BoxFuture<'static, Result<CallStream>>>>>,
 }
 
 type CallStream = (CallSender, BoxStream<'static, Reply>);
 
+impl ElectionPeer {
+    pub fn new(address: &str, options: ClientOptions) -> Self {
+        let destination = Arc::new((address.into(), options));
+        Self { destination, idle_stream: Arc::default(), attempts: Arc::default() }
+    }
+
+    async fn take_stream(&self) -> Result<CallStream> {
+        if let Some(stream) = self.idle_stream.lock().take() {
+            return Ok(stream);
+        }
+        let (mut attempts, destination) = (self.attempts.lock().await, self.destination.clone());
+        attempts.push(Box::pin(async move {
+            open_stream(ConnectionKind::Election, &destination.0, &destination.1).await
+        }));
+        loop {
+            let result = attempts.next().await.expect("the last attempt ends the loop");
+            if attempts.is_empty() || !matches!(result, Err(ReplicationError::Unreachable(_))) {
+                attempts.clear();
+                return result;
+            }
+        }
+    }
+}
+
 impl Peer for ElectionPeer {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
-        let Self { destination, idle_stream } = self.clone();
+        let peer = self.clone();
         Box::pin(async move {
-            let stream = idle_stream.lock().take();
-            let (send_call, mut replies) = match stream {
-                Some(stream) => stream,
-                None => open_stream(ConnectionKind::Election, &destination.0, &destination.1).await?,
-            };
+            let (send_call, mut replies) = peer.take_stream().await?;
             send_call(call);
             let reply = replies.next().await.expect("the replies end with an error");
-            reply.inspect(|_| *idle_stream.lock() = Some((send_call, replies)))
+            reply.inspect(|_| *peer.idle_stream.lock() = Some((send_call, replies)))
         })
+    }
+
+    fn open_connection(&self) -> BoxFuture<'static, Result<()>> {
+        let peer = self.clone();
+        Box::pin(
+            async move { peer.take_stream().await.map(|stream| *peer.idle_stream.lock() = Some(stream)) },
+        )
     }
 }
 

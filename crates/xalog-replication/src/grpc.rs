@@ -168,8 +168,7 @@ impl Transport for GrpcTransport {
     }
 
     fn connect_for_election(&self, address: &str) -> Result<Arc<dyn Peer>> {
-        let destination = Arc::new((address.into(), self.0.clone()));
-        Ok(Arc::new(ElectionPeer { destination, idle_stream: Arc::default() }))
+        Ok(Arc::new(ElectionPeer::new(address, self.0.clone())))
     }
 
     fn spawn_for_election(&self, task: BoxFuture<'static, ()>) {

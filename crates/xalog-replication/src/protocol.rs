@@ -195,6 +195,11 @@ pub type CallSender = Box<dyn Fn(Call) + Send>;
 pub trait Peer: Send + Sync + 'static {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply>;
 
+    /// Opens the connection of the next [`Self::call`], so that the call's timeout need not cover the handshakes.
+    fn open_connection(&self) -> BoxFuture<'static, Result<()>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Answers `calls` in their order. A transport sends each without waiting for earlier replies,
     /// and ends the replies with an error if it loses a message.
     fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::time::{sleep, timeout};
 use xalog_log::SegmentId;
 
-use super::{Directory, GroupMember, heartbeats::exchange_heartbeats};
+use super::{Directory, GroupMember};
 use crate::{
     control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor, TransferCause},
     error::{ReplicationError, Result, fail},
@@ -91,8 +91,7 @@ impl GroupMember {
     async fn refuse_alias(&self, address: &str) -> Result<()> {
         let membership = self.machine.lock().create_heartbeat().stored.membership;
         if membership.find_by_address(address).is_none()
-            && let Ok(peer) =
-                exchange_heartbeats(self.transport.connect_for_election(address), Box::default()).await
+            && let Ok(peer) = self.probe_address(address, Box::default()).await
             && let Some(member) = membership.find_by_id(peer.stored.id)
         {
             fail!(
@@ -106,8 +105,7 @@ impl GroupMember {
 
     async fn inspect_directory(&self, address: &str) -> Result<Heartbeat> {
         let heartbeat = self.machine.lock().create_heartbeat().into();
-        let result = exchange_heartbeats(self.transport.connect_for_election(address), heartbeat).await;
-        result.map_err(|error| {
+        self.probe_address(address, heartbeat).await.map_err(|error| {
             ReplicationError::Refused(format!(
                 "{address} must run `xalog serve --peer` on an empty directory: {error}"
             ))

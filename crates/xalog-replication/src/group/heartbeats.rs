@@ -14,18 +14,27 @@ use crate::{
     tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, RECONNECTION_INTERVAL, TICK_INTERVAL},
 };
 
-pub(super) async fn exchange_heartbeats(
-    peer: Result<Arc<dyn Peer>>,
-    heartbeat: Box<Heartbeat>,
-) -> Result<Heartbeat> {
-    let link = Link::new(peer?, 0);
-    let Ok(reply) = timeout(MEMBER_HEARTBEAT_TIMEOUT, link.exchange_heartbeats(heartbeat)).await else {
+async fn run_with_heartbeat_timeout<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
+    let Ok(result) = timeout(MEMBER_HEARTBEAT_TIMEOUT, step).await else {
         fail!(Unreachable, "it did not answer within {MEMBER_HEARTBEAT_TIMEOUT:?}")
     };
-    reply
+    result
+}
+
+async fn exchange_heartbeats(peer: Result<Arc<dyn Peer>>, heartbeat: Box<Heartbeat>) -> Result<Heartbeat> {
+    let peer = peer?;
+    run_with_heartbeat_timeout(peer.open_connection()).await?;
+    run_with_heartbeat_timeout(Link::new(peer, 0).exchange_heartbeats(heartbeat)).await
 }
 
 impl GroupMember {
+    /// For a command, which makes one attempt, and so waits for the name's lookup and the whole connection timeout.
+    pub(super) async fn probe_address(&self, address: &str, heartbeat: Box<Heartbeat>) -> Result<Heartbeat> {
+        let peer = self.transport.connect_for_election(address)?;
+        peer.open_connection().await?;
+        exchange_heartbeats(Ok(peer), heartbeat).await
+    }
+
     pub(super) async fn run_ticks(self: Arc<Self>) {
         let mut tick_time = Instant::now();
         while self.check_vm_generation().is_ok() {

@@ -408,3 +408,28 @@ async fn the_replacement_of_a_learner_may_be_repeated_with_the_same_address_only
     }
     group.change_members(0, &["replace-member"], &[3, 2]).assert_failure(4, "is not a member");
 }
+
+/// As with TLS at a round trip of 300 ms, or with a name whose first address is silent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_joins() {
+    let mut group = TestGroup::create(4);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, endpoint) = (listener.local_addr().unwrap().to_string(), group.members[3].get_endpoint());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let endpoint = endpoint.clone();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(1200)).await;
+                let mut node = tokio::net::TcpStream::connect(endpoint).await?;
+                client.set_nodelay(true).and(node.set_nodelay(true))?;
+                tokio::io::copy_bidirectional(&mut client, &mut node).await
+            });
+        }
+    });
+    group.members[3].serve_arguments.push(format!("--advertise={address}"));
+    group.members[3].start().unwrap();
+    group.start_members().await;
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+    group.run_command(group.wait_for_leader().await, &["add-member", "--learner", &address]).assert_success();
+    group.wait_for_state(3, NodeState::Following).await;
+}

@@ -343,13 +343,16 @@ async fn a_process_that_takes_the_reserve_too_only_delays_decisions(file_system_
     assert_eq!(list_in_doubt(&client).await, setup.in_doubt_names);
     let decided_count = Cell::new(0);
     let free_space_after_stall = async {
-        // Now and then the cleaner frees segments in time, and every decision is made without a stall.
-        wait_until("the spare segments are used up, or every branch is decided", async || {
+        wait_until("the spare segment has taken its decisions", async || decided_count.get() >= 1000).await;
+        // The cleaner may free each segment in time. Decisions then wait for its passes, but none stalls.
+        loop {
             let previous_count = decided_count.get();
             tokio::time::sleep(Duration::from_secs(2)).await;
-            (1000..=IN_DOUBT_COUNT).contains(&previous_count) && decided_count.get() == previous_count
-        })
-        .await;
+            if decided_count.get() == previous_count {
+                break;
+            }
+        }
+        println!("{} branches were decided without free space", decided_count.get());
         fs::remove_file(setup.get_filler_path()).unwrap();
     };
     tokio::join!(setup.decide_branches(&client, &decided_count), free_space_after_stall);

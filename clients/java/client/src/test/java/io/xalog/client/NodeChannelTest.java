@@ -108,6 +108,9 @@ class NodeChannelTest {
     @ValueSource(ints = {10_000, 4 << 20})
     void concurrentMessagesOfAnySizeCrossFramesAndWindows(int windowSize) throws Exception {
         MultiplexStream stream = new MultiplexStream(connectToService(new EchoService(), windowSize));
+        // Like a client's handshake, this lets the server's SETTINGS arrive. If those shrink the window below the
+        // bytes that are already sent, Netty's server may never send a WINDOW_UPDATE.
+        assertTrue(isEchoed(stream, 2));
         IntStream sizes = IntStream.concat(IntStream.of(0, 1, 12 << 20), IntStream.range(16_350, 16_400));
         assertTrue(sizes.parallel().allMatch(size -> isEchoed(stream, size)));
     }

@@ -94,17 +94,53 @@ def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, se
     assert connect(node.endpoint, tls=files).get(b"a") is None
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/python-accepts-common-name.md")
-def test_common_name_does_not_replace_the_alternative_names(start_node, connect, authority, files, tmp_path):
-    authority.private_key_pem.write_to_path(tmp_path / "ca.key")
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
-    command += " -keyout node.key -out node.pem -CAkey ca.key -addext basicConstraints=CA:FALSE -CA"
-    subprocess.run([*command.split(), files.ca], cwd=tmp_path, check=True)
-    node = start_node(
-        "--tls-certificate", tmp_path / "node.pem", "--tls-key", tmp_path / "node.key", "--tls-ca", files.ca
-    )
-    with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname verification|peer name"):
-        connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=files).get(b"a")
+@pytest.mark.parametrize(
+    ("root_options", "trusted_names"),
+    [
+        ("-extfile authority.cnf", ["root"]),
+        ("-extfile authority.cnf", ["intermediate", "root"]),
+        ("-extfile authority.cnf", ["intermediate"]),
+        # Without extensions, OpenSSL before 3.2 writes version 1.
+        ("", ["root"]),
+    ],
+)
+def test_common_name_does_not_replace_the_alternative_names(
+    start_node, connect, files, tmp_path, root_options, trusted_names
+):
+    def issue_certificate(name, common_name, options):
+        for command in (
+            f"req -newkey rsa:2048 -nodes -subj /CN={common_name} -keyout {name}.key -out csr",
+            f"x509 -req -in csr -out {name}.pem {options}",
+        ):
+            subprocess.run(["openssl", *command.split()], cwd=tmp_path, check=True)
+
+    def join_certificates(names):
+        path = tmp_path / f"{'-'.join(names)}.chain"
+        path.write_text("".join((tmp_path / f"{name}.pem").read_text() for name in names))
+        return path
+
+    def read_from_node(extension):
+        (tmp_path / "node.cnf").write_text(extension)
+        issue_certificate(
+            "node", "localhost", "-extfile node.cnf -CA intermediate.pem -CAkey intermediate.key"
+        )
+        chain = join_certificates(["node", "intermediate", "root"])
+        node = start_node(
+            "--tls-certificate", chain, "--tls-key", tmp_path / "node.key", "--tls-ca", files.ca
+        )
+        tls = replace(files, ca=join_certificates(trusted_names))
+        return connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=tls).get(b"a")
+
+    (tmp_path / "authority.cnf").write_text("basicConstraints=critical,CA:TRUE")
+    issue_certificate("root", "root", f"-key root.key {root_options}")
+    issue_certificate("intermediate", "intermediate", "-extfile authority.cnf -CA root.pem -CAkey root.key")
+    assert read_from_node("subjectAltName=DNS:localhost") is None
+    for extension in ("basicConstraints=CA:FALSE", "subjectAltName=email:a@example.com"):
+        with pytest.raises(
+            xalog.UnavailableError,
+            match=r"(?i)hostname verification|peer name|server name|CERTIFICATE_VERIFY_FAILED",
+        ):
+            read_from_node(extension)
 
 
 @pytest.mark.parametrize("line_count", [1, 100])

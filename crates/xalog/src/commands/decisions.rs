@@ -23,6 +23,9 @@ pub struct DecisionArguments {
     /// Recorded with the decision and shown by `xalog recover`
     #[arg(long, env = "XALOG_REASON", default_value = "decided on the command line; no reason given")]
     reason: String,
+    /// Also decide a prepared branch of a one-sync transaction, whose other branches may end the other way
+    #[arg(long)]
+    accept_split_risk: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -64,28 +67,27 @@ pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
         ..Default::default()
     };
     let client = arguments.connection.create_client()?;
+    protect_marked_vote(&client, &arguments).await?;
     let response = client.resend_after_failover(|| client.commit(request.clone())).await?;
     arguments.print_outcome(response.state(), response.heuristic, false)
 }
 
-#[derive(Args)]
-pub struct RollbackArguments {
-    /// Also roll back a prepared branch of a one-sync transaction, whose other branches may still commit
-    #[arg(long)]
-    accept_split_risk: bool,
-    #[command(flatten)]
-    decision: DecisionArguments,
-}
-
 /// Returns the condition that keeps a rollback from withdrawing the vote of a one-sync transaction. Fails if
-/// `xid` has cast one: its caller may have been told of a commit, so every resolver commits the other branches.
-async fn protect_marked_vote(client: &Client, xid: &Xid) -> anyhow::Result<RollbackCondition> {
+/// the branch has cast one: the votes decide it, and its caller may have been told of either outcome.
+async fn protect_marked_vote(
+    client: &Client,
+    arguments: &DecisionArguments,
+) -> anyhow::Result<RollbackCondition> {
+    let xid = &arguments.xid;
+    if arguments.accept_split_risk || !MARKED_FORMAT_IDS.contains(&xid.format_id) {
+        return Ok(RollbackCondition::Unspecified);
+    }
     let request = GetBranchRequest { xid: Some(xid.clone()) };
     let branch = client.resend_after_failover(|| client.get_branch(request.clone())).await?;
     match &branch.in_doubt {
         Some(vote) if MarkedTransaction::from_branch(xid, &vote.coordinator_context).is_some() => {
             Err(ExitStatus::Refused.with_message(format!(
-                "{xid} has voted in a one-sync transaction, which is committed if all of its branches have. \
+                "{xid} has voted in a one-sync transaction, which is committed only if all of its branches have. \
                  `xalog resolve --watch --endpoints ...` decides it on every store; pass --accept-split-risk \
                  only if that cannot"
             )))
@@ -97,14 +99,9 @@ async fn protect_marked_vote(client: &Client, xid: &Xid) -> anyhow::Result<Rollb
     }
 }
 
-pub async fn run_rollback(
-    RollbackArguments { accept_split_risk, decision: arguments }: RollbackArguments,
-) -> anyhow::Result<()> {
+pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
     let client = arguments.connection.create_client()?;
-    let condition = match MARKED_FORMAT_IDS.contains(&arguments.xid.format_id) && !accept_split_risk {
-        true => protect_marked_vote(&client, &arguments.xid).await?,
-        false => RollbackCondition::Unspecified,
-    };
+    let condition = protect_marked_vote(&client, &arguments).await?;
     let request = RollbackRequest {
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),

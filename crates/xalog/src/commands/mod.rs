@@ -53,7 +53,7 @@ pub enum Command {
     ///
     /// This decides one branch in place of its transaction manager. If another branch of the same
     /// transaction is committed, the transaction is split.
-    Rollback(decisions::RollbackArguments),
+    Rollback(decisions::DecisionArguments),
     Forget(decisions::ForgetArguments),
     /// Write a checkpoint now, which shortens the next restart
     Checkpoint(maintenance::Arguments),

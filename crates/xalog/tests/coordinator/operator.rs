@@ -19,6 +19,15 @@ use crate::{EXECUTABLE, NOT_ATOMIC, Setup, child::Step, run_xalog};
 
 #[tokio::test]
 async fn rollback_refuses_a_vote_of_a_one_sync_transaction_unless_the_risk_is_accepted() {
+    decide_marked_vote("rollback").await;
+}
+
+#[tokio::test]
+async fn commit_refuses_a_vote_of_a_one_sync_transaction_unless_the_risk_is_accepted() {
+    decide_marked_vote("commit").await;
+}
+
+async fn decide_marked_vote(command: &str) {
     let setup = Setup::start();
     let endpoint = setup.cluster.nodes[0].get_endpoint();
     let client = Client::new(&endpoint, ClientOptions::default()).unwrap();
@@ -31,10 +40,10 @@ async fn rollback_refuses_a_vote_of_a_one_sync_transaction_unless_the_risk_is_ac
         .await
         .unwrap();
 
-    let output = run_xalog(&["rollback", &xid, "--endpoint", &endpoint]);
+    let output = run_xalog(&[command, &xid, "--endpoint", &endpoint]);
     assert_eq!(output.status.code(), Some(4), "{output:?}");
     assert_eq!(client.recover_all().await.unwrap().branches.len(), 1);
-    assert!(run_xalog(&["rollback", &xid, "--endpoint", &endpoint, "--accept-split-risk"]).status.success());
+    assert!(run_xalog(&[command, &xid, "--endpoint", &endpoint, "--accept-split-risk"]).status.success());
     assert_eq!(client.recover_all().await.unwrap().heuristic_branches.len(), 1);
 }
 

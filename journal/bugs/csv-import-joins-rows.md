@@ -1,11 +1,12 @@
 # A CSV import joins rows silently if a later quote closes a missing one
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
-**Found by:** a model that read the manual and the journal of 0.3.0.
-
-CSV import joins rows silently if a missing quote is closed by a later one at the end of a field, which is valid CSV. `psql --csv`'s `NULL` becomes an empty value. [journal/bugs/import-stray-quote.md](../../journal/bugs/import-stray-quote.md) (residual), [docs/import-and-export.md](../../docs/import-and-export.md).
-
-Inferred by reading. No test.
+- **Found by:** a model that read the manual and the journal of 0.3.0.
+- **Symptom:** After a missing quote, a later field that ended with one joined the rows between them into one value. `NULL` of `psql --csv` became an empty value. Both exited with 0.
+- **Cause:** Both files are valid CSV. [An earlier fix](import-stray-quote.md) concluded that they cannot be detected, but they are ambiguous, and that can be.
+- **Fix:** A field of several lines is refused if its first and its last line would each complete a row, unless `--format csv` is passed. An empty value without quotes needs `--value-type`, as a number does.
+- **Cost:** A flag for a file with an empty cell, or with a value whose last line has the delimiter.
+- **Changed tests:** Three accepted files in `formats.rs` now quote their empty value, and one expected message has changed.
+- **Test:** `malformed_or_ambiguous_files_are_refused_and_nothing_is_written` and `quotes_and_flags_resolve_an_ambiguous_field` in `end_to_end/transfer/formats.rs`.

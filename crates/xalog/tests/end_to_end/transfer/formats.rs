@@ -3,7 +3,7 @@
 use super::*;
 
 /// Each file of a test has its own key prefix in place of `@`.
-const CSV: &str = "key,value\n@a,Hämeenlinna\n@b,\"1,5 \"\"TEU\"\"\"\n@c,\n";
+const CSV: &str = "key,value\n@a,Hämeenlinna\n@b,\"1,5 \"\"TEU\"\"\"\n@c,\"\"\n";
 const JSON_LINES: &str = r#"{"key":"@a","value":"Hämeenlinna"}
 {"key":"@b","value":"1,5 \"TEU\""}
 {"key":"@c","value":""}"#;
@@ -18,7 +18,7 @@ fn every_format_gives_the_same_rows_in_every_encoding_and_with_every_line_end() 
     let files = [
         CSV.into(),
         "sep=;\nKey ; VALUE\n@a;Hämeenlinna\n;\n\n@b;\"1,5 \"\"TEU\"\"\"\n@c;\"\"".into(),
-        "Ports\t\t\n\t\t\nvalue\tkey\t\nHämeenlinna\t@a\t\n1,5 \"TEU\"\t@b\t\n\t@c\t\n".into(),
+        "Ports\t\t\n\t\t\nvalue\tkey\t\nHämeenlinna\t@a\t\n1,5 \"TEU\"\t@b\t\n\"\"\t@c\t\n".into(),
         JSON_LINES.into(),
         JSON_LINES.replace('{', "{\n  ").replace('}', "\n}"),
         format!("\n[\n{}\n]\n", JSON_LINES.replace('\n', ",\n")),
@@ -95,7 +95,10 @@ fn malformed_or_ambiguous_files_are_refused_and_nothing_is_written() {
         (b"key,value\na,\"b\"\"", "row 2: a quote is never closed"),
         (b"key\tvalue\na\ttwo\\nlines\n", "an escape of PostgreSQL's text format"),
         (b"key,value\na,\\N\n", "row 2: the value \\N may be SQL's NULL"),
-        (b"key,value\na,\nb,\"\"\n", "row 2: the value is SQL's NULL"),
+        (b"key,value\na,\nb,\"\"\n", "row 2: the empty value may be SQL's NULL"),
+        (b"key,value\na,b\nc,\n", "row 3: the empty value may be SQL's NULL"),
+        (b"key,value\na,\"Aurora\nb,c\nd,pipe 12\"\n", "row 2: field 2 ends with the line \"d,pipe 12\""),
+        (b"key,value\r\n\"a,b\r\nc\",d\r\n", "row 2: field 1 ends with the line \"c\""),
         (b"key,value\na,b\nTotal,\n,\n", "row 3: the last row looks like a spreadsheet's total"),
         (b"key,value\n,total\n", "row 2: the key is empty"),
         (b"key,value\na,\\x00ff\n", "--value-type hex"),
@@ -121,10 +124,17 @@ fn malformed_or_ambiguous_files_are_refused_and_nothing_is_written() {
 #[test]
 fn quotes_and_flags_resolve_an_ambiguous_field() {
     let node = TestNode::start();
-    let content = "key\tvalue\na\tC:\\new\nb\t\nc\t\"\"\ntotal\t\\N\n\"\u{feff}d\"\t\"\"\"\"\n\"Sum\"\t1.5";
+    let content = "key\tvalue\na\tC:\\new\nb\t\nc\t\"\"\ntotal\t\\N\n\"\u{feff}d\"\t\"\"\"\"\ne\t\"f\ng\th\"\n\"Sum\"\t1.5";
     import_file(&node, content, &["--format=csv", "--value-type=text"]).assert_success();
-    let rows =
-        [("a", "C:\\new"), ("b", ""), ("c", ""), ("total", "\\N"), ("\u{feff}d", "\""), ("Sum", "1.5")];
+    let rows = [
+        ("a", "C:\\new"),
+        ("b", ""),
+        ("c", ""),
+        ("total", "\\N"),
+        ("\u{feff}d", "\""),
+        ("e", "f\ng\th"),
+        ("Sum", "1.5"),
+    ];
     let lines = rows.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
     assert_eq!(scan_rows(&node), sort_lines(&lines.join("\n")));
 }
@@ -132,7 +142,7 @@ fn quotes_and_flags_resolve_an_ambiguous_field() {
 #[test]
 fn a_row_of_whitespace_is_stored_if_its_key_is_quoted_and_refused_otherwise() {
     let node = TestNode::start();
-    import_file(&node, "key,value\n\" \",\"\t\"\n \n,\n\"\",\"\"\n\"\n\",\n", &[]).assert_success();
+    import_file(&node, "key,value\n\" \",\"\t\"\n \n,\n\"\",\"\"\n\"\n\",\"\"\n", &[]).assert_success();
     assert_eq!(scan_rows(&node), [r#"{"key":" ","value":"\t"}"#, r#"{"key":"\n","value":""}"#]);
     for (row, expected_message) in [
         (" , ", "row 2: it has only whitespace"),

@@ -27,6 +27,10 @@ fn is_blank_row(record: &Record) -> bool {
         || (record.is_quoted == [false] && count_filled_fields(&record.fields) == 0)
 }
 
+fn is_line_end(byte: &u8) -> bool {
+    matches!(byte, b'\r' | b'\n')
+}
+
 fn quote_bytes(bytes: &[u8]) -> String {
     quote_text(&String::from_utf8_lossy(bytes))
 }
@@ -153,6 +157,26 @@ impl Header {
         }
     }
 
+    /// A quote that is never closed joins rows if a later field ends with one, and the result is valid CSV.
+    fn check_no_joined_rows(&self, record: &ByteRecord) -> Result<(), String> {
+        let count_fields = |line: &[u8]| line.split(|byte| *byte == self.delimiter).count();
+        for (index, field) in record.iter().enumerate() {
+            let Some(line_end) = field.iter().position(is_line_end) else { continue };
+            let last_line = field.rsplit(is_line_end).next().unwrap_or_default();
+            if index + count_fields(&field[..line_end]) >= self.names.len()
+                && count_fields(last_line) + record.len() - (index + 1) >= self.names.len()
+            {
+                return Err(format!(
+                    "field {} ends with the line {}, which may be a row after a missing quote; add that quote, or pass \
+                     --format csv to store the lines as one field",
+                    index + 1,
+                    quote_bytes(last_line)
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Quotes show that a field is meant as it is written.
     fn decode_field<'a>(
         &self,
@@ -180,6 +204,9 @@ impl Header {
 
     fn parse_row(&self, record: &Record, arguments: &InputArguments) -> RowResult {
         self.check_shape(&record.fields, arguments)?;
+        if arguments.format.is_none() {
+            self.check_no_joined_rows(&record.fields)?;
+        }
         let (key, value) = (
             self.decode_field(record, self.key, arguments)?,
             self.decode_field(record, self.value, arguments)?,
@@ -229,8 +256,8 @@ pub fn read_rows(
     let header = find_header(sample, arguments).map_err(create_syntax_error)?;
     let (mut reader, mut record, mut row_number) =
         (RecordReader::new(text, header.delimiter), Record::default(), 0);
-    // The number of the first row with an empty value, without quotes and with them.
-    let mut empty_value_rows = [None; 2];
+    // The number of the first row with an empty value without quotes.
+    let mut null_row = None;
     let mut total_row = None;
     while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
@@ -240,8 +267,12 @@ pub fn read_rows(
         let row = quoting.and_then(|()| header.parse_row(&record, arguments));
         total_row = None;
         if let Ok(Row { key, value, .. }) = &row {
-            if value.is_empty() && !header.value.is_hex && arguments.value_type.is_none() {
-                empty_value_rows[usize::from(record.is_quoted[header.value.index])].get_or_insert(row_number);
+            if value.is_empty()
+                && !header.value.is_hex
+                && arguments.value_type.is_none()
+                && !record.is_quoted[header.value.index]
+            {
+                null_row.get_or_insert(row_number);
             }
             let is_label = |label: &&str| key.trim_ascii().eq_ignore_ascii_case(label.as_bytes());
             if !record.is_quoted[header.key.index] && TOTAL_LABELS.iter().any(is_label) {
@@ -250,13 +281,8 @@ pub fn read_rows(
         }
         visit_row(("row", row_number), row)?;
     }
-    if let [Some(null_row), Some(empty_row)] = empty_value_rows {
-        let reason = format!(
-            "the value is SQL's NULL, since row {empty_row} writes an empty one as \"\": leave such rows out, or pass \
-             --value-type text to store them as empty"
-        );
-        visit_row(("row", null_row), Err(reason))?;
-    }
     let reason = "the last row looks like a spreadsheet's total: delete it, or quote its key to store it";
-    total_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))
+    total_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))?;
+    let reason = "the empty value may be SQL's NULL: leave such rows out, or pass --value-type text to store them as empty";
+    null_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))
 }

@@ -234,6 +234,12 @@ impl Node {
     ) -> Result<Arc<ActiveBranch>, RequestError> {
         if !matches!(lookup, BranchLookup::Unknown) {
             let mut refusal = RequestError::from_state("start", id, &lookup);
+            // Clients need the state to know that this start never takes effect.
+            if self.is_unproven_rollback(id, &lookup) {
+                refusal.error.has_unproven_rollback = true;
+                refusal.error.message +=
+                    " as an unknown XID, so an earlier branch may have committed and expired";
+            }
             if !matches!(lookup, BranchLookup::Released | BranchLookup::Expired) {
                 refusal.error.set_code(ErrorCode::DuplicateXid);
             }

@@ -64,6 +64,22 @@ async fn a_clock_that_is_corrected_during_a_restart_expires_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_duplicate_start_flags_the_rollback_of_an_expired_commit_as_unproven() {
+    let node = TestNode::create(build_options());
+    commit_branch(&node, "expired").await;
+    run_for_days(2 * RETENTION_DAYS + 1).await;
+    node.start("active", Vec::new(), xalog_proto::Completion::Unspecified).await.unwrap();
+    for (name, has_unproven_rollback) in [("active", false), ("expired", true)] {
+        node.roll_back(name, None).await.unwrap();
+        let error = node.start(name, Vec::new(), xalog_proto::Completion::Commit).await.unwrap_err();
+        assert_eq!(
+            (error.code(), error.has_unproven_rollback),
+            (xalog_proto::ErrorCode::DuplicateXid, has_unproven_rollback)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retention_that_is_set_later_counts_the_earlier_uptime() {
     let node = TestNode::create(get_small_options());
     commit_branch(&node, "old").await;

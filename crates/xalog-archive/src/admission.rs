@@ -49,6 +49,10 @@ fn list_enrolled_stores<'a>(
     previous.stores.iter().filter(|store| !options.retired_store_ids.contains(&store.store_id))
 }
 
+fn has_common_address(endpoint: &str, other_endpoint: &str) -> bool {
+    split_endpoint(endpoint).any(|address| split_endpoint(other_endpoint).any(|other| other == address))
+}
+
 fn is_store_proven(sources: &[StoreSource], store: &StoreEntry) -> bool {
     sources.iter().any(|source| {
         source.store_id == Some(store.store_id)
@@ -108,6 +112,17 @@ impl AdmissionRules<'_> {
         ))
     }
 
+    fn describe_second_copy(&self, source: &StoreSource, store: &StoreEntry) -> ArchiveError {
+        ArchiveError::InvalidArgument(format!(
+            "{} serves a copy of store {}, which still serves at its archived endpoint {:?}; give a copy its own \
+             archive. If it has replaced that store, stop the earlier node, or pass {}",
+            source.endpoint,
+            store.store_id,
+            store.endpoint,
+            self.format_flag()
+        ))
+    }
+
     /// Fails for a copy of the archived store.
     pub async fn admit_store(
         &self,
@@ -127,6 +142,14 @@ impl AdmissionRules<'_> {
         source.takeover = None;
         if source.proven_timeline_id == Some(position.timeline_id) {
             return Ok(Admission::ContinuesChain);
+        }
+        // A clone of a disk has the archived position too. A store that has moved has left its archived endpoint.
+        if !self.is_change_accepted() && !has_common_address(&store.endpoint, &source.endpoint) {
+            match source.has_copy_at(&store.endpoint).await {
+                Ok(false) => {}
+                Ok(true) => return Err(self.describe_second_copy(source, store)),
+                Err(error) => return Ok(Admission::Deferred(error)),
+            }
         }
         Ok(match source.confirm_position(store).await {
             Ok(()) => Admission::ContinuesChain,
@@ -150,9 +173,7 @@ impl AdmissionRules<'_> {
         let defer =
             |reason: &str| Ok(Admission::Deferred(ArchiveError::Store(format!("{change}, {reason}"))));
         if !self.is_change_accepted() {
-            if !split_endpoint(&store.endpoint)
-                .any(|old| split_endpoint(&source.endpoint).any(|new| new == old))
-            {
+            if !has_common_address(&store.endpoint, &source.endpoint) {
                 return Err(ArchiveError::InvalidArgument(format!(
                     "{change} at {:?}; give a copy its own archive. If it has replaced that store, stop the earlier \
                      archivers, and pass {}",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use xalog_client::{AdminClient, ArchiveSource, ClientError, ClientOptions};
+use xalog_client::{AdminClient, ArchiveSource, Client, ClientError, ClientOptions};
 use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
 use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse, TimelineStatus};
 
@@ -115,6 +115,27 @@ impl StoreSource {
         let status = status.timeline.filter(|status| status.get_current_id() == timeline_id);
         self.admin_client = Some((address.into(), client));
         status.ok_or_else(create_error)
+    }
+
+    /// Whether `other_endpoint` serves this store as another copy. Each start or election has its own incarnation.
+    pub async fn has_copy_at(&self, other_endpoint: &str) -> Result<bool> {
+        let read_incarnation = async |endpoint: &str| {
+            let expected_store_id = self.store_id.map(|store_id| store_id.0.into());
+            let client =
+                Client::new(endpoint, ClientOptions { expected_store_id, ..self.options.clone() }).ok()?;
+            let response = timeout(POSITION_TIMEOUT, client.get_store_info(Default::default())).await;
+            Some(response.ok()?.ok()?.point?.incarnation)
+        };
+        let own_incarnation = read_incarnation(&self.endpoint).await;
+        match read_incarnation(other_endpoint).await {
+            other_incarnation if other_incarnation.is_none() || other_incarnation == own_incarnation => {
+                Ok(false)
+            }
+            _ if own_incarnation.is_some() && read_incarnation(&self.endpoint).await == own_incarnation => {
+                Ok(true)
+            }
+            _ => Err(ArchiveError::Store(format!("{} has no stable leader", self.endpoint))),
+        }
     }
 
     /// Fails with [`ArchiveError::Diverged`] if the store lacks the position of `store`, however old that is.

@@ -322,10 +322,7 @@ async fn an_archiver_with_a_slow_clock_yields_to_another() {
     .await;
 }
 
-/// `journal/bugs/idle-clone-is-archived.md` describes this open bug.
-#[tokio::test]
-#[should_panic(expected = "the latest time lacks a commit")]
-async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
+async fn check_archiver_of_idle_clone(is_original_reachable: bool) {
     let (mut nodes, mut clone, archive) = ([TestNode::start()], TestNode::start(), TestArchive::create());
     let archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
     commit_booking(&nodes, "first").await;
@@ -336,6 +333,9 @@ async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
     nodes[0].create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     commit_booking(&nodes, "later").await;
 
+    if !is_original_reachable {
+        nodes[0].process.kill().unwrap();
+    }
     let last_number = archive.read_last_round().await.number;
     let mut archiver = archive.start_archiver(&[clone.process.get_endpoint()], &[]);
     wait_until("the archiver exits or writes rounds", async || {
@@ -346,4 +346,33 @@ async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
     let point = archive.open_reader().find_latest_point().await.unwrap().unwrap();
     let keys = archive.list_latest_keys(&nodes).await;
     assert!(point.round.number <= last_number || keys == ["first later"], "the latest time lacks a commit");
+}
+
+#[tokio::test]
+async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
+    check_archiver_of_idle_clone(true).await;
+}
+
+/// `journal/bugs/clone-of-unreachable-store-is-archived.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the latest time lacks a commit")]
+async fn an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_restorable() {
+    check_archiver_of_idle_clone(false).await;
+}
+
+#[tokio::test]
+async fn an_archiver_follows_a_store_to_another_address_or_host_name() {
+    let (mut nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
+    let endpoints = list_endpoints(&nodes);
+    for endpoint in [endpoints[0].clone(), endpoints[0].replace("127.0.0.1", "localhost")] {
+        let _archiver = archive.start_archiver(&[endpoint], &[]);
+        archive.wait_for_restore_point().await;
+    }
+    nodes[0].process.kill().unwrap();
+    let path = nodes[0].process.data_directory.clone();
+    serve_directory(&mut nodes[1], path.to_str().unwrap()).await;
+    let _archiver = archive.start_archiver(&endpoints[1..], &[]);
+    commit_booking(&nodes[1..], "moved").await;
+    archive.wait_for_restore_point().await;
+    assert_eq!(archive.list_latest_keys(&nodes[1..]).await, ["moved"]);
 }

@@ -58,4 +58,4 @@ Two seeded models run real engines with clocks that are up to a day apart, in ab
 
 ## What remains
 
-Siblings are not ordered. I argued that no rule without a clock or a third party could stop an abandoned restore, which was wrong: [one that has restarted](bugs/abandoned-restore-serves.md) can stop itself. [One that has kept running](bugs/running-abandoned-restore-serves.md) still serves fresh clients.
+Siblings are not ordered. I argued that no rule without a clock or a third party could stop an abandoned restore, which was wrong: [one that has restarted](bugs/abandoned-restore-serves.md) can stop itself. [One that has kept running](bugs/running-abandoned-restore-serves.md) needs [a clock](dated-timelines.md).

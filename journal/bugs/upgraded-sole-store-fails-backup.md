@@ -1,27 +1,10 @@
 # The new `backup` exits with 8 for a healthy fleet with a store that 0.3.0 restored alone
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: ages/upgraded-sole-store-fails-backup
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
-
-**Severity:** fleet backups stop at step 3 of the upgrade, with a false report of split transactions.
-
-**Promise:** docs/upgrade.md: "Until step 4, the commands of both releases work with the nodes of both, fleet backups included." The fix intends the refusal only "until its first vote or commit".
-
-**Trigger:** release 0.3.0 restores a fleet backup of one store. That store then commits only in one phase, for any length of time, and another store joins the fleet. The backup machine gets the new binary.
-
-**Got:** the backup of 0.3.0 exits with 0, and the new one with 8: "their transactions may be split; restore both from one backup".
-
-**Runs:** 3 of 3; 0 of 1 with `--control`.
-
-**0.3.0:** passes. It is a regression of d00937f6.
-
-**Cause:** a node of 0.3.0 logs no `Voted` row for a one-phase commit, so its phase stays `Confirmed`, which `check_unrelated_store` takes for an unused store.
-
-**Suggested fix:** apply the rule only to a cut that the new `restore` has marked, or name the waiver in docs/upgrade.md. A row from a check that passes, as in `sole-store-check-refuses-new-store`, does not cover this.
-
-**Test:** [`reproductions/ages/upgraded-sole-store-fails-backup`](../../reproductions/ages/upgraded-sole-store-fails-backup/run), which is expected to fail.
+- **Found by:** a model tester, on real processes. It was a regression of an unreleased fix.
+- **Symptom:** Release 0.3.0 had restored a cut of one store, which then committed only in one phase. The new `backup` exited with 8 for that store and a later one.
+- **Cause:** A node of 0.3.0 logs no first vote for a one-phase commit, so the store seemed unused.
+- **Fix:** The rule applies only if the store reports the time of its restore, which needs this release's `restore` and node.
+- **Test:** `the_only_store_of_a_cut_that_the_previous_release_has_restored_accepts_another_store` in `end_to_end/fleet/timelines.rs`.

@@ -28,8 +28,8 @@ pub(crate) async fn check_live_stores(
 ) -> Result<Vec<CheckedStore>> {
     let queries = sources.iter_mut().zip(positions).map(async |(source, (store_id, start))| {
         let status = source.read_timeline_status(start.position.timeline_id).await?;
-        let (endpoint, is_empty) = (source.endpoint.clone(), start.position.sequence == 0);
-        Ok::<_, ArchiveError>(CheckedStore { endpoint, store_id: store_id.0.into(), status, is_empty })
+        let (endpoint, last_sequence) = (source.endpoint.clone(), start.position.sequence);
+        Ok::<_, ArchiveError>(CheckedStore { endpoint, store_id: store_id.0.into(), status, last_sequence })
     });
     let stores = try_join_all(queries).await?;
     plan_fleet_check(&stores, &[]).map_err(ArchiveError::Store)?;
@@ -53,7 +53,7 @@ fn describe_archived_store(store: &StoreEntry, manifest: &Manifest) -> CheckedSt
         endpoint: format!("store {}", store.store_id),
         store_id: store.store_id.0.into(),
         status: TimelineStatus { ancestry: Vec::from_iter(ancestry), ..TimelineStatus::default() },
-        is_empty: false,
+        last_sequence: store.position.sequence,
     }
 }
 

@@ -11,8 +11,8 @@ pub struct CheckedStore {
     pub endpoint: String,
     pub store_id: Vec<u8>,
     pub status: TimelineStatus,
-    /// It has never logged a record.
-    pub is_empty: bool,
+    /// The sequence number of its last record, or 0.
+    pub last_sequence: u64,
 }
 
 pub struct FleetCheckPlan {
@@ -64,6 +64,12 @@ impl CheckedStore {
         self.status.known_timelines.iter().find(|known| known.store_id == store_id)
     }
 
+    /// Whether it has logged no record but those of checks. Their last one has its own sequence number in the store's
+    /// entry for itself.
+    fn is_empty(&self) -> bool {
+        self.last_sequence <= self.find_known_timeline(&self.store_id).map_or(0, |own| own.timeline_id)
+    }
+
     fn is_unconfirmed(&self) -> bool {
         self.status.phase() == RestorePhase::Unconfirmed
     }
@@ -85,12 +91,33 @@ impl CheckedStore {
             }
     }
 
-    /// An unconfirmed store has shared no transaction since its restore, so any in `other` is one that it has discarded.
-    fn check_unrelated_store(&self, other: &Self) -> Result<(), String> {
+    /// The time of its fleet restore, unless release 0.3.0 has run that or serves the store.
+    fn get_restore_time(&self) -> Option<i64> {
+        self.status.timeline_time_unix_ms.filter(|_| !self.get_cut_id().is_empty())
+    }
+
+    /// Whether `other`, which the cut lacks, may have shared transactions that this store's restore has discarded.
+    fn may_have_discarded_siblings(&self, other: &Self) -> bool {
+        // It has shared no transaction since its restore, so any in `other` is one that it has discarded.
+        if self.is_unconfirmed() {
+            return true;
+        }
         // The only store of a cut is confirmed from the start, so its first vote takes the place of the confirmation.
         let is_unused_sole_store =
             self.status.phase() == RestorePhase::Confirmed && self.list_partner_ids().next().is_none();
-        if !(self.is_unconfirmed() || is_unused_sole_store) || other.is_empty {
+        // A check that accepts `other` logs its timeline.
+        self.find_known_timeline(&other.store_id).is_none()
+            && self.get_restore_time().is_some_and(|restore_time| {
+                is_unused_sole_store
+                    || other
+                        .status
+                        .creation_time_unix_ms
+                        .is_some_and(|creation_time| creation_time < restore_time)
+            })
+    }
+
+    fn check_unrelated_store(&self, other: &Self) -> Result<(), String> {
+        if other.is_empty() || !self.may_have_discarded_siblings(other) {
             return Ok(());
         }
         let (endpoint, cut_id, other_id) = (&self.endpoint, self.get_cut_id(), hex::encode(&other.store_id));
@@ -131,10 +158,6 @@ fn list_known_timelines(
     };
     let mut known_timelines = Vec::new();
     for other in stores.iter().filter(|other| other.store_id != store.store_id) {
-        // With the entry, it would have records, which a store outside a cut must not have.
-        if store.is_empty && store.get_cut_id().is_empty() && !other.get_cut_id().is_empty() {
-            continue;
-        }
         let is_partner = store.list_partner_ids().any(|store_id| *store_id == other.store_id);
         let is_waived = match is_partner {
             true => has_waiver(&other.store_id) || store.is_left_by(other),
@@ -145,9 +168,10 @@ fn list_known_timelines(
         } else if !is_waived {
             store.check_unrelated_store(other)?;
         }
-        // Outside a cut, the entry only proves that the other store's loss precedes this one's later votes.
+        // Outside a cut, the entry proves that the other store's loss precedes this one's later votes, and that a check
+        // has accepted that store since this one's restore.
         let timeline_id = other.status.get_current_id();
-        if is_partner || is_waived || timeline_id != 0 {
+        if is_partner || is_waived || timeline_id != 0 || store.get_restore_time().is_some() {
             known_timelines.push(KnownTimeline { store_id: other.store_id.clone(), timeline_id, is_waived });
         }
     }
@@ -169,6 +193,10 @@ pub fn plan_fleet_check(stores: &[CheckedStore], waived_ids: &[Vec<u8>]) -> Resu
         let previous_missing_count = missing_store_ids.len();
         let mut known_timelines = list_known_timelines(store, stores, waived_ids, &mut missing_store_ids)?;
         known_timelines.retain(|known| !store.status.known_timelines.contains(known));
+        if store.is_empty() && !known_timelines.is_empty() {
+            let (store_id, timeline_id) = (store.store_id.clone(), store.last_sequence + 1);
+            known_timelines.push(KnownTimeline { store_id, timeline_id, is_waived: false });
+        }
         let expected_status = Some(store.status.clone());
         records.push(PlannedRecord {
             store_index,

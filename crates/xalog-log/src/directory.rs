@@ -67,7 +67,8 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     let generate_random = || environment.scheduler.generate_random();
     let store_id =
         StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
-    let manifest = Manifest::new(store_id);
+    let mut manifest = Manifest::new(store_id);
+    manifest.set_creation_time(environment.scheduler.get_unix_time_ms());
     metadata_file::replace(file_system, &manifest_path, &manifest.encode_file())?;
     let identity = Identity { store_id, salt: generate_random() };
     metadata_file::replace(

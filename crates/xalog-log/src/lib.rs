@@ -65,7 +65,7 @@ pub use segment::{Location, LogPosition, SegmentId};
 pub use segment_lengths::SegmentLengths;
 pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
-pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, SiblingState, Timeline, Timelines};
+pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, SiblingState, StoreRun, Timeline, Timelines};
 pub use tuning::SPARE_SEGMENT_COUNT;
 pub use wait_analysis::CommitWait;
 pub use watermark::Watermark;

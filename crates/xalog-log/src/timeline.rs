@@ -1,5 +1,6 @@
-//! A store's timelines. Each accepted loss of data starts one, and no clock orders them.
+//! A store's timelines. Each accepted loss of data starts one. Their times can only add a refusal, and prove nothing.
 
+mod dated_id;
 mod format_3;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,10 @@ pub const STALE_PROPERTY: &str = "stale";
 const ABANDONED_SIBLINGS_PROPERTY: &str = "abandoned-siblings";
 /// Those for which it has marked itself stale, in the same form. The next accepted loss abandons them.
 const CONFLICTING_SIBLINGS_PROPERTY: &str = "conflicting-siblings";
+/// The hexadecimal ID of the last timeline that [`dated_id::encode_id`] has named. Release 0.3.0 leaves it outdated.
+const DATED_TIMELINE_PROPERTY: &str = "dated-timeline";
+/// Milliseconds since the Unix epoch. A store of release 0.3.0 or earlier lacks it.
+const CREATION_TIME_PROPERTY: &str = "creation-time";
 /// Of each property. Clients supply the IDs.
 const MAX_SIBLING_COUNT: usize = 256;
 /// Random IDs are at least this, and positive as signed integers. Those derived from format 3 are below it.
@@ -70,14 +75,22 @@ pub enum PointOrigin {
     OtherTimeline,
 }
 
-/// What a point of a sibling timeline means for a running single node. Nothing in two such timelines orders them.
+/// The engine that receives a point of a sibling timeline. Both times are from its wall clock.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreRun {
+    pub has_members: bool,
+    pub start_time_unix_ms: i64,
+    pub current_time_unix_ms: i64,
+}
+
+/// What a point of a sibling timeline means for a running store. Nothing in two such timelines proves their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SiblingState {
     /// The manifest lists it as lost.
     Abandoned,
     /// A timeline's first start accepts the loss of every other history, but the manifest does not list this one yet.
     NewlyAbandoned,
-    /// It may have served while this node was stopped, in which case this directory is the abandoned one.
+    /// It may have started after this store first served, in which case this store is the abandoned one.
     Conflicting,
 }
 
@@ -115,19 +128,45 @@ impl Manifest {
     }
 
     /// Returns `None` unless `timeline_ids` are those of a sibling of this running store's timeline.
-    pub fn find_sibling_state(&self, timeline_ids: &[u64]) -> Option<SiblingState> {
+    pub fn find_sibling_state(&self, timeline_ids: &[u64], run: StoreRun) -> Option<SiblingState> {
         let own_ids = self.timelines.list_point_ids();
         own_ids.iter().zip(timeline_ids).find(|(own_id, id)| own_id != id)?;
         let starts =
             self.incarnations.iter().filter(|incarnation| incarnation.id >= self.get_accepted_loss_bound());
         // Only the last ID counts, because an accepted loss on an abandoned sibling may make that current again.
-        Some(if self.list_sibling_ids(ABANDONED_SIBLINGS_PROPERTY).contains(timeline_ids.last()?) {
+        let sibling_id = timeline_ids.last()?;
+        // A group starts an engine at each election, so neither their number nor the last one's time says anything.
+        let (has_restarted, own_time_unix_ms) = match run.has_members {
+            true => (false, self.get_timeline_time()),
+            false => (starts.count() > 1, Some(run.start_time_unix_ms)),
+        };
+        // A time in the future shows only that the two clocks differ.
+        let is_later = own_time_unix_ms.zip(dated_id::decode_time(self.store_id, *sibling_id)).is_some_and(
+            |(own_time, sibling_time)| own_time < sibling_time && sibling_time <= run.current_time_unix_ms,
+        );
+        Some(if self.list_sibling_ids(ABANDONED_SIBLINGS_PROPERTY).contains(sibling_id) {
             SiblingState::Abandoned
-        } else if starts.count() > 1 {
+        } else if has_restarted || is_later {
             SiblingState::Conflicting
         } else {
             SiblingState::NewlyAbandoned
         })
+    }
+
+    /// The Unix time in milliseconds at which the current timeline started, if its ID has that.
+    pub fn get_timeline_time(&self) -> Option<i64> {
+        let id = self.timelines.get_current_id();
+        let is_dated = self.properties.get(DATED_TIMELINE_PROPERTY) == Some(&format!("{id:x}"));
+        dated_id::decode_time(self.store_id, id).filter(|_| is_dated)
+    }
+
+    /// The Unix time in milliseconds at which the store was created.
+    pub fn get_creation_time(&self) -> Option<i64> {
+        self.properties.get(CREATION_TIME_PROPERTY)?.parse().ok()
+    }
+
+    pub(crate) fn set_creation_time(&mut self, unix_time_ms: i64) {
+        self.properties.insert(CREATION_TIME_PROPERTY.into(), unix_time_ms.to_string());
     }
 
     fn list_sibling_ids(&self, property: &str) -> Vec<u64> {
@@ -169,6 +208,11 @@ impl Manifest {
 }
 
 impl LogDirectory {
+    /// The wall clock that dates this store's timelines.
+    pub fn get_unix_time_ms(&self) -> i64 {
+        self.environment.scheduler.get_unix_time_ms()
+    }
+
     /// Durably sets [`Cut::has_imported_vote`] if format 3 has restored the current cut. That format sent the first
     /// vote to a follower's manifest only with the next checkpoint, so until then only the prepare record shows it.
     pub fn import_first_vote(&self) -> Result<(), LogError> {
@@ -186,8 +230,8 @@ impl LogDirectory {
 
     /// Durably lists the sibling with `timeline_ids`, so that it is [`SiblingState::Abandoned`] after a restart, or
     /// after the next accepted loss if it conflicts.
-    pub fn record_sibling(&self, timeline_ids: &[u64]) -> Result<(), LogError> {
-        let property = match self.get_manifest().find_sibling_state(timeline_ids) {
+    pub fn record_sibling(&self, timeline_ids: &[u64], run: StoreRun) -> Result<(), LogError> {
+        let property = match self.get_manifest().find_sibling_state(timeline_ids, run) {
             Some(SiblingState::NewlyAbandoned) => ABANDONED_SIBLINGS_PROPERTY,
             Some(SiblingState::Conflicting) => CONFLICTING_SIBLINGS_PROPERTY,
             Some(SiblingState::Abandoned) | None => return Ok(()),
@@ -199,8 +243,13 @@ impl LogDirectory {
     /// Durably accepts the loss of every record after `fork_sequence`, which is the last one. It needs neither the
     /// index nor space in the log. The log must not be running.
     pub fn start_timeline(&self, fork_sequence: u64, cut: Option<Cut>) -> Result<(), LogError> {
-        let id = MIN_RANDOM_ID | self.environment.scheduler.generate_random() >> 2;
+        let (random, unix_time_ms) = (self.environment.scheduler.generate_random(), self.get_unix_time_ms());
         self.update_manifest(|manifest| {
+            let dated_id = dated_id::encode_id(manifest.store_id, unix_time_ms, random);
+            manifest
+                .properties
+                .extend(dated_id.map(|id| (DATED_TIMELINE_PROPERTY.into(), format!("{id:x}"))));
+            let id = dated_id.unwrap_or(MIN_RANDOM_ID | random >> 2);
             let parent_id = manifest.timelines.get_current_id();
             let incarnation_floor = Incarnation::generate_id(manifest.get_incarnation_floor(), 0);
             let Timelines { ancestry, unfinished_cut } = &mut manifest.timelines;

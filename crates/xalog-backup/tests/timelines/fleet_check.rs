@@ -124,7 +124,12 @@ impl Check {
         if let Some(&index) = self.store_indexes.get(self.statuses.len()) {
             let status = fleet.stores[index].engine.get_status();
             let (endpoint, store_id) = (index.to_string(), status.store_id.0.into());
-            self.statuses.push(CheckedStore { endpoint, store_id, status: status.timeline, is_empty: false });
+            self.statuses.push(CheckedStore {
+                endpoint,
+                store_id,
+                status: status.timeline,
+                last_sequence: u64::MAX,
+            });
             if self.statuses.len() < STORE_COUNT {
                 return None;
             }

@@ -47,6 +47,8 @@ enum Row {
 /// The rows of the current timeline.
 pub struct TimelineRows {
     timelines: Timelines,
+    creation_time_unix_ms: Option<i64>,
+    timeline_time_unix_ms: Option<i64>,
     phase: RestorePhase,
     /// Each with the sequence number of its row.
     known_timelines: BTreeMap<StoreId, (OtherTimeline, u64)>,
@@ -68,7 +70,14 @@ impl TimelineRows {
                 false => RestorePhase::Unconfirmed,
             };
         }
-        Self { timelines: manifest.timelines.clone(), phase, known_timelines, obsolete_keys: Vec::new() }
+        Self {
+            timelines: manifest.timelines.clone(),
+            creation_time_unix_ms: manifest.get_creation_time(),
+            timeline_time_unix_ms: manifest.get_timeline_time(),
+            phase,
+            known_timelines,
+            obsolete_keys: Vec::new(),
+        }
     }
 
     /// Blocks.
@@ -127,6 +136,8 @@ impl TimelineRows {
             ancestry: ancestry.collect(),
             phase: self.phase.into(),
             known_timelines: known_timelines.collect(),
+            creation_time_unix_ms: self.creation_time_unix_ms,
+            timeline_time_unix_ms: self.timeline_time_unix_ms,
         }
     }
 
@@ -152,7 +163,12 @@ impl TimelineRows {
         let is_expected =
             request.expected_status.as_ref().is_some_and(|expected| match new_rows.is_empty() {
                 true => expected.get_current_id() == self.timelines.get_current_id(),
-                false => *expected == self.to_status(),
+                // The commands of release 0.3.0 drop the times.
+                false => {
+                    let TimelineStatus { creation_time_unix_ms, timeline_time_unix_ms, .. } = *expected;
+                    *expected
+                        == TimelineStatus { creation_time_unix_ms, timeline_time_unix_ms, ..self.to_status() }
+                }
             });
         if !is_expected {
             let message =
@@ -164,6 +180,8 @@ impl TimelineRows {
 }
 
 pub struct KnownTimelines {
+    /// When this engine opened the store, by the wall clock.
+    pub(super) start_time_unix_ms: i64,
     rows: Mutex<TimelineRows>,
     /// These two follow the phase, so that a request takes no mutex.
     awaits_confirmation: AtomicBool,
@@ -184,6 +202,7 @@ impl KnownTimelines {
         }
         let rows = TimelineRows::read_from_index(state, &directory.get_manifest())?;
         Ok(Self {
+            start_time_unix_ms: directory.get_unix_time_ms(),
             awaits_confirmation: (rows.phase == RestorePhase::Unconfirmed).into(),
             awaits_first_vote: matches!(rows.phase, RestorePhase::Unconfirmed | RestorePhase::Confirmed)
                 .into(),

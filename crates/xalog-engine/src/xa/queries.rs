@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_log::{PointOrigin, SiblingState, StoreId};
+use xalog_log::{PointOrigin, SiblingState, StoreId, StoreRun};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
     PROTOCOL_VERSION, RecoverRequest, RecoverResponse, Response,
@@ -156,8 +156,8 @@ impl Node {
             );
             let origin = self.log.get_manifest().find_point_origin(&point.timeline_ids, point.incarnation);
             let has_members = self.log.get_replicator().is_some_and(|replicator| replicator.has_members());
-            if origin == PointOrigin::OtherTimeline && !(has_members || request.skip_stale_mark) {
-                self.check_sibling(&point.timeline_ids, &reason).await?;
+            if origin == PointOrigin::OtherTimeline && !request.skip_stale_mark {
+                self.check_sibling(&point.timeline_ids, has_members, &reason).await?;
             }
             if origin == PointOrigin::OtherTimeline {
                 let message = format!(
@@ -203,9 +203,19 @@ impl Node {
         ))
     }
 
-    /// Marks this single node stale if the restore with `timeline_ids` may have replaced it.
-    async fn check_sibling(self: &Arc<Self>, timeline_ids: &[u64], reason: &str) -> Result<(), RequestError> {
-        let result = match self.log.get_manifest().find_sibling_state(timeline_ids) {
+    /// Marks this store stale if the restore with `timeline_ids` may have replaced it.
+    async fn check_sibling(
+        self: &Arc<Self>,
+        timeline_ids: &[u64],
+        has_members: bool,
+        reason: &str,
+    ) -> Result<(), RequestError> {
+        let run = StoreRun {
+            has_members,
+            start_time_unix_ms: self.known_timelines.start_time_unix_ms,
+            current_time_unix_ms: self.log.get_directory().get_unix_time_ms(),
+        };
+        let result = match self.log.get_manifest().find_sibling_state(timeline_ids, run) {
             None | Some(SiblingState::Abandoned) => return Ok(()),
             Some(SiblingState::NewlyAbandoned) => Ok(()),
             Some(SiblingState::Conflicting) => {
@@ -217,7 +227,7 @@ impl Node {
             }
         };
         let (node, timeline_ids) = (self.clone(), timeline_ids.to_vec());
-        let job = move || node.log.get_directory().record_sibling(&timeline_ids);
+        let job = move || node.log.get_directory().record_sibling(&timeline_ids, run);
         if let Some(Err(error)) = self.run_disk_job(job).await {
             self.report_background_error(error.into());
         }

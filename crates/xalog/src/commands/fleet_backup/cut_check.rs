@@ -53,8 +53,13 @@ pub async fn check_restored_cuts<'a>(
 ) -> Result<()> {
     let create_store = |(endpoint, status): (&str, &NodeStatus)| {
         let point = status.point.as_ref()?;
-        let (store_id, is_empty) = (point.store_id.clone(), point.synced_position == 0);
-        Some(CheckedStore { endpoint: endpoint.into(), store_id, status: status.timeline.clone()?, is_empty })
+        let (store_id, last_sequence) = (point.store_id.clone(), point.synced_position);
+        Some(CheckedStore {
+            endpoint: endpoint.into(),
+            store_id,
+            status: status.timeline.clone()?,
+            last_sequence,
+        })
     };
     let stores: Vec<_> = nodes.filter_map(create_store).collect();
     let waived_ids: Vec<Vec<u8>> = waived_ids.iter().map(Vec::from).collect();

@@ -191,12 +191,59 @@ async fn a_store_that_a_cut_of_one_store_lacks_needs_a_waiver() {
     check_with_endpoint(&fleet, &endpoint).assert_success();
 }
 
-/// `journal/bugs/omitted-added-store-passes-fleet-check.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the split fleet passes")]
 async fn a_store_that_the_first_check_omits_fails_the_next_one() {
     let (fleet, added_node) = restore_without_added_store(2).await;
     fleet.run_command(&["status"]);
+    let result = check_with_endpoint(&fleet, &added_node.process.get_endpoint());
+    assert_eq!(result.exit_code, Some(8), "the split fleet passes");
+}
+
+#[tokio::test]
+async fn a_store_needs_no_waiver_if_a_check_has_accepted_it_or_it_was_created_after_the_restore() {
+    for node_count in [1, 2] {
+        let earlier_node = TestNode::start();
+        earlier_node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let fleet = start_restored_fleet(node_count).await;
+        check_with_endpoint(&fleet, &earlier_node.process.get_endpoint()).assert_success();
+        try_put(&earlier_node.create_client(), "key", "value").await.unwrap();
+        check_with_endpoint(&fleet, &earlier_node.process.get_endpoint()).assert_success();
+
+        fleet.commit_everywhere("booking").await;
+        let later_node = TestNode::start();
+        try_put(&later_node.create_client(), "key", "value").await.unwrap();
+        check_with_endpoint(&fleet, &later_node.process.get_endpoint()).assert_success();
+    }
+}
+
+/// As release 0.3.0 creates and restores a store.
+fn remove_times(node: &mut xalog_harness::cluster::LocalNode) {
+    node.kill().unwrap();
+    let path = node.data_directory.join("log/manifest");
+    let mut manifest: xalog_log::Manifest =
+        xalog_log::metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+    manifest.properties.retain(|name, _| !["creation-time", "dated-timeline"].contains(&&name[..]));
+    fs::write(path, manifest.encode_file()).unwrap();
+    node.start().unwrap();
+}
+
+#[tokio::test]
+async fn the_only_store_of_a_cut_that_the_previous_release_has_restored_accepts_another_store() {
+    let (mut fleet, added_node) = (start_restored_fleet(1).await, TestNode::start());
+    remove_times(&mut fleet.cluster.nodes[0]);
+    fleet.wait_until_ready().await;
+    try_put(&added_node.create_client(), "key", "value").await.unwrap();
+    check_with_endpoint(&fleet, &added_node.process.get_endpoint()).assert_success();
+}
+
+/// `journal/bugs/undated-added-store-passes-fleet-check.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the split fleet passes")]
+async fn a_store_of_the_previous_release_that_the_first_check_omits_fails_the_next_one() {
+    let (fleet, mut added_node) = restore_without_added_store(2).await;
+    remove_times(&mut added_node.process);
+    added_node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    fleet.run_command(&["status"]).assert_success();
     let result = check_with_endpoint(&fleet, &added_node.process.get_endpoint());
     assert_eq!(result.exit_code, Some(8), "the split fleet passes");
 }
@@ -215,6 +262,18 @@ async fn an_unused_store_needs_no_waiver_after_earlier_checks_and_restores() {
     unused_node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     check_with_endpoint(&fleet, &endpoint).assert_success();
     fleet.commit_everywhere("booking").await;
+
+    // It has logged the others' current timelines, so their lack of a branch decides its first vote.
+    prepare_branch(&unused_node.create_client(), "first", vec![operation::put("first", "value")]).await;
+    let endpoints_flag = format!("--endpoints={},{endpoint}", fleet.cluster.get_endpoints().join(","));
+    assert_eq!(
+        run_xalog(&["transaction", "--json", "1:first:", &endpoints_flag]).parse_json()["decision"],
+        "rollback"
+    );
+    for node_index in 0..2 {
+        fleet.serve_restored_store(node_index, &format!("third-{node_index}")).await;
+    }
+    check_with_endpoint(&fleet, &endpoint).assert_failure(8, "is not in that cut");
 }
 
 /// Returns the request of a client of the restore that the only store serves.
@@ -300,9 +359,7 @@ async fn the_current_restore_serves_although_a_client_of_a_sibling_first_connect
     assert!(is_serving_after_refusal(&fleet, &request).await, "the current restore is stale");
 }
 
-/// `journal/bugs/abandoned-group-restore-serves.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the abandoned restore serves")]
 async fn an_abandoned_restore_of_a_group_stops_serving_once_it_has_seen_the_current_one() {
     let (mut current, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
     let (backup_flag, path) = (current.get_backup_flag(), current.get_path("current"));
@@ -318,9 +375,7 @@ async fn an_abandoned_restore_of_a_group_stops_serving_once_it_has_seen_the_curr
     assert!(try_get(&group.create_client(), "current").await.is_err(), "the abandoned restore serves");
 }
 
-/// `journal/bugs/running-abandoned-restore-serves.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the abandoned restore serves")]
 async fn an_abandoned_restore_that_has_never_stopped_stops_serving_once_it_has_seen_the_current_one() {
     let (fleet, mut current) = (start_restored_fleet(1).await, Fleet::start(1, &[]).await);
     fleet.restore_backup("current", &["--store-id", &fleet.get_store_id(0)]).assert_success();
@@ -328,6 +383,57 @@ async fn an_abandoned_restore_that_has_never_stopped_stops_serving_once_it_has_s
     let request = commit_on_restore(&current, "current").await;
     assert_refused(fleet.create_client(0).get_store_info(request).await, ErrorCode::StaleStore);
     assert!(try_get(&fleet.create_client(0), "current").await.is_err(), "the abandoned restore serves");
+}
+
+/// `journal/bugs/wrong-clock-hides-later-restore.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the abandoned restore serves")]
+async fn an_abandoned_restore_stops_serving_although_the_clock_of_the_current_restore_was_slow() {
+    let (fleet, mut current) = (start_restored_fleet(1).await, Fleet::start(1, &[]).await);
+    let path = fleet.get_path("current");
+    let output = std::process::Command::new(EXECUTABLE)
+        .env("LD_PRELOAD", build_preload_library("clock_offset", &fleet.get_path("")))
+        .env("CLOCK_OFFSET_S", "-3600")
+        .args([
+            "restore",
+            "--accept-data-loss",
+            &fleet.get_backup_flag(),
+            "--store-id",
+            &fleet.get_store_id(0),
+        ])
+        .arg("--data-directory")
+        .arg(&path)
+        .output();
+    CommandResult::from(output.unwrap()).assert_success();
+    current.serve_directory(0, path.to_str().unwrap()).await;
+    let request = commit_on_restore(&current, "current").await;
+    assert!(!is_serving_after_refusal(&fleet, &request).await, "the abandoned restore serves");
+}
+
+#[tokio::test]
+async fn a_restore_that_first_starts_after_a_later_one_has_served_refuses_only_its_clients() {
+    let mut fleet = Fleet::start(1, &[]).await;
+    fleet.back_up().assert_success();
+    fleet.restore_backup("chosen", &["--store-id", &fleet.get_store_id(0)]).assert_success();
+    fleet.serve_restored_store(0, "rejected").await;
+    let request = commit_on_restore(&fleet, "rejected").await;
+    fleet.serve_directory(0, "chosen").await;
+    assert!(is_serving_after_refusal(&fleet, &request).await);
+}
+
+#[tokio::test]
+async fn the_current_restore_of_a_group_refuses_only_the_client_of_an_earlier_one_after_a_handover() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    restore_group(&mut group, &[&backup_flag]).await;
+    let known_point = group.connect_to_leader().await.get_store_info(Default::default()).await.unwrap().point;
+    restore_group(&mut group, &[&backup_flag]).await;
+    group.transfer_leadership((group.wait_for_leader().await + 1) % 3).await;
+    let request = GetStoreInfoRequest { known_point, ..Default::default() };
+    let result = group.connect_to_leader().await.get_store_info(request).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted);
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
 }
 
 #[tokio::test]

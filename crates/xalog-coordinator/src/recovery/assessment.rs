@@ -16,6 +16,8 @@ use crate::{
 
 const OPERATOR_COMMIT_REASON: &str = "an operator has committed a branch, and none is rolled back";
 const NO_COMMIT_REASON: &str = "its manager has committed no branch on these stores";
+/// Ends a context of the Java client that has no space for every sibling.
+const TRUNCATION_MARKER: &[u8] = b" ...";
 
 /// The name of a store, and its response unless it gave none.
 pub type StoreAnswer<'a> = (&'a str, Option<&'a GetTransactionResponse>);
@@ -75,6 +77,8 @@ struct TransactionDescription {
     /// The greatest age of a vote in doubt, unless one is unknown. A commit follows every vote, so it is younger than
     /// all of them but a late duplicate.
     vote_age_ms: Option<u64>,
+    /// Of the oldest vote in doubt, by its node's wall clock.
+    vote_time_unix_ms: Option<i64>,
     /// A branch in doubt has the XID of an earlier transaction, to which any outcome may belong.
     is_reused: bool,
     /// Empty unless xalog's coordinator has listed them.
@@ -122,6 +126,7 @@ impl TransactionDescription {
             format_id,
             is_in_doubt: oldest_vote.is_some(),
             vote_age_ms: ages_ms.and_then(|ages_ms| ages_ms.into_iter().max()),
+            vote_time_unix_ms: oldest_vote.map(|vote| vote.prepare_time_unix_ms),
             is_reused: votes.iter().any(|vote| vote.is_reused),
             participants,
             voters,
@@ -141,7 +146,12 @@ impl TransactionDescription {
     /// Whether the store may have discarded a commit, and then started its XID again for a late duplicate. A vote of
     /// unknown age may be older than any outcome.
     fn may_exceed_retention(&self, response: &GetTransactionResponse) -> bool {
-        let may_be_older = |retained_age_ms| self.vote_age_ms.is_none_or(|age_ms| age_ms >= retained_age_ms);
+        // If both clocks of the vote's machine have stopped, only another machine's clock has that time.
+        let times = response.time_unix_ms.zip(self.vote_time_unix_ms);
+        let wall_age_ms = times.map_or(0, |(time, vote_time)| time.saturating_sub(vote_time).max(0) as u64);
+        let may_be_older = |retained_age_ms| {
+            self.vote_age_ms.is_none_or(|age_ms| age_ms.max(wall_age_ms) >= retained_age_ms)
+        };
         OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
             && response.retained_age_ms.is_some_and(may_be_older)
     }
@@ -298,9 +308,11 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         }
     }
     let contexts = votes.iter().flat_map(|vote| &vote.in_doubt).map(|vote| &vote.coordinator_context);
-    let sibling_stores = contexts
-        .filter(|_| !is_coordinator_format(xid.format_id))
-        .flat_map(|context| list_sibling_stores(context));
+    let contexts = contexts.filter(|_| !is_coordinator_format(xid.format_id));
+    if contexts.clone().any(|context| context.ends_with(TRUNCATION_MARKER)) {
+        described_answers.push((None, "a vote names only some of the participants".into()));
+    }
+    let sibling_stores = contexts.flat_map(|context| list_sibling_stores(context));
     for key in BTreeSet::from_iter(sibling_stores.chain(description.participants.iter().copied())) {
         if !list_responses().any(|response| get_store_key(response) == Some(key)) {
             described_answers.push((None, format!("participant {key} has not answered")));
@@ -479,7 +491,7 @@ mod tests {
     #[test]
     fn store_that_a_java_vote_names_must_answer() {
         for (sibling, expected) in [("01", Some(Decision::Rollback)), ("02", None)] {
-            for suffix in ["/04:0a", ":0a ..."] {
+            for (suffix, expected) in [("/04:0a", expected), (":0a", expected), (":0a ...", None)] {
                 let context = format!("{} {}{suffix}", "f".repeat(32), sibling.repeat(16));
                 let responses = [(0, "prepared"), (1, "")]
                     .map(|(index, words)| build_response(index, words, context.as_bytes()).unwrap());

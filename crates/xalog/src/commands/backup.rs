@@ -20,7 +20,7 @@ use xalog_replication::{
     FileSetSummary, ReplicationError, TransferProgress, accept_data_loss, grpc::GrpcTransport,
 };
 
-use self::leader_change::repeat_after_leader_change;
+use self::leader_change::{AttemptStore, repeat_after_leader_change};
 use super::{
     daemon::raise_open_file_limit,
     fleet_backup::{
@@ -127,9 +127,11 @@ pub async fn run_backup(
 ) -> Result<()> {
     if fleet.is_fleet() {
         raise_open_file_limit();
-        let run_attempt = async |_, endpoints| {
+        let run_attempt = async |_, stores: Vec<AttemptStore>| {
+            let store_ids = stores.iter().filter_map(|store| Some((&store.endpoint[..], store.store_id?)));
             back_up_fleet(
-                &fleet.with_endpoints(endpoints),
+                &fleet.with_endpoints(stores.iter().map(|store| store.endpoint.clone()).collect()),
+                &store_ids.collect(),
                 FleetDirectory(&backup_directory),
                 hold_timeout,
                 json,
@@ -148,8 +150,13 @@ pub async fn run_backup(
     claim_linked_directories(&backup_directory)?;
     // A single address is first used as it is, so that a stale store can be backed up too.
     let has_several_addresses = split_endpoint(&connection.endpoint).count() != 1;
-    let run_attempt = async |attempt_index, mut endpoints: Vec<String>| {
-        let connection = ConnectionArguments { endpoint: endpoints.remove(0), ..connection.clone() };
+    let run_attempt = async |attempt_index, mut stores: Vec<AttemptStore>| {
+        let AttemptStore { endpoint, store_id } = stores.remove(0);
+        let connection = ConnectionArguments {
+            endpoint,
+            store_id: store_id.or(connection.store_id),
+            ..connection.clone()
+        };
         back_up_single_store(&connection, has_several_addresses || attempt_index > 0, &backup_directory, json)
             .await
     };

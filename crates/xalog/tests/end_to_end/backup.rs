@@ -279,7 +279,15 @@ async fn a_backup_and_a_dump_recover_a_store_whose_index_repair_fails_at_a_damag
     }
 }
 
-async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: bool, kills_leader: bool) {
+/// The addresses in the endpoint of a backup.
+#[derive(Clone, Copy)]
+enum ListedAddresses {
+    Leader,
+    EveryMember,
+    TwoMembersAndOtherStore,
+}
+
+async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddresses, kills_leader: bool) {
     use std::{
         io::{BufRead, BufReader},
         process::{Command, Stdio},
@@ -287,17 +295,19 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
 
     use rustix::process::{Pid, Signal, kill_process};
 
-    let mut group = group::TestGroup::start().await;
+    let (mut node, mut group) = (TestNode::start(), group::TestGroup::start().await);
     try_put(&group.create_client(), "key", "value").await.unwrap();
     let store_id = group.members[0].read_store_id().unwrap().to_string();
     let [backup_path, restored_path] =
         ["backup", "restored"].map(|name| group.directory.path().join(name).display().to_string());
     let is_fleet = endpoint_flag == "--endpoints";
     let store_path = if is_fleet { format!("{backup_path}/cut-1/{store_id}") } else { backup_path.clone() };
-    let endpoint = if lists_every_member {
-        group.get_endpoint()
-    } else {
-        group.members[group.wait_for_leader().await].get_endpoint()
+    let endpoint = match addresses {
+        ListedAddresses::Leader => group.members[group.wait_for_leader().await].get_endpoint(),
+        ListedAddresses::EveryMember => group.get_endpoint(),
+        ListedAddresses::TwoMembersAndOtherStore => [&group.members[0], &group.members[1], &node.process]
+            .map(|process| process.get_endpoint())
+            .join("+"),
     };
     let mut command = Command::new("strace");
     // It first reads the volume's free space after it has opened the file set, and before it reads a file.
@@ -334,7 +344,6 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
         1
     }));
     run_xalog(&arguments).assert_success();
-    let mut node = TestNode::start();
     node.process.kill().unwrap();
     node.process.data_directory = restored_path.into();
     assert_eq!(try_get(&node.crash_and_restart(), "key").await.unwrap().as_deref(), Some("value"));
@@ -343,19 +352,27 @@ async fn back_up_during_leader_change(endpoint_flag: &str, lists_every_member: b
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn a_backup_resumes_on_the_next_leader() {
-    back_up_during_leader_change("--endpoint", true, false).await;
-    back_up_during_leader_change("--endpoint", false, false).await;
+    back_up_during_leader_change("--endpoint", ListedAddresses::EveryMember, false).await;
+    back_up_during_leader_change("--endpoint", ListedAddresses::Leader, false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_backup_resumes_although_an_address_of_its_endpoint_serves_another_store() {
+    for endpoint_flag in ["--endpoint", "--endpoints"] {
+        back_up_during_leader_change(endpoint_flag, ListedAddresses::TwoMembersAndOtherStore, false).await;
+    }
 }
 
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn a_fleet_backup_takes_another_cut_after_a_leader_change() {
-    back_up_during_leader_change("--endpoints", true, false).await;
+    back_up_during_leader_change("--endpoints", ListedAddresses::EveryMember, false).await;
 }
 
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn a_backup_resumes_after_the_only_member_that_it_names_has_stopped() {
-    back_up_during_leader_change("--endpoint", false, true).await;
-    back_up_during_leader_change("--endpoints", false, true).await;
+    back_up_during_leader_change("--endpoint", ListedAddresses::Leader, true).await;
+    back_up_during_leader_change("--endpoints", ListedAddresses::Leader, true).await;
 }

@@ -22,6 +22,13 @@ struct KnownStore {
     endpoint: String,
 }
 
+/// One of the endpoints, as an attempt must use it.
+pub struct AttemptStore {
+    pub endpoint: String,
+    /// Set from the second attempt on, whose `endpoint` may have more addresses than the store has members.
+    pub store_id: Option<[u8; 16]>,
+}
+
 /// `None` unless a member serves within `connect_timeout`, and has the point of `previous`.
 async fn find_store(
     endpoint: &str,
@@ -47,14 +54,17 @@ async fn find_store(
 pub async fn repeat_after_leader_change(
     endpoints: &[&str],
     options: &ClientOptions,
-    run_attempt: impl AsyncFn(usize, Vec<String>) -> Result<()>,
+    run_attempt: impl AsyncFn(usize, Vec<AttemptStore>) -> Result<()>,
 ) -> Result<()> {
     let mut stores = join_all(endpoints.iter().map(|endpoint| find_store(endpoint, options, None))).await;
     let mut attempt_index = 0;
     loop {
         let choose_endpoint = |(endpoint, store): (&&str, &Option<KnownStore>)| match store {
-            Some(store) if attempt_index > 0 => store.endpoint.clone(),
-            _ => endpoint.to_string(),
+            Some(store) if attempt_index > 0 => AttemptStore {
+                endpoint: store.endpoint.clone(),
+                store_id: store.point.store_id[..].try_into().ok(),
+            },
+            _ => AttemptStore { endpoint: endpoint.to_string(), store_id: None },
         };
         let attempt_endpoints = endpoints.iter().zip(&stores).map(choose_endpoint).collect();
         let Err(error) = run_attempt(attempt_index, attempt_endpoints).await else { return Ok(()) };

@@ -15,6 +15,8 @@ type VoteAges = HashMap<Option<Xid>, Option<u64>>;
 /// By store index. The ages are from shortly before the cut.
 pub struct FleetAges {
     pub retained_ages_ms: Vec<Option<u64>>,
+    /// Each store's wall clock.
+    pub times_unix_ms: Vec<Option<i64>>,
     /// Empty if no store discards outcomes.
     pub vote_ages_ms: Vec<VoteAges>,
     /// From after the cut, so that they cover each XID that was reused before it. Empty if no store discards outcomes.
@@ -42,6 +44,7 @@ impl FleetAges {
         time_until_cut: Duration,
     ) -> GetTransactionResponse {
         response.retained_age_ms = self.retained_ages_ms[store_index];
+        response.time_unix_ms = self.times_unix_ms[store_index];
         for vote in response.branches.iter_mut().filter(|branch| branch.in_doubt.is_some()) {
             // A vote that the store has not listed was cast afterwards.
             let find_age = |ages: &VoteAges| ages.get(&vote.xid).copied().unwrap_or(Some(0));

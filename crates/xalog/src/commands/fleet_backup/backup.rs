@@ -33,8 +33,13 @@ struct SourceStore<'a> {
     store_id: String,
 }
 
-async fn identify_stores(fleet: &FleetArguments) -> Result<Vec<SourceStore<'_>>> {
+async fn identify_stores<'a>(
+    fleet: &'a FleetArguments,
+    expected_ids: &BTreeMap<&str, [u8; 16]>,
+) -> Result<Vec<SourceStore<'a>>> {
     let identify_store = async |endpoint: &str, options| {
+        let options =
+            ClientOptions { expected_store_id: expected_ids.get(endpoint).map(Vec::from), ..options };
         let leader_address = find_leader_address(endpoint, &options).await?;
         let response = Client::new(&leader_address, options)?.get_store_info(Default::default()).await?;
         Ok((leader_address, response))
@@ -101,7 +106,8 @@ async fn inspect_fleet(stores: &[SourceStore<'_>], options: &ClientOptions) -> R
         let queries = stores.iter().map(|store| query_vote_ages(&store.leader_address, options));
         vote_ages_ms = run_on_stores(stores, queries).await?;
     }
-    Ok(FleetAges { retained_ages_ms, vote_ages_ms, expiry_timestamps: Vec::new() })
+    let times_unix_ms = responses.iter().map(|(_, response)| response.time_unix_ms).collect();
+    Ok(FleetAges { retained_ages_ms, times_unix_ms, vote_ages_ms, expiry_timestamps: Vec::new() })
 }
 
 async fn query_expiry_timestamps(
@@ -127,13 +133,15 @@ async fn take_consistent_cut(
     Ok(hold_durations.into_iter().max().unwrap_or_default())
 }
 
+/// `expected_ids` has the store of each endpoint that an earlier attempt has identified.
 pub async fn back_up_fleet(
     fleet: &FleetArguments,
+    expected_ids: &BTreeMap<&str, [u8; 16]>,
     directory: FleetDirectory<'_>,
     hold_timeout: Duration,
     json: bool,
 ) -> Result<()> {
-    let stores = identify_stores(fleet).await?;
+    let stores = identify_stores(fleet, expected_ids).await?;
     let store_ids: Vec<String> = stores.iter().map(|store| store.store_id.clone()).collect();
     let _lock = directory.lock_for_backup()?;
     let previous_manifest = directory.read_manifest()?;

@@ -306,7 +306,20 @@ pub async fn run_plan(
     let bytes = manifest.encode()?;
     let file = build_private_file_options().create(true).truncate(true).open(&plan);
     file.and_then(|mut file| file.write_all(&bytes)).with_context(|| format!("cannot write {plan:?}"))?;
-    print_plan(&manifest, &list_sources(&archive, &round))
+    print_plan(&manifest, &list_sources(&archive, &round))?;
+    print_complete_time(&archive, &round).await
+}
+
+/// A complete round has read its starts after the previous round was written, and before its own time.
+async fn print_complete_time(archive: &Archive, round: &Round) -> Result<()> {
+    let previous_round = archive.read_round(round.number - 1).await.ok();
+    let time = match previous_round.filter(|previous| previous.unix_time_ms <= round.unix_time_ms) {
+        Some(previous) => format_unix_time(previous.unix_time_ms),
+        None => "the previous round, whose time is unknown".into(),
+    };
+    Ok(print_line(format_args!(
+        "It has every transaction that was acknowledged before {time}, and may lack later ones."
+    ))?)
 }
 
 /// Before a missing vote refuses one of `committed_xids`, searches the whole log since the bases for it.

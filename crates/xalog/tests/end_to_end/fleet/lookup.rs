@@ -220,3 +220,20 @@ async fn missing_outcome_is_doubted_once_the_voting_node_has_restarted() {
         assert_eq!(get_results(&fleet), expected);
     }
 }
+
+/// A machine whose clocks have both stopped for a day reports a young vote, with a time that is a day old for the others.
+#[tokio::test]
+async fn missing_outcome_is_doubted_if_the_vote_is_old_by_the_clock_of_the_other_store() {
+    let mut fleet = Fleet::start(2, &["--outcome-retention=1h"]).await;
+    let library_path = build_preload_library("clock_offset", &fleet.get_path(""));
+    fleet.cluster.nodes[0].variables =
+        vec![("LD_PRELOAD", library_path.display().to_string().leak()), ("CLOCK_OFFSET_S", "-86400")];
+    fleet.cluster.nodes[0].restart().unwrap();
+    fleet.wait_until_ready().await;
+    fleet.prepare_branch("old", 0).await;
+    fleet.prepare_branch("young", 1).await;
+    let get_decision =
+        |xid| fleet.run_command(&["transaction", "--json", xid]).parse_json()["decision"].clone();
+    assert_eq!([get_decision("1:old:"), get_decision("1:young:")], [json!(null), json!("rollback")]);
+    assert_eq!(fleet.back_up().parse_json()["undecided_transaction_count"], 1);
+}

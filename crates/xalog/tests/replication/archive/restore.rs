@@ -125,9 +125,16 @@ async fn a_vote_whose_sibling_is_not_in_the_archive_needs_a_flag() {
     assert!(result.stderr.contains("needs --commit or --rollback for 1:booking:"), "{result:?}");
 }
 
-/// `journal/bugs/truncated-context-hides-unarchived-sibling.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the plan has decided the vote")]
+async fn a_plan_prints_a_time_from_before_its_round_has_read_any_position() {
+    let (_nodes, archive, _archiver) = start_archived_nodes().await;
+    let output = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let round_number = archive.read_plan()["cut_number"].as_u64().unwrap();
+    let time_ms = archive.open_reader().read_round(round_number - 1).await.unwrap().unix_time_ms;
+    assert!(output.contains(&format!("acknowledged before {}", format_time(time_ms))), "{output}");
+}
+
+#[tokio::test]
 async fn a_vote_with_a_truncated_list_of_siblings_needs_a_flag() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;
     let java_context = format!("{} {}/00:01 ...", "f".repeat(32), nodes[1].process.read_store_id().unwrap());

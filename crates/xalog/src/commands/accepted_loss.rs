@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use xalog_client::{AdminClient, Client, ClientOptions};
-use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_coordinator::{Coordinator, CoordinatorOptions, StoreKey};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use crate::{commands::fleet_backup::check_restored_cuts, exit_status::ExitStatus};
@@ -21,11 +21,12 @@ async fn has_unaccepted_loss(client: &Client, point: HistoryPoint) -> Result<boo
     }
 }
 
-/// Also fails if a store does not serve, and so cannot be checked.
+/// Also fails if a store does not serve, and so cannot be checked. Removes from `options.accepted_loss_stores` the
+/// stores of a restored cut that the coordinator has never used, because `restore` prints the whole cut.
 pub async fn check_accepted_losses(
     directory: &Path,
     endpoints: &[String],
-    options: &CoordinatorOptions,
+    options: &mut CoordinatorOptions,
     client_options: &ClientOptions,
     timeout: Duration,
 ) -> Result<()> {
@@ -37,12 +38,20 @@ pub async fn check_accepted_losses(
         client.wait_until_ready(timeout).await?;
         AdminClient::new(endpoint, options)?.get_status().await.map(|status| (status, client))
     };
-    let responses = try_join_all(endpoints.iter().zip(store_ids).map(query_store)).await;
+    let responses = try_join_all(endpoints.iter().zip(store_ids.iter().copied()).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
     let nodes = stores().map(|(endpoint, (status, _))| (endpoint, status));
     let unchecked_node = nodes.clone().find(|(_, status)| status.timeline.is_none());
     check_restored_cuts(nodes, unchecked_node.map(|(endpoint, _)| endpoint), &[], client_options).await?;
+    let statuses = responses.iter().filter_map(|(status, _)| status.timeline.as_ref());
+    let cut_store_ids =
+        statuses.flat_map(|status| &status.ancestry).flat_map(|timeline| &timeline.cut_store_ids);
+    options.accepted_loss_stores.retain(|StoreKey(prefix)| {
+        points.iter().any(|point| point.store_id.starts_with(prefix))
+            || store_ids.iter().flatten().any(|store_id| store_id.starts_with(prefix))
+            || !cut_store_ids.clone().any(|store_id| store_id.starts_with(prefix))
+    });
     for point in points {
         let serves_store = |own: &HistoryPoint| own.store_id == point.store_id;
         let Some((endpoint, (_, client))) =

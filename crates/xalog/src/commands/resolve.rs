@@ -202,7 +202,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return run_watcher(&arguments).await;
     };
     let endpoints = choose_endpoints(&arguments, directory).await?;
-    let options = CoordinatorOptions {
+    let mut options = CoordinatorOptions {
         tls_context: arguments.tls.start_reloading()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,
@@ -213,7 +213,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     if !options.accepted_loss_stores.is_empty() {
         let client_options = arguments.tls.build_client_options()?;
-        check_accepted_losses(directory, &endpoints, &options, &client_options, arguments.timeout).await?;
+        check_accepted_losses(directory, &endpoints, &mut options, &client_options, arguments.timeout)
+            .await?;
     }
     let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;

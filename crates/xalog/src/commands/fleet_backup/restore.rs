@@ -154,8 +154,11 @@ fn print_summary(
         "note: this is cut {}; its stores refuse votes and commits until `xalog status --endpoints` has passed for all of them",
         manifest.compute_cut_name()
     );
-    let store_ids: Vec<_> =
-        manifest.stores.iter().map(|store| get_restored_id(store, is_rehearsal)).collect();
+    // No decision log knows a rehearsal's stores.
+    if is_rehearsal {
+        return Ok(());
+    }
+    let store_ids: Vec<_> = manifest.stores.iter().map(|store| &store.store_id[..]).collect();
     eprintln!(
         "note: before a xalog coordinator starts, run `xalog resolve --directory DIRECTORY --accept-data-loss {}`",
         store_ids.join(",")

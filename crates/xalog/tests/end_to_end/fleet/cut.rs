@@ -196,6 +196,29 @@ async fn resolve_accepts_no_loss_that_the_store_has_not_accepted() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn resolve_accepts_every_store_of_a_cut_for_a_coordinator_that_has_used_only_some() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    let directory_flag = format!("--directory={}", fleet.get_path("coordinator").display());
+    let endpoints_flag = format!("--endpoints={}", fleet.get_endpoint(0));
+    run_xalog(&["resolve", &directory_flag, &endpoints_flag, "--coordinator-id=0123456789abcdef"])
+        .assert_success();
+    fleet.back_up().assert_success();
+    for node_index in 0..2 {
+        fleet.serve_restored_store(node_index, &format!("restored-{node_index}")).await;
+    }
+    fleet.run_command(&["status"]).assert_success();
+    let accept_losses = |other_id: &str| {
+        run_xalog(&[
+            "resolve",
+            &directory_flag,
+            &format!("--accept-data-loss={},{other_id}", fleet.get_store_id(0)),
+        ])
+    };
+    accept_losses(&"ab".repeat(16)).assert_failure(2, "has no store");
+    accept_losses(&fleet.get_store_id(1)).assert_success();
+}
+
 async fn check_resolve_on_old_disk(has_earlier_loss: bool) {
     let accept_loss = |path: &PathBuf| {
         run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
@@ -262,8 +285,8 @@ async fn only_an_operator_or_a_fleet_restore_rolls_back_a_foreign_vote_from_befo
 }
 
 /// "Accepting a loss" in `docs/backup.md`.
-#[tokio::test]
-async fn restoring_one_store_loses_only_its_own_branches_of_later_transactions() {
+/// Returns the stores that have a booking of two, after the first was restored from an earlier backup.
+async fn find_booking_after_restore_of_one_store() -> Vec<usize> {
     let mut fleet = Fleet::start(2, &[]).await;
     run_xalog(&["backup", &fleet.get_backup_flag(), "--endpoint", &fleet.get_endpoint(0)]).assert_success();
     fleet.commit_everywhere("booking").await;
@@ -271,7 +294,37 @@ async fn restoring_one_store_loses_only_its_own_branches_of_later_transactions()
     fleet.cluster.nodes[0].data_directory = fleet.get_path("restored");
     fleet.cluster.nodes[0].restart().unwrap();
     fleet.wait_until_ready().await;
-    assert_eq!(fleet.find_key("booking").await, [1]);
+    fleet.find_key("booking").await
+}
+
+#[tokio::test]
+async fn restoring_one_store_loses_only_its_own_branches_of_later_transactions() {
+    assert_eq!(find_booking_after_restore_of_one_store().await, [1]);
+}
+
+/// `journal/bugs/store-restored-alone-stays-split.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the booking is split")]
+async fn restoring_one_store_splits_no_transaction() {
+    assert_ne!(find_booking_after_restore_of_one_store().await.len(), 1, "the booking is split");
+}
+
+/// `journal/bugs/restore-presumes-unproven-rollback.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the restore has contradicted the manager")]
+async fn a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    let branches = [fleet.prepare_branch("booking", 0).await, fleet.prepare_branch("booking", 1).await];
+    fleet.back_up().assert_success();
+    for branch in branches {
+        branch.commit().await.unwrap();
+    }
+    let result = fleet.restore_backup("restored", &[]);
+    if result.exit_code != Some(4) {
+        result.assert_success();
+        fleet.serve_restored_stores().await;
+        assert_eq!(fleet.find_key("booking").await, [0, 1], "the restore has contradicted the manager");
+    }
 }
 
 #[tokio::test]

@@ -72,6 +72,7 @@ class FaultProxy:
         self.sockets = {"requests": [], "responses": []}
         self.discarded_sockets = set()
         self.discarded_request = threading.Event()
+        self.discarded_bytes = b""
         self.refuses_connections = False
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -96,7 +97,9 @@ class FaultProxy:
             while data := source.recv(65536):
                 if source not in self.discarded_sockets:
                     target.sendall(data)
-                elif len(data) > 40:  # Longer than HTTP/2's control frames.
+                    continue
+                self.discarded_bytes += data
+                if len(data) > 40:  # Longer than HTTP/2's control frames.
                     self.discarded_request.set()
 
     def discard(self, direction):

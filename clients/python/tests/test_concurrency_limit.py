@@ -1,8 +1,13 @@
+import itertools
+import math
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
+from conftest import wait_until
 
 import xalog
 from xalog._concurrency_limit import ConcurrencyLimit
@@ -94,3 +99,33 @@ def test_oldest_work_goes_first_and_a_retry_counts_as_one_second_younger(limit):
                 time.sleep(0.001)
         limit.release_permit(0, is_congested=True)
     assert admitted == [0.1, 0.2, 0, 2]
+
+
+def try_interrupt_release(event_index):
+    """Raises at the event_index-th point of release_permit at which Python would run a signal handler."""
+    limit, event_indexes = ConcurrencyLimit(), itertools.count()
+    limit._limit, limit._doubling_time = 1, math.inf
+    limit.acquire_permit(0, deadline=0)
+
+    def raise_at_event(frame, event, argument):
+        is_in_limit = "xalog/_concurrency_limit" in frame.f_code.co_filename + frame.f_back.f_code.co_filename
+        if is_in_limit and event in ("call", "c_return") and next(event_indexes) == event_index:
+            raise InterruptedError
+
+    with ThreadPoolExecutor(1) as executor:
+        waiter = executor.submit(limit.acquire_permit, 0, deadline=time.monotonic() + 120)
+        wait_until(lambda: limit._waiters)
+        with suppress(InterruptedError):
+            sys.setprofile(raise_at_event)
+            limit.release_permit(0, is_congested=False)
+        sys.setprofile(None)
+        limit._limit = 4
+        waiter.result()
+    limit.release_permit(0, is_congested=False)
+    assert not limit._waiters
+    return next(event_indexes) > event_index
+
+
+def test_exception_from_any_point_of_a_release_loses_no_waiter():
+    assert all(map(try_interrupt_release, range(3)))
+    assert not all(map(try_interrupt_release, range(3, 100)))

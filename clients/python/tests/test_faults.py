@@ -4,6 +4,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -204,6 +205,27 @@ def test_old_disk_is_refused(client, node, connect, tmp_path, has_accepted_loss)
         wait_until(lambda: client.get(b"a") is None)
     with pytest.raises(xalog.StaleStoreError):
         connect(node.endpoint).get(b"a")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/forgetful-client-accepts-old-disk.md"
+)
+def test_new_client_is_not_served_by_an_old_disk(client, node, connect, tmp_path):
+    store_id = client.get_store_id()
+    node.kill()
+    shutil.copytree(node.directory, tmp_path / "image")
+    node.start()
+    wait_until(client.get_store_id)
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+    client.close()
+    node.kill()
+    node.directory = tmp_path / "image"
+    node.start()
+    new_client = connect(node.endpoint, store_id=store_id)
+    with suppress(xalog.StaleStoreError):
+        wait_until(new_client.get_store_id)
+        assert new_client.get(b"a") == b"1"
 
 
 def test_expired_commit_is_unknown(start_node, connect):

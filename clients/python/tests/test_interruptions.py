@@ -67,13 +67,17 @@ def test_caught_exception_from_any_point_of_a_write_prevents_the_commit(client):
     assert call_index > 5
 
 
-def test_caught_exception_before_the_first_statement_of_a_write_skips_that_write(client):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/python-block-skips-interrupted-call.md"
+)
+def test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit(client):
     transaction = client.begin_transaction()
     transaction.put(b"debit", b"1")
     with pytest.raises(InjectedError), interrupt_at(-1, raise_injected_error):
         transaction.increment(b"credit", 1)
-    transaction.commit()
-    assert (client.get(b"debit"), client.get(b"credit")) == (b"1", None)
+    with suppress(xalog.AlreadyDecidedError):
+        transaction.commit()
+    assert client.get(b"debit") is None
 
 
 def test_exception_from_any_point_of_a_connection_attempt_leaves_the_client_usable(node, connect):
@@ -103,12 +107,29 @@ def test_handler_can_use_a_client_at_any_point_of_a_call(node):
     run_script(NESTED_CALLS, node)
 
 
+NESTED_SNAPSHOTS = """
+import faulthandler, sys, xalog
+faulthandler.dump_traceback_later(100, exit=True)
+client, function_names = xalog.Client(sys.argv[1], request_timeout=60), set()
+def trace_call(frame, event, argument):
+    if frame.f_code.co_name not in function_names:
+        function_names.add(frame.f_code.co_name)
+        client.create_snapshot().close()
+sys.settrace(trace_call)
+client.create_snapshot().close()
+"""
+
+
+def test_handler_can_create_a_snapshot_at_any_point_of_another_creation(node):
+    run_script(NESTED_SNAPSHOTS, node)
+
+
 def test_timeout_error_of_a_signal_handler_reaches_the_caller(client, proxy, connect, cleanup):
     def raise_timeout(*_):
         raise TimeoutError
 
     def send_signal():
-        proxy.discarded_request.wait()
+        wait_until(lambda: b"a" * 100 in proxy.discarded_bytes)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
 
     proxied_client = connect(proxy.endpoint)
@@ -152,6 +173,47 @@ client.get(b"a")
 def test_exit_handler_can_write(client, node):
     run_script(EXIT_HANDLER, node)
     assert client.get(b"a") == b"1"
+
+
+SNAPSHOT_IN_EXIT_HANDLER = """
+import atexit, os, sys, xalog
+client = xalog.Client(sys.argv[1], request_timeout=60)
+def read_snapshot():
+    with client.create_snapshot() as snapshot:
+        snapshot.get(b"a")
+    os._exit(0)
+atexit.register(read_snapshot)
+client.create_snapshot().close()
+sys.exit(1)
+"""
+
+
+def test_exit_handler_can_create_a_snapshot(node):
+    run_script(SNAPSHOT_IN_EXIT_HANDLER, node)
+
+
+def test_feed_outlives_the_last_reference_to_its_client(client, node, cleanup):
+    client.get_store_id()
+    feed = xalog.Client(node.endpoint, request_timeout=60).subscribe()
+    cleanup.callback(feed.close)
+    gc.collect()
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+    assert next(feed).xid == transaction.xid
+
+
+FORK_IN_SNAPSHOT = """
+import os, sys, xalog
+with xalog.Client(sys.argv[1], request_timeout=60).create_snapshot() as snapshot:
+    if os.fork() == 0:
+        sys.exit()
+    os.wait()
+    assert snapshot.get(b"a") is None
+"""
+
+
+def test_forked_child_does_not_release_its_parents_snapshot(node):
+    run_script(FORK_IN_SNAPSHOT, node)
 
 
 FORK_IN_BLOCK = """

@@ -1,8 +1,12 @@
+import subprocess
+import sys
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 
 import pytest
-from conftest import run_xalog
+from conftest import run_xalog, wait_until
 
 import xalog
 from xalog import BranchState
@@ -69,7 +73,8 @@ def test_reader_keeps_its_locks_by_default(client, xid):
     assert client.get_branch_state(xid) is BranchState.COMMITTED
 
 
-def test_read_only_vote_frees_the_locks(client, xid):
+def test_read_only_vote_frees_the_locks(client):
+    xid = create_unique_xid()
     with client.start_branch(xid) as branch:
         branch.get(b"a")
         assert branch.prepare(allow_read_only=True) is BranchState.READ_ONLY
@@ -146,3 +151,54 @@ def test_decision_that_is_refused_for_now_is_resent(client, node, connect, xid, 
     monkeypatch.setattr(connection, "run_request", lambda *arguments: attempts.pop(0)(*arguments))
     client.commit(xid)
     assert not attempts
+
+
+def create_unique_xid():
+    return xalog.Xid(7, uuid.uuid4().bytes)
+
+
+def test_early_vote_keeps_its_read_locks_until_the_decision(client, node, xid):
+    with client.start_branch(xid) as branch:
+        branch.get(b"read")
+        list(branch.scan(b"range/a", b"range/z"))
+    node.restart(client)
+    for key in (b"read", b"range/m"):
+        with pytest.raises(xalog.LockConflictError), client.begin_transaction() as transaction:
+            transaction.put(key, b"1")
+
+
+def test_operation_after_a_siblings_read_only_vote_is_refused(client, start_node, connect):
+    other_client, xid = connect(start_node().endpoint), create_unique_xid()
+    wait_until(other_client.get_store_id)
+    reader = client.start_branch(xid)
+    reader.get(b"a")
+    reader.prepare(allow_read_only=True)
+    with pytest.raises(xalog.XalogError, match="voted read-only"), other_client.start_branch(xid) as writer:
+        writer.put(b"b", b"1")
+    assert other_client.recover().in_doubt == []
+
+
+READ_ONLY_VOTE = """
+import sys, xalog
+client = xalog.Client(sys.argv[1], request_timeout=60)
+branch = client.start_branch(xalog.Xid(7, bytes.fromhex(sys.argv[2])))
+assert branch.get(b"claim") is None
+branch.prepare(allow_read_only=True)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/early-vote-permits-write-skew.md")
+def test_early_read_only_votes_in_another_process_permit_no_write_skew(start_node, connect):
+    """Each transaction writes its claim only if the other's is absent."""
+    nodes, xids = [start_node(), start_node()], [create_unique_xid(), create_unique_xid()]
+    clients = [connect(node.endpoint) for node in nodes]
+    wait_until(lambda: all(client.get_store_id() for client in clients))
+    for node, xid in zip(nodes, xids, strict=True):
+        command = [sys.executable, "-c", READ_ONLY_VOTE, node.endpoint, xid.global_transaction_id.hex()]
+        subprocess.run(command, check=True, timeout=120)
+    for client, xid in zip(reversed(clients), xids, strict=True):
+        with suppress(xalog.LockConflictError):
+            with client.start_branch(xid) as branch:
+                branch.put(b"claim", b"1")
+            client.commit(xid)
+    assert [client.get(b"claim") for client in clients] != [b"1", b"1"]

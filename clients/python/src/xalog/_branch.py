@@ -284,6 +284,16 @@ class Branch(_Session):
             self.state = BranchState.ROLLED_BACK
         super().rollback()
 
+    @_abort_on_exception
+    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+        if self._commit_marker.has_read_only_vote and self.state is BranchState.ACTIVE:
+            message = (
+                f"a sibling of XID {self.xid} has voted read-only and released its locks; "
+                "run all operations before prepare(allow_read_only=True)"
+            )
+            raise XalogError(ErrorCode.INVALID_STATE, message)
+        return super()._run_operation(build_operation)
+
     def _may_withdraw_vote(self) -> bool:
         may_have_voted = self.state in (BranchState.PREPARED, BranchState.UNKNOWN)
         return may_have_voted and not self._is_inherited() and not self._commit_marker.has_commit()
@@ -303,6 +313,7 @@ class Branch(_Session):
             )
             self.state = BranchState.UNKNOWN
             self.state = BranchState(self._send_request(request, proto.PrepareResponse).state)
+            self._commit_marker.has_read_only_vote |= self.state is BranchState.READ_ONLY
         else:
             self._send_execute(
                 proto.ExecuteRequest(completion=proto.COMPLETION_PREPARE, coordinator_context=context)

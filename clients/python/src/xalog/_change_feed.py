@@ -11,6 +11,7 @@ from datetime import datetime, timezone
 
 import grpc
 
+from xalog._channel import Channel
 from xalog._connection import CLOSED_ERROR, Connection
 from xalog._errors import ConnectError, create_unavailable, decode_error, extract_error
 from xalog._feed_failures import FeedFailures
@@ -103,13 +104,13 @@ class ChangeFeed:
     member has served it for the request timeout. The iteration ends after `close`, which any thread may call.
     """
 
-    def __init__(
-        self, connection: Connection, position: str | None, key_prefix: bytes, timeout: float
-    ) -> None:
+    def __init__(self, channel: Channel, position: str | None, key_prefix: bytes) -> None:
         if position == "":
             raise ValueError("position is empty")
-        self._connection = connection
-        self._timeout = timeout
+        # The channel's finalizer closes the connection.
+        self._channel = channel
+        self._connection = connection = channel._connection
+        self._timeout = channel.request_timeout
         self._configured_addresses = connection.members.configured_addresses
         self._reported_addresses: list[str] = []
         self._address = self._configured_addresses[0]

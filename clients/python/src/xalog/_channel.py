@@ -5,12 +5,13 @@ from __future__ import annotations
 import re
 import time
 import weakref
+from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from google.protobuf.message import Message
 
 from xalog._connection import CLOSED_ERROR, Connection
-from xalog._errors import ErrorCode, XalogError, decode_error
+from xalog._errors import ErrorCode, XalogError, create_unavailable, decode_error
 from xalog._transport import ChannelFactory, TlsFiles
 from xalog.v1 import xalog_pb2 as proto
 
@@ -76,6 +77,32 @@ class Channel:
         name = _FIELD_NAMES[request.DESCRIPTOR.name]
         lock_timeout = self.lock_timeout_ms / 1000 if name in ("execute", "read") else 0
         response = self._connection.run_request(_wrap_request(request), self.request_timeout + lock_timeout)
+        return self._unwrap_response(response, name, response_class)
+
+    def connect_to_leader(self) -> None:
+        if not self._connection.get_open_stream():
+            self.get_store_id()
+
+    def start_call(
+        self, request: Message, response_class: type[_Response]
+    ) -> Callable[[], _Response | XalogError]:
+        """Sends request once, on the stream of `connect_to_leader`. See `Stream.start_request`."""
+        stream = self._connection.get_open_stream()
+        if stream is None:
+            return lambda: decode_error(create_unavailable("the stream has closed"), self._endpoint)
+        wait_for_response = stream.start_request(_wrap_request(request), self.request_timeout)
+
+        def wait_for_result() -> _Response | XalogError:
+            response = wait_for_response()
+            if self._connection.members.record_leader_hint(response.error):
+                return decode_error(create_unavailable("the node no longer leads"), self._endpoint)
+            return self._unwrap_response(response, _FIELD_NAMES[request.DESCRIPTOR.name], response_class)
+
+        return wait_for_result
+
+    def _unwrap_response(
+        self, response: proto.MultiplexResponse, name: str, _response_class: type[_Response]
+    ) -> _Response | XalogError:
         if not response.HasField(name):
             return decode_error(response.error, self._endpoint)
         return cast(_Response, getattr(response, name))

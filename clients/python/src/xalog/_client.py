@@ -108,8 +108,7 @@ class Client(Reader):
 
     def subscribe(self, position: str | None = None, *, key_prefix: bytes = b"") -> ChangeFeed:
         """Opens the change feed after position, or else at the present, for the keys under key_prefix."""
-        channel, key_prefix = self._channel, check_bytes("key_prefix", key_prefix)
-        return ChangeFeed(channel._connection, position, key_prefix, channel.request_timeout)
+        return ChangeFeed(self._channel, position, check_bytes("key_prefix", key_prefix))
 
     def begin_transaction(self, *, timeout: float = 60.0) -> Transaction:
         """Begins a transaction on this node alone."""

@@ -10,7 +10,9 @@ import bisect
 import math
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
 
 from xalog._errors import ErrorCode, XalogError
 
@@ -25,8 +27,17 @@ _RETRY_QUEUE_PENALTY = 1.0
 
 @dataclass(eq=False)
 class _Waiter:
+    """It has no Event, whose lock stays held if a signal handler raises inside `set`."""
+
     position: float
-    grant: threading.Event = field(default_factory=threading.Event)
+    is_granted: bool = False
+    wakeups: SimpleQueue[None] = field(default_factory=SimpleQueue)
+
+    def wait_for_wakeup(self, timeout: float) -> bool:
+        """Returns is_granted."""
+        with suppress(Empty):
+            self.wakeups.get(timeout=max(timeout, 0))
+        return self.is_granted
 
 
 class ConcurrencyLimit:
@@ -55,28 +66,29 @@ class ConcurrencyLimit:
             if self._running_count < self._limit:
                 self._running_count += 1
                 return
-            waiter = _Waiter(start_time + is_retry * _RETRY_QUEUE_PENALTY)
-            bisect.insort(self._waiters, waiter, key=lambda other: other.position)
+        waiter = _Waiter(start_time + is_retry * _RETRY_QUEUE_PENALTY)
         try:
+            with self._lock:
+                bisect.insort(self._waiters, waiter, key=lambda other: other.position)
+                self._admit_waiters()
             self._wait_for_grant(waiter, (deadline - time.monotonic()) / 2)
         except BaseException:
             with self._lock:
-                if waiter.grant.is_set():
-                    self._running_count -= 1
-                    self._admit_waiters()
-                else:
+                self._running_count -= waiter.is_granted
+                with suppress(ValueError):
                     self._waiters.remove(waiter)
+                self._admit_waiters()
             raise
 
     def _wait_for_grant(self, waiter: _Waiter, max_wait: float) -> None:
         arrival_time = time.monotonic()
         elapsed = 0.0
         # The wake-ups apply the doublings. Their intervals grow, so that a long queue costs few.
-        while not waiter.grant.wait(min(max(elapsed / 2, _DOUBLING_INTERVAL), max_wait - elapsed)):
+        while not waiter.wait_for_wakeup(min(max(elapsed / 2, _DOUBLING_INTERVAL), max_wait - elapsed)):
             with self._lock:
                 self._admit_waiters()
                 elapsed = time.monotonic() - arrival_time
-                if elapsed >= max_wait and not waiter.grant.is_set():
+                if elapsed >= max_wait and not waiter.is_granted:
                     message = (
                         "lock conflicts have reduced this client's concurrency limit to "
                         f"{math.ceil(self._limit)}, and the attempt was not admitted within {elapsed:.3f} s"
@@ -105,6 +117,10 @@ class ConcurrencyLimit:
         while math.isfinite(self._limit) and self._doubling_time <= time.monotonic():
             self._limit *= 2.0
             self._doubling_time += _DOUBLING_INTERVAL
-        while self._waiters and self._running_count < self._limit:
-            self._running_count += 1
-            self._waiters.pop(0).grant.set()
+        # The steps are idempotent, so the next call completes them after a signal handler's exception.
+        while self._waiters and (self._running_count < self._limit or self._waiters[0].is_granted):
+            waiter = self._waiters[0]
+            self._running_count += not waiter.is_granted
+            waiter.is_granted = True
+            waiter.wakeups.put(None)
+            del self._waiters[0]

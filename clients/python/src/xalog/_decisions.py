@@ -36,6 +36,8 @@ class CommitMarker:
 
     def __init__(self, xid: Xid) -> None:
         self._key = (xid.format_id, xid.global_transaction_id)
+        self.has_read_only_vote = False
+        """A branch has released its locks, so its siblings must acquire no more."""
 
     @classmethod
     def register(cls, xid: Xid) -> CommitMarker:

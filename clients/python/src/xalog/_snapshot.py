@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import os
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from xalog._channel import Channel, convert_timeout
+from xalog._errors import XalogError
 from xalog._reader import Reader
 from xalog._retry import run_with_retries
 from xalog.v1 import xalog_pb2 as proto
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from xalog._client import Client
 
 DEFAULT_TIMEOUT = 600.0
+_Response = TypeVar("_Response")
 
 
 class FleetSnapshot:
@@ -33,6 +35,7 @@ class FleetSnapshot:
             lambda: _create_leases(channels, timeout_ms), timeout=channels[0].request_timeout
         )
         self._snapshot_ids = {client: self._leases[client._channel] for client in clients}
+        self._process_id = os.getpid()
         self._renewal_interval = timeout / 4
         self._renewal_time = time.monotonic()
         self.has_undecided_write = False
@@ -48,9 +51,10 @@ class FleetSnapshot:
         self.close()
 
     def close(self) -> None:
-        """Releases the snapshot. A store that is not reached does so at the timeout."""
+        """Releases the snapshot, except in a forked child. An unreachable store does so at the timeout."""
         leases, self._leases = self._leases, {}
-        _release_leases(leases)
+        if self._process_id == os.getpid():
+            _release_leases(leases)
 
     def _renew_if_due(self) -> None:
         """A report may read one store for longer than the timeout before it reads the next."""
@@ -109,32 +113,40 @@ def _create_leases(
     """Returns the snapshot's ID and its position on each store."""
     if len(set(channels)) < len(channels):
         raise ValueError("clients lists a client twice")
-    leases: dict[Channel, int] = {}
-    positions: dict[Channel, str] = {}
+    # The stores hold commits during a round, so its requests wait for no connection and no other request.
+    for channel in channels:
+        channel.connect_to_leader()
+    request = proto.CreateSnapshotRequest(store_count=len(channels), timeout_ms=timeout_ms)
+    creations: dict[Channel, Callable[[], proto.CreateSnapshotResponse | XalogError]] = {}
 
-    def create_snapshot(channel: Channel) -> bytes:
-        request = proto.CreateSnapshotRequest(store_count=len(channels), timeout_ms=timeout_ms)
-        response = channel.call(request, proto.CreateSnapshotResponse)
-        leases[channel], positions[channel] = response.snapshot_id, response.position
-        return response.message
-
-    def advance_snapshot(channel: Channel) -> bytes:
-        response = channel.call(
-            proto.AdvanceSnapshotRequest(messages=messages), proto.AdvanceSnapshotResponse
-        )
-        positions[channel] = response.position
-        return response.message
+    def collect_leases() -> dict[Channel, int]:
+        results = {channel: wait_for_result() for channel, wait_for_result in creations.items()}
+        return {
+            channel: result.snapshot_id
+            for channel, result in results.items()
+            if not isinstance(result, XalogError)
+        }
 
     try:
-        # The stores hold commits during a round, so its requests must not wait for each other.
-        with ThreadPoolExecutor(len(channels)) as executor:
-            messages = list(executor.map(create_snapshot, channels))
-            while any(messages):
-                messages = list(executor.map(advance_snapshot, channels))
+        for channel in channels:
+            creations[channel] = channel.start_call(request, proto.CreateSnapshotResponse)
+        responses: Sequence[proto.CreateSnapshotResponse | proto.AdvanceSnapshotResponse]
+        responses = [_get_response(wait_for_result) for wait_for_result in creations.values()]
+        while any(response.message for response in responses):
+            advance = proto.AdvanceSnapshotRequest(messages=[response.message for response in responses])
+            calls = [channel.start_call(advance, proto.AdvanceSnapshotResponse) for channel in channels]
+            responses = [_get_response(wait_for_result) for wait_for_result in calls]
+        positions = [response.position for response in responses]
+        return collect_leases(), dict(zip(channels, positions, strict=True))
     except BaseException:
-        _release_leases(leases)
+        _release_leases(collect_leases())
         raise
-    return leases, positions
+
+
+def _get_response(wait_for_result: Callable[[], _Response | XalogError]) -> _Response:
+    if isinstance(result := wait_for_result(), XalogError):
+        raise result
+    return result
 
 
 def _release_leases(leases: dict[Channel, int]) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from queue import Empty, SimpleQueue
@@ -72,16 +73,33 @@ class Stream:
             callback(proto.MultiplexResponse(error=self.close_error))
 
     def run_request(self, request: proto.MultiplexRequest, timeout: float) -> proto.MultiplexResponse:
-        response_count = self.response_count
-        responses: SimpleQueue[proto.MultiplexResponse] = SimpleQueue()
-        self.send_request(request, responses.put)
-        try:
-            return responses.get(timeout=max(timeout, 0))
-        except Empty:
-            # A stream without any response may be a TCP connection whose peer is gone.
-            if self.response_count == response_count:
-                self.close(TIMEOUT_ERROR)
-            return proto.MultiplexResponse(error=TIMEOUT_ERROR)
+        return self.start_request(request, timeout)()
+
+    def start_request(
+        self, request: proto.MultiplexRequest, timeout: float
+    ) -> Callable[[], proto.MultiplexResponse]:
+        """Returns the function that waits for the response. It may be called again, as after an exception."""
+        response_count, deadline = self.response_count, time.monotonic() + timeout
+        responses: list[proto.MultiplexResponse] = []
+        wakeups: SimpleQueue[None] = SimpleQueue()
+
+        def record_response(response: proto.MultiplexResponse) -> None:
+            responses.append(response)
+            wakeups.put(None)
+
+        def wait_for_response() -> proto.MultiplexResponse:
+            try:
+                if not responses:
+                    wakeups.get(timeout=max(deadline - time.monotonic(), 0))
+            except Empty:
+                responses.append(proto.MultiplexResponse(error=TIMEOUT_ERROR))
+                # A stream without any response may be a TCP connection whose peer is gone.
+                if self.response_count == response_count:
+                    self.close(TIMEOUT_ERROR)
+            return responses[0]
+
+        self.send_request(request, record_response)
+        return wait_for_response
 
     def close(self, error: proto.Error) -> None:
         """If this call is interrupted, `wait_until_closed` completes it."""

@@ -136,7 +136,10 @@ impl LoggedState {
     /// A log of format version 1 or 2 has its pins in its `Store` records.
     pub fn get_pins(&self) -> PinTable {
         let list_pins = || self.stores.iter().map(|(&key, store)| (store.endpoint.clone(), key)).collect();
-        self.pins.clone().unwrap_or_else(|| PinTable::new(list_pins()))
+        self.pins.clone().unwrap_or_else(|| match &self.owner {
+            Some((_, epochs)) => PinTable::new(list_pins()).with_unknown_endpoint(epochs),
+            None => PinTable::new(list_pins()),
+        })
     }
 
     /// The newest point of the store, and its `timeline_ids`.
@@ -203,5 +206,22 @@ mod tests {
         assert!(!epochs.contains_epoch(u64::MAX - 1) && epochs.contains_epoch(1));
         let check_store = |byte| state.get_pins().check_store("a:1", StoreKey([byte; 8]), &[]);
         assert!(check_store(3).is_ok() && check_store(4).is_err());
+    }
+
+    #[test]
+    fn epochs_of_format_version_2_may_have_listed_any_endpoint() {
+        let mut state = LoggedState::default();
+        assert!(!state.get_pins().may_lack_participant(0));
+        for epoch in [1, 2] {
+            state.apply_record(postcard::from_bytes(&[&[0][..], &[7; 8], &[epoch]].concat()).unwrap());
+        }
+        let (mut pins, mut epochs) = (state.get_pins(), state.owner.unwrap().1);
+        for epoch in [5, 6] {
+            epochs.add_epoch(epoch);
+            pins.start_epoch(&epochs, &["a:1"], &[], false);
+            pins.pin_store("a:1", StoreKey([3; 8]));
+        }
+        assert_eq!([1, 2, 5, 6].map(|epoch| pins.may_lack_participant(epoch)), [true, true, false, false]);
+        assert!(pins.list_unpinned_endpoints().is_empty());
     }
 }

@@ -33,6 +33,16 @@ impl PinTable {
         Self { pins, unanswered_endpoints: Vec::new() }
     }
 
+    /// For `epochs` that have not recorded their endpoints, and so may have listed any. The entry never answers.
+    pub fn with_unknown_endpoint(mut self, epochs: &EpochHistory) -> Self {
+        self.unanswered_endpoints.push(UnansweredEndpoint {
+            endpoint: String::new(),
+            first_epoch: epochs.get_first_epoch(),
+            end_epoch: Some(epochs.get_last_epoch().saturating_add(1)),
+        });
+        self
+    }
+
     fn list_pinned_stores(&self, endpoint: &str) -> impl Iterator<Item = StoreKey> {
         self.pins.iter().filter(|(pinned, _)| shares_address(pinned, endpoint)).map(|&(_, key)| key)
     }

@@ -75,13 +75,20 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
             return new AtomikosLog(log);
         }
         try {
+            boolean hasDecision = hasDecisionToImport(log);
+            if (hasDecision) {
+                AtomikosSettings.checkPreviousResourceNames();
+            }
             RunHistory.importPreviousLog(
-                    log, AtomikosSettings.resolveFile(".id"), hasDecisionToImport(log), AtomikosLog::readPreviousLog);
+                    log, AtomikosSettings.resolveFile(".id"), hasDecision, AtomikosLog::readPreviousLog);
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();
             throw new UncheckedIOException(
                     "cannot import Atomikos's log into " + log.getPath() + ": " + exception, exception);
+        } catch (IllegalStateException refusal) {
+            log.close();
+            throw refusal;
         }
     }
 

@@ -94,7 +94,7 @@ final class AtomikosSettings {
      * registered resources have no branch of it, and would later roll back the branch on an omitted node.
      */
     static void checkResourceNames(List<String> names) {
-        Path file = Path.of(AtomikosLog.resolveLogFile() + ".resources");
+        Path file = resolveNamesFile();
         // Release 0.2 had one file for each log_base_name, which JVMs can now share.
         Path previousFile = resolveFile(".resources");
         try {
@@ -112,6 +112,19 @@ final class AtomikosSettings {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot update " + file + ": " + exception, exception);
         }
+    }
+
+    private static Path resolveNamesFile() {
+        return Path.of(AtomikosLog.resolveLogFile() + ".resources");
+    }
+
+    /**
+     * For the import of a decision, because another JVM's import may have renamed the ID file. Must follow
+     * {@link #checkResourceNames}, which leaves exactly the registered names in their file.
+     */
+    static void checkPreviousResourceNames() throws IOException {
+        Path file = resolveNamesFile();
+        checkRecordedNames(resolveFile(".resources"), Files.notExists(file) ? List.of() : Files.readAllLines(file));
     }
 
     /** Returns the lines of file, and throws if names lacks one. */

@@ -381,6 +381,19 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
+    void resourceOfADowngradeIsRequiredAfterAnotherJvmHasImportedTheIdFile() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        // From before the downgrade.
+        Files.writeString(directory.resolve("jvm/xalog-booking.decisions.resources"), "node0\n");
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.id.imported"), LOG_ID + "\n");
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.resources"), "node0\nnode1\n");
+        nodes.remove(1);
+        try (ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", Manager.ATOMIKOS.getRequiredProperties("booking"))) {
+            assertContains("decisions for the resources [node1]", runCommands(jvm, "register init"));
+        }
+    }
+
+    @Test
     void voteOfASubtransactionWithoutADecisionIsNoCommit() throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);
         Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");

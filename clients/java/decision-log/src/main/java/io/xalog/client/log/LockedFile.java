@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 
 /**
  * A file that is locked against other JVMs and against every class loader of this one.
@@ -25,24 +26,30 @@ final class LockedFile implements Closeable {
 
     /** Creates the file if necessary. */
     static LockedFile lockFile(Path path) throws IOException {
-        FileLock guardLock = acquireLock(path.resolveSibling(path.getFileName() + ".guard"));
+        FileLock guardLock = acquireLock(path.resolveSibling(path.getFileName() + ".guard"), true);
         try {
-            return new LockedFile(guardLock, acquireLock(path));
+            return new LockedFile(guardLock, acquireLock(path, false));
         } catch (IOException | RuntimeException | Error failure) {
             guardLock.channel().close();
             throw failure;
         }
     }
 
-    private static FileLock acquireLock(Path path) throws IOException {
+    private static FileLock acquireLock(Path path, boolean isGuard) throws IOException {
         FileChannel channel = PrivateFiles.openFile(path);
         FileLock lock = null;
+        boolean mayClose = true;
         try {
             lock = channel.tryLock();
         } catch (OverlappingFileLockException exception) {
+            // A client of release 0.3.0 or earlier locks the file without its guard.
+            if (!isGuard) {
+                mayClose = false;
+                retainChannel(channel);
+            }
             throw new IOException("this JVM has already opened it", exception);
         } finally {
-            if (lock == null) {
+            if (lock == null && mayClose) {
                 channel.close();
             }
         }
@@ -50,6 +57,13 @@ final class LockedFile implements Closeable {
             throw new IOException("another JVM has locked it; give each JVM its own name and log directory");
         }
         return lock;
+    }
+
+    /** The JDK closes an unreachable channel, and a refused deployment loses its static fields. The hook is a no-op. */
+    private static void retainChannel(FileChannel channel) {
+        Thread hook = new Thread(new FutureTask<>(new Thread(), channel), "xalog-retained-lock-file");
+        hook.setContextClassLoader(null);
+        Runtime.getRuntime().addShutdownHook(hook);
     }
 
     FileChannel getChannel() {

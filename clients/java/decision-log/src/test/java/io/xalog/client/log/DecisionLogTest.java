@@ -18,6 +18,7 @@ import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -420,29 +421,48 @@ class DecisionLogTest {
         try (DecisionLog log = openLog()) {
             String message = assertThrows(IOException.class, this::openLog).getMessage();
             assertTrue(message.contains("this JVM has already opened it"), message);
-            assertAnotherJvmIsRefused(log);
+            assertAnotherJvmIsRefused(log.getPath());
         }
         openLog().close();
     }
 
     @Test
     void openInAnotherClassLoaderIsRefusedAndKeepsTheLock() throws Exception {
+        try (DecisionLog log = openLog()) {
+            assertAnotherClassLoaderIsRefused();
+            System.gc();
+            assertAnotherJvmIsRefused(log.getPath());
+        }
+    }
+
+    /** Release 0.3.0 locks no guard file. */
+    @Test
+    void openBesideAnEarlierReleaseIsRefusedAndKeepsItsLock() throws Exception {
+        openLog().close();
+        try (FileChannel lockFile = PrivateFiles.openFile(Path.of(path + ".lock"))) {
+            FileLock lock = lockFile.lock();
+            assertAnotherClassLoaderIsRefused();
+            System.gc();
+            assertAnotherJvmIsRefused(path);
+            lock.release();
+        }
+        openLog().close();
+    }
+
+    private void assertAnotherClassLoaderIsRefused() throws Exception {
         URL[] classPath = Stream.of(DecisionLog.class, CodedInputStream.class)
                 .map(type -> type.getProtectionDomain().getCodeSource().getLocation()).toArray(URL[]::new);
-        try (DecisionLog log = openLog();
-                URLClassLoader loader = new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader())) {
+        try (URLClassLoader loader = new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader())) {
             Method opener = loader.loadClass(DecisionLog.class.getName()).getMethod("openLog", Path.class);
             Throwable failure = assertThrows(InvocationTargetException.class, () -> opener.invoke(null, path));
-            System.gc();
-            assertAnotherJvmIsRefused(log);
             assertTrue(failure.getCause().getMessage().contains("this JVM has already opened it"));
         }
     }
 
-    private static void assertAnotherJvmIsRefused(DecisionLog log) throws Exception {
+    private static void assertAnotherJvmIsRefused(Path logPath) throws Exception {
         List<String> command =
-                ChildProcess.buildJavaCommand(List.of(), OpenProcess.class, List.of(log.getPath().toString()));
-        try (ChildProcess jvm = new ChildProcess(command, log.getPath().resolveSibling("stderr"))) {
+                ChildProcess.buildJavaCommand(List.of(), OpenProcess.class, List.of(logPath.toString()));
+        try (ChildProcess jvm = new ChildProcess(command, logPath.resolveSibling("stderr"))) {
             String result = jvm.readUntil("result ");
             assertTrue(result.contains("another JVM has locked it"), result);
         }

@@ -24,6 +24,7 @@ import javax.transaction.xa.XAResource;
 /** Records each transaction in the log before its first prepare, and rolls it back if its decision is not written. */
 final class CoordinatorObserver implements FSMEnterListener {
     private static final System.Logger LOGGER = System.getLogger(CoordinatorObserver.class.getName());
+    private static final String ROLLBACK_ONLY_CLASS_NAME = "com.atomikos.icatch.imp.RollbackOnlyParticipant";
 
     private final AtomikosLog log;
     /** By ID. Atomikos's own lookup blocks during its shutdown, which in turn waits for these transactions. */
@@ -76,12 +77,22 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
         try {
             if (event.getState() == TxState.PREPARING) {
+                checkNotTimedOut(coordinator);
                 List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
                 findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::checkTransaction);
                 log.syncTransaction(coordinator.getCoordinatorId());
             }
         } catch (IOException exception) {
             throw new IllegalStateException(exception.getMessage(), exception);
+        }
+    }
+
+    /** A timeout adds a participant that votes no. Beside it, even a single resource would be prepared. */
+    private static void checkNotTimedOut(CoordinatorImp coordinator) {
+        if (List.copyOf(coordinator.getParticipants()).stream()
+                .anyMatch(participant -> participant.getClass().getName().equals(ROLLBACK_ONLY_CLASS_NAME))) {
+            throw new IllegalStateException(
+                    "transaction " + coordinator.getCoordinatorId() + " has timed out or is rollback-only");
         }
     }
 

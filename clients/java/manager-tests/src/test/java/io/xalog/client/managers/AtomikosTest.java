@@ -1,10 +1,18 @@
 package io.xalog.client.managers;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.imp.CoordinatorImp;
 import io.xalog.client.XalogSession;
+import io.xalog.testing.HookResource;
+import jakarta.transaction.RollbackException;
 import jakarta.transaction.Transaction;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class AtomikosTest extends TransactionManagerTest {
@@ -15,6 +23,22 @@ class AtomikosTest extends TransactionManagerTest {
     @Override
     void stopManager() {
         Configuration.shutdown(true);
+    }
+
+    /** The timeout calls the same method, and leaves the status of the JTA transaction active. */
+    @Test
+    void timedOutTransactionIsRolledBackWithoutAVote() throws Exception {
+        manager.begin();
+        AtomicBoolean isPrepared = new AtomicBoolean();
+        enlistSession(0).add(key, 1);
+        manager.getTransaction().enlistResource(new HookResource(() -> isPrepared.getAndSet(true), null));
+        Method timeoutAction = CoordinatorImp.class.getDeclaredMethod("setRollbackOnly");
+        timeoutAction.setAccessible(true);
+        timeoutAction.invoke(
+                Configuration.getCompositeTransactionManager().getCompositeTransaction().getCompositeCoordinator());
+        assertThrows(RollbackException.class, manager::commit);
+        assertFalse(isPrepared.get());
+        assertEquals(List.of(0L, 0L), readCounters(key));
     }
 
     /** Atomikos tells its resources only of a transaction's first suspension. */

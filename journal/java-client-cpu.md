@@ -93,7 +93,7 @@ The rest was the node's two pings a second, the scans, and, once a connection ha
 
 With 500 fleets that had each committed once, the leader took 25.1, 22.9 and 23.4% of a core before, and 7.0, 7.2 and 7.2% after. Without clients it took 4.0 and 4.2%. The load average was 60 to 90.
 
-The cost: if a leader goes silent together with nearly all of many JVMs, an idle survivor needs about 12 s to notice. If only JVMs die, the push reaches it at once. A long poll would have needed the same backoff, and would count as an unanswered request in the failure detector.
+The cost: if a leader goes silent together with nearly all of many JVMs, an idle survivor needs about 12 s to notice. That [broke a promise](bugs/idle-survivor-is-late.md), so the probe now follows 1.5 s of silence. If only JVMs die, the push reaches it at once. A long poll would have needed the same backoff, and would count as an unanswered request in the failure detector.
 
 ## What remains
 

@@ -13,10 +13,10 @@ After CRaC or the clone of a running VM, two JVMs have one series of ordered IDs
 | A transaction would start on a stream that is newer than the proven time | The fleet draws a new series |
 | The fleet has no open stream | The transaction gets a random sequence number in a second series, which nobody releases. A series for each [used up the claims](bugs/outages-exhaust-claims.md) |
 | A release | It ends at the last ID that was drawn before the proven time |
-| A commit on several stores, under an unproven ID, after all proven streams have closed | It rolls back retryably, because the other copy may release its evidence |
+| A commit on several stores, under an unproven ID | It needs a vote or a response on a proven stream. Otherwise it rolls back retryably, because the other copy may release its evidence |
 | A store refuses a running transaction with `OUTCOME_RELEASED` | The fleet draws a new series, and the error is retryable |
 
-A copy may take a dead stream for open until it uses it. If it draws an ID meanwhile and then commits on other, new streams, its XID is still unique and it releases nothing, but the original may release that sequence number. Harm then needs a commit that is still half delivered at that release.
+A copy may take a dead stream for open until it uses it, so [an unused stream is no proof](bugs/transaction-in-memory-image-can-split.md).
 
 ## Options that lost
 

@@ -16,4 +16,4 @@ Scripts: none; the PostgreSQL case of jta/lost-log-with-id-file
 - **A directory from before the upgrade,** restored with new modification times, looked to Narayana like a first import, which claims the database branches of every process that started before the old store's last write. An XID did not show which release made it. The client now starts the counter of Narayana's Uids at 2^29, and an import claims no database branch above that, whatever the clocks say. Cost: one more private field, and an operator for the undecided database branches of an old process that had created 2^29 Uids. The counter wraps after that many too, and the transactions that begin before the client has raised it again, usually one, have no mark. Narayana's wrapping plugin could mark the branch qualifier instead, but it is ignored if a pool has loaded `TransactionImple` before the registration.
 - **Outside the fault model:** A copy that was taken while the transaction ran, if a branch is still in doubt at the restore. In execution A, the JVM prepares PostgreSQL and xalog, fails to log the decision, rolls back PostgreSQL and dies. In B, the log is copied after the prepares; the JVM logs the commit, commits PostgreSQL and dies, and the copy is restored. The log, the node and PostgreSQL's list of prepared branches are equal in both, because PostgreSQL keeps no outcome. A needs a rollback and B a commit. Only an operator for every crash would be safe.
 - **The import:** A restored copy of a 0.2.0 log has no ranges, so its import estimated them from clock times, and claimed later transactions too. An import now delivers commits and presumes no rollback, and the estimates in existing logs are ignored. That also removed the mark at 2^29 and the `.decisions.imported` file. Cost: an operator for each branch that is undecided at the upgrade.
-- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.directoryFromBeforeTheUpgradeWithNewTimesClaimsNoLaterProcess`. In `LogImportTest`, `importedCopyOfAtomikosLogRollsBackNoLaterBooking`, `importedCopyOfNarayanaStoreRollsBackNoLaterBooking` and `claimOfAnEarlierImportRollsBackNothing`. `CrashRecoveryTest.copyFromTheMiddleOfABookingRollsBackItsRemainingBranch` asserts the documented limit.
+- **Test:** `CrashRecoveryTest.everyBranchOfALostLogStaysInDoubt` and `copyFromTheMiddleOfARunRollsBackNoLaterBooking`; `LostDecisionTest.copyFromBeforeTheBookingWaitsUntilASiblingIsDecided`. `CrashRecoveryTest.directoryFromBeforeTheUpgradeWithNewTimesClaimsNoLaterProcess`. In `LogImportTest`, `importedCopyOfAtomikosLogRollsBackNoLaterBooking`, `importedCopyOfNarayanaStoreRollsBackNoLaterBooking` and `claimOfAnEarlierImportRollsBackNothing`. A copy from the middle of a booking [is an open bug](old-jta-log-splits-running-booking.md).

@@ -43,6 +43,8 @@ final class Branch extends XaBranch {
     private final long lockRank = NEXT_LOCK_RANK.getAndIncrement();
     private final WriteBuffer buffer;
     private ByteString token = ByteString.EMPTY;
+    /** Null unless {@link #selectVoteStream} was called. */
+    private MultiplexStream voteStream;
 
     // The fields below are written under the monitor, which is never held during a request.
     /** The node may hold locks for this branch. */
@@ -98,6 +100,9 @@ final class Branch extends XaBranch {
                 buffer.acknowledge(operations);
             }
             reportedState = response.hasExecute() ? response.getExecute().getState() : response.getPrepare().getState();
+            if (isReadOnly() && (parent == null || parent.findOneSyncCommit() == null)) {
+                BranchTable.recordReadOnlyVote(getXid());
+            }
             return response;
         }
 
@@ -299,6 +304,7 @@ final class Branch extends XaBranch {
             if (earlyVote != null || isReadOnly()) {
                 throw new IllegalStateException("XID " + getXid() + " is already being prepared");
             }
+            BranchTable.checkNoReadOnlyVote(getXid());
             if (usesRetries()) {
                 // After this transaction's commit, a conflict at the outer one's commit could not be retried.
                 findAttempt().listOuterBranches(this).forEach(Branch::endDefaultDeferral);
@@ -370,7 +376,7 @@ final class Branch extends XaBranch {
         }
     }
 
-    /** Requires executionLock, as do the three methods below. */
+    /** Requires executionLock, as do the four methods below. */
     void acquireDeferredLocks() {
         if (hasDeferredLocks()) {
             startExecute(List.of()).getResponse();
@@ -381,6 +387,12 @@ final class Branch extends XaBranch {
     Request startUnmarkedVote(boolean mayVoteReadOnly, boolean completesBranch) {
         ByteString context = ManagerAdapter.buildCoordinatorContext(this);
         return startVote(mayVoteReadOnly, context, parent != null, completesBranch);
+    }
+
+    /** The vote fails with that stream, so it cannot outlive the history point and the proof that it relies on. */
+    MultiplexStream selectVoteStream() {
+        voteStream = client.getNode().connectStream();
+        return voteStream;
     }
 
     /** The transaction is committed once every store in context has such a vote. */
@@ -404,7 +416,7 @@ final class Branch extends XaBranch {
                 request.setNewXid(getXid().message());
             }
             MultiplexRequest.Builder prepare = MultiplexRequest.newBuilder().setPrepare(request);
-            return new Request(List.of(), completesBranch, () -> client.getNode().startCall(prepare));
+            return new Request(List.of(), completesBranch, () -> client.getNode().startCall(prepare, voteStream));
         }
         ExecuteRequest.Builder request =
                 buildExecute(List.of()).setCompletion(Completion.COMPLETION_PREPARE).setCoordinatorContext(context);
@@ -413,7 +425,7 @@ final class Branch extends XaBranch {
         } else if (renames) {
             request.setNewXid(getXid().message());
         }
-        return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request));
+        return new Request(List.of(), completesBranch, () -> client.getNode().startExecute(request, voteStream));
     }
 
     /** Sends the request of {@link #startCommit}. Requires the manager's decision, so a duplicate is harmless. */
@@ -434,6 +446,10 @@ final class Branch extends XaBranch {
         executionLock.lock();
         try {
             checkCanCommit();
+            // A JVM from the same memory image may use a manager's XID too. Only a token proves whose outcome it is.
+            if (token.isEmpty() && initialXid.getFormatId() != XalogClient.LOCAL_FORMAT_ID) {
+                acquireDeferredLocks();
+            }
             if (!tryFinishEmpty()) {
                 startOnePhaseCommit().getResponse();
             }

@@ -1,5 +1,7 @@
 package io.xalog.client;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
 final class BranchTable {
     /** The lists are never modified after insertion. */
     private static final ConcurrentHashMap<ByteString, List<Branch>> TRANSACTIONS = new ConcurrentHashMap<>();
+    private static final int MAX_READ_ONLY_VOTE_COUNT = 10_000;
+    /** The latest branches that have released their locks before their transaction's decision. */
+    private static final Cache<ByteString, XalogXid> READ_ONLY_VOTES =
+            CacheBuilder.newBuilder().maximumSize(MAX_READ_ONLY_VOTE_COUNT).build();
 
     private BranchTable() {
     }
@@ -72,6 +78,19 @@ final class BranchTable {
             }
         }
         return true;
+    }
+
+    static void recordReadOnlyVote(XalogXid xid) {
+        READ_ONLY_VOTES.put(getKey(xid), xid);
+    }
+
+    /** Must precede an operation. An equal XID is no sibling, but a reuse, as in tests on new stores. */
+    static void checkNoReadOnlyVote(XalogXid xid) {
+        XalogXid voter = READ_ONLY_VOTES.getIfPresent(getKey(xid));
+        if (voter != null && voter.getFormatId() == xid.getFormatId() && !voter.equals(xid)) {
+            throw new IllegalStateException("XID " + voter + " has voted read-only and released its locks, so its"
+                    + " sibling " + xid + " can run no further operation; prepare only after all operations");
+        }
     }
 
     private static Branch findBranch(List<Branch> branches, XalogClient client, XalogXid xid) {

@@ -44,8 +44,20 @@ final class Call {
 
     /** Never blocks. The call owns request from now on. */
     static Call startCall(Connection connection, MultiplexRequest.Builder request, Duration timeout) {
+        return startCall(connection, request, timeout, null);
+    }
+
+    /** Unless firstStream is null, the request is resent on another stream only after a response on that one. */
+    static Call startCall(
+            Connection connection, MultiplexRequest.Builder request, Duration timeout, MultiplexStream firstStream) {
         Call call = new Call(connection, request, timeout);
-        call.sendToLeader();
+        if (firstStream == null) {
+            call.sendToLeader();
+        } else if (firstStream.isClosed()) {
+            call.tryFail("the stream closed before the request was sent", null);
+        } else {
+            call.sendOnStream(firstStream);
+        }
         return call;
     }
 

@@ -19,8 +19,8 @@ final class FailureDetector {
     private static final int PROBE_CHECK_COUNT = 2;
     /** The search starts after this many. Checks are counted, so that a pause of this JVM is no evidence. */
     private static final int MAX_CHECK_COUNT = 4;
-    /** A stream without requests is probed after this many, which exceeds the interval of a fleet's scans. */
-    private static final int IDLE_CHECK_COUNT = 600;
+    /** A stream without requests is probed after this many, so that an idle JVM frees a dead one's keys in time. */
+    private static final int IDLE_CHECK_COUNT = 30;
     private static final System.Logger LOGGER = System.getLogger(FailureDetector.class.getName());
 
     private final MultiplexStream stream;

@@ -255,8 +255,8 @@ final class FleetBranch extends XaBranch {
     }
 
     /** For a commit whose only evidence is the stores' outcomes. */
-    void checkSeriesOwnership() {
-        if (fleet.getSeriesOwnership().mayBeShared(id.series(), idTime)) {
+    void checkSeriesOwnership(List<MultiplexStream> voteStreams) {
+        if (!fleet.getSeriesOwnership().tryProveVotes(id.series(), idTime, voteStreams)) {
             throw XalogException.createUnavailable(
                     "the fleet has lost all its connections since XID " + getXid() + " began", false, null);
         }

@@ -98,6 +98,14 @@ final class NodeApi {
         return connection.getOpener().getLatestPoint();
     }
 
+    /** Connects if necessary. The stream may have closed again. */
+    MultiplexStream connectStream() {
+        if (connection.findOpenStream() == null) {
+            getStoreId();
+        }
+        return connection.findLatestStream();
+    }
+
     MultiplexStream findOpenStream() {
         return connection.findOpenStream();
     }
@@ -117,9 +125,19 @@ final class NodeApi {
         return Call.startCall(connection, request, requestTimeout);
     }
 
+    /** Fails if firstStream closes before its response. Null selects any stream. */
+    Call startCall(MultiplexRequest.Builder request, MultiplexStream firstStream) {
+        return Call.startCall(connection, request, requestTimeout, firstStream);
+    }
+
     Call startExecute(ExecuteRequest.Builder request) {
+        return startExecute(request, null);
+    }
+
+    Call startExecute(ExecuteRequest.Builder request, MultiplexStream firstStream) {
         lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
-        return Call.startCall(connection, MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
+        return Call.startCall(
+                connection, MultiplexRequest.newBuilder().setExecute(request), operationTimeout, firstStream);
     }
 
     /** Repeats the read on the next leader if a group's leader is lost before it answers. */

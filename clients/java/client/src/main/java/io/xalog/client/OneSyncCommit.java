@@ -21,9 +21,11 @@ import java.util.concurrent.TimeUnit;
 final class OneSyncCommit {
     private static final int MAX_UNKNOWN_COUNT = 50_000;
     private static final long RESOLUTION_INTERVAL_MILLIS = 1000;
-    /** These bound the wait for a rollback's response, which can only reveal an operator's commit. */
+    /** These bound the wait for a decision's response, which can only reveal an operator's contrary one. */
     private static final long PREPARED_ROLLBACK_TIMEOUT_MILLIS = 5000;
     private static final long UNANSWERED_ROLLBACK_TIMEOUT_MILLIS = 1000;
+    /** Votes that take this long leave time for an operator's rollback, so the caller waits for the commits too. */
+    private static final long SLOW_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** The latest commits that were reported as unknown, by both the manager's XID and the ordered one. */
     private static final Cache<XalogXid, OneSyncCommit> UNKNOWN_COMMITS =
             CacheBuilder.newBuilder().maximumSize(2 * MAX_UNKNOWN_COUNT).build();
@@ -40,6 +42,7 @@ final class OneSyncCommit {
     /** Null if the transaction has used no store. */
     private final XalogXid orderedXid;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
 
     OneSyncCommit(XalogFleet fleet, XalogXid orderedXid) {
         this.fleet = fleet;
@@ -90,10 +93,10 @@ final class OneSyncCommit {
         MarkedTransaction transaction = null;
         try {
             voters = parent.selectVoters();
-            MarkedTransaction description = describeTransaction(voters);
             if (voters.size() > 1) {
-                parent.checkSeriesOwnership();
+                parent.checkSeriesOwnership(voters.stream().map(Branch::selectVoteStream).toList());
             }
+            MarkedTransaction description = describeTransaction(voters);
             ByteString context = description.encodeContext();
             // Read-only votes alone leave nothing in doubt, so they can always be reported as rolled back.
             boolean isReadOnly = BranchTable.permitsReadOnlyVotes(parent.getXid());
@@ -168,6 +171,7 @@ final class OneSyncCommit {
         CompletableFuture<Boolean> mayRelease = CompletableFuture.completedFuture(report != Outcome.MIXED);
         MultiplexRequest decision = branches.isEmpty() ? null : MarkedTransaction.buildDecision(orderedXid, isCommit);
         CompletableFuture<Boolean> isSplit = CompletableFuture.completedFuture(false);
+        boolean hasSlowVotes = System.nanoTime() - startNanos >= SLOW_VOTE_NANOS;
         for (Branch branch : branches) {
             if (report == Outcome.ROLLED_BACK) {
                 branch.recordRollbackDecision();
@@ -178,22 +182,25 @@ final class OneSyncCommit {
                 CompletableFuture<Boolean> isAcknowledged = response.thenApply(this::checkResponse);
                 if (isCommit) {
                     mayRelease = mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd);
-                } else if (branch.isCompleting()) {
-                    isSplit = isSplit.thenCombine(detectOperatorCommit(branch, response), Boolean::logicalOr);
+                }
+                if (isCommit ? hasSlowVotes : branch.isCompleting()) {
+                    isSplit = isSplit.thenCombine(
+                            detectContraryDecision(branch, isCommit, response), Boolean::logicalOr);
                 }
             }
         }
-        isSplit.thenAccept(hasCommit -> outcome.complete(hasCommit ? Outcome.MIXED : report));
-        return mayRelease.thenCombine(isSplit, (isFinished, hasCommit) -> isFinished && !hasCommit);
+        isSplit.thenAccept(isMixed -> outcome.complete(isMixed ? Outcome.MIXED : report));
+        return mayRelease.thenCombine(isSplit, (isFinished, isMixed) -> isFinished && !isMixed);
     }
 
     /** A silent store must not make the outcome unknown, so the wait ends well before {@link #waitForOutcome}. */
-    private CompletableFuture<Boolean> detectOperatorCommit(
-            Branch branch, CompletableFuture<MultiplexResponse> rollbackResponse) {
+    private CompletableFuture<Boolean> detectContraryDecision(
+            Branch branch, boolean isCommit, CompletableFuture<MultiplexResponse> decisionResponse) {
+        BranchState contraryState =
+                isCommit ? BranchState.BRANCH_STATE_ROLLED_BACK : BranchState.BRANCH_STATE_COMMITTED;
         long timeoutMillis = branch.getReportedState() == BranchState.BRANCH_STATE_PREPARED
                 ? PREPARED_ROLLBACK_TIMEOUT_MILLIS : UNANSWERED_ROLLBACK_TIMEOUT_MILLIS;
-        return rollbackResponse
-                .thenApply(response -> response.getError().getState() == BranchState.BRANCH_STATE_COMMITTED)
+        return decisionResponse.thenApply(response -> response.getError().getState() == contraryState)
                 .completeOnTimeout(false, Math.min(timeoutMillis, fleet.getRequestTimeout().toMillis() / 2),
                         TimeUnit.MILLISECONDS);
     }

@@ -2,7 +2,11 @@ package io.xalog.client;
 
 import io.xalog.client.TransactionIds.Series;
 import io.xalog.client.TransactionIds.TransactionId;
+import io.xalog.v1.GetStoreInfoRequest;
+import io.xalog.v1.MultiplexRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Proves that no other JVM uses a fleet's series, as one would that has resumed from the same memory image. At most one
@@ -43,9 +47,28 @@ final class SeriesOwnership {
         return time <= series.getProvenTime();
     }
 
-    /** Whether another JVM may release the outcomes of an ID that was drawn at idTime, while they are evidence. */
-    boolean mayBeShared(Series series, long idTime) {
-        return !series.isUnreleased() && !isProven(series, idTime) && !hasProvenStream(series);
+    /**
+     * Returns false if another JVM may release the outcomes of an ID that was drawn at idTime, while they are evidence.
+     * A proven stream that appears open may be dead, so it counts only if a vote needs it, or once it has responded.
+     */
+    boolean tryProveVotes(Series series, long idTime, List<MultiplexStream> voteStreams) {
+        if (series.isUnreleased() || isProven(series, idTime)
+                || voteStreams.stream().anyMatch(stream -> isProven(series, stream.getOpenTime()))) {
+            return true;
+        }
+        List<CompletableFuture<?>> probes = new ArrayList<>();
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        for (XalogClient client : clients) {
+            MultiplexStream stream = client.getNode().findOpenStream();
+            if (stream != null && isProven(series, stream.getOpenTime())) {
+                MultiplexRequest.Builder probe =
+                        MultiplexRequest.newBuilder().setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance());
+                probes.add(client.getNode().startCall(probe, stream).getResponseAsync()
+                        .thenApply(response -> isProven(series, idTime) && end.complete(null)));
+            }
+        }
+        CompletableFuture.anyOf(end, CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))).join();
+        return isProven(series, idTime);
     }
 
     private boolean hasProvenStream(Series series) {

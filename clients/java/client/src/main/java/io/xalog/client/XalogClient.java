@@ -24,7 +24,7 @@ import javax.transaction.xa.Xid;
  */
 public final class XalogClient extends KeyValueReader implements AutoCloseable {
     /** "XLOC" in ASCII. */
-    private static final int LOCAL_FORMAT_ID = 0x584c4f43;
+    static final int LOCAL_FORMAT_ID = 0x584c4f43;
     private static final int LOCAL_PREFIX_SIZE = 16;
 
     private final String endpoint;
@@ -38,6 +38,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
     private final AtomicLong localSequence = new AtomicLong();
 
     private XalogClient(Builder builder) {
+        ClassInitializer.initializeClasses();
         endpoint = builder.endpoint;
         pinnedStoreId = builder.storeId;
         branchTimeout = builder.branchTimeout;

@@ -2,12 +2,15 @@ package io.xalog.client;
 
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.MultiplexRequest;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -45,6 +48,28 @@ public abstract class FleetFixture extends NodeFixture {
         closeAfterTest(() -> proxies.forEach(RequestProxy::endFaults));
         fleetSession = fleet.createSession();
         resource = fleetSession.getXAResource();
+    }
+
+    /** After this, only the test's requests open a stream of the fleet or get a response. */
+    protected final void stopScans() throws Exception {
+        ((ExecutorService) getAccessibleField(XalogFleet.class, "scheduler").get(fleet)).shutdown();
+        ((Thread) getAccessibleField(XalogFleet.class, "scanThread").get(fleet)).join();
+        waitUntil("the last scans are answered", () -> fleet.getClients().stream()
+                .noneMatch(store -> store.getNode().findLatestStream().hasPendingRequests()));
+    }
+
+    protected static Field getAccessibleField(Class<?> type, String name) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    /** Kills the node, and closes the fleet's stream to its proxy. */
+    protected final void killStore(int storeIndex) throws Exception {
+        nodes.get(storeIndex).kill();
+        XalogClient store = fleet.getClients().get(storeIndex);
+        assertThrows(XalogException.class, store::getStoreId);
+        waitUntil("the stream is closed", () -> store.getNode().findOpenStream() == null);
     }
 
     /** Starts the resolver of another application, which no fault affects. */

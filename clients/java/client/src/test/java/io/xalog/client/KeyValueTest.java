@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -137,16 +138,27 @@ class KeyValueTest extends NodeFixture {
         assertArrayEquals(VALUE, client.get(KEY));
     }
 
+    /** The node rolls back every active branch of a JVM whose network thread has stalled for 2.5 s. */
+    private boolean tryIncrementCounter() {
+        try (LocalTransaction transaction = client.beginTransaction()) {
+            int count = ByteBuffer.wrap(transaction.getForUpdate(KEY)).getInt();
+            transaction.put(KEY, ByteBuffer.allocate(Integer.BYTES).putInt(count + 1).array());
+            transaction.commit();
+            return true;
+        } catch (XalogException failure) {
+            if (failure.getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED && failure.isRetryable()) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
     @Test
     void threadsSharingAClientLoseNoUpdate() throws Exception {
         useClient(configureClient(node.getEndpoint()).setLockTimeout(Duration.ofMinutes(1)));
         Callable<Void> incrementCounter = () -> {
             for (int index = 0; index < 25; index++) {
-                try (LocalTransaction transaction = client.beginTransaction()) {
-                    int count = ByteBuffer.wrap(transaction.getForUpdate(KEY)).getInt();
-                    transaction.put(KEY, ByteBuffer.allocate(Integer.BYTES).putInt(count + 1).array());
-                    transaction.commit();
-                }
+                waitUntil("the increment commits", this::tryIncrementCounter);
             }
             return null;
         };

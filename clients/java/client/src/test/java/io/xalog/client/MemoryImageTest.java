@@ -22,9 +22,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second fleet with a copy of the first one's series stands for a JVM that resumes from a memory image. */
 class MemoryImageTest extends FleetFixture {
@@ -120,7 +123,7 @@ class MemoryImageTest extends FleetFixture {
         nodes.forEach(XalogNode::kill);
         waitUntil("the streams are closed",
                 () -> fleet.getClients().stream().allMatch(store -> store.getNode().findOpenStream() == null));
-        assertTrue(ownership.mayBeShared(series, LogicalClock.advanceTime()));
+        assertFalse(ownership.tryProveVotes(series, LogicalClock.advanceTime(), List.of()));
         assertTrue(ownership.createId(fleet.getClients().get(0)).series().isUnreleased());
         nodes.get(0).start();
         waitUntilConnected(fleet.getClients().get(0));
@@ -145,7 +148,7 @@ class MemoryImageTest extends FleetFixture {
 
     /** Two clients with one XID stand for two JVMs whose managers have resumed from one image. */
     @Test
-    void knownBugUnansweredCommitUnderAManagersXidIsNotTakenForThatOfTheOriginal() throws Exception {
+    void unansweredCommitUnderAManagersXidIsNotTakenForThatOfTheOriginal() throws Exception {
         resource = session.getXAResource();
         runBranch(xid, branch -> branch.put(KEY, VALUE));
         resource.commit(xid, true);
@@ -153,7 +156,53 @@ class MemoryImageTest extends FleetFixture {
         proxies.get(0).setFault(MultiplexRequest::hasExecute, Fault.LOSE_REQUEST);
         Branch branch = new Branch(client, xid, LONG_TIMEOUT, true);
         branch.submit(() -> List.of(Operations.put(OTHER_KEY, VALUE)));
-        KnownBugs.expectFailure("cloned-coordinator-repeats-xids",
-                () -> assertThrows(XalogException.class, branch::commitOnePhase));
+        assertThrows(XalogException.class, branch::commitOnePhase);
+    }
+
+    @Test
+    void knownBugRollbackUnderAManagersXidLeavesTheVoteOfTheOriginal() throws Exception {
+        resource = session.getXAResource();
+        preparePut();
+        useClient(configureClient(proxies.get(0).getEndpoint()));
+        proxies.get(0).setFault(MultiplexRequest::hasExecute, Fault.LOSE_REQUEST);
+        Branch branch = new Branch(client, xid, LONG_TIMEOUT, false);
+        assertThrows(XalogException.class, () -> branch.submit(() -> List.of(Operations.put(OTHER_KEY, VALUE))));
+        branch.abort();
+        List<XalogXid> inDoubtXids = listInDoubtXids(0);
+        KnownBugs.expectFailure("cloned-coordinator-repeats-xids", () -> assertEquals(List.of(xid), inDoubtXids));
+    }
+
+    /** Only the stream of a third store, which the transaction does not use, is older than its ID. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void commitOnNewStreamsNeedsAResponseOnAnOlderOne(boolean isOlderStreamDead) throws Exception {
+        fleet.close();
+        proxies.add(closeAfterTest(new RequestProxy(startNode("third").getEndpoint())));
+        useFleet(LONG_TIMEOUT);
+        stopScans();
+        killStore(0);
+        killStore(1);
+        resource.start(xid, XAResource.TMNOFLAGS);
+        FleetBranch.findBranch(xid).getStoreBranch(fleet.getClients().get(0));
+        for (int storeIndex = 0; storeIndex < 2; storeIndex++) {
+            nodes.get(storeIndex).start();
+            waitUntilConnected(fleet.getClients().get(storeIndex));
+        }
+        putOnBoth(getSession(0), getSession(1));
+        resource.end(xid, XAResource.TMSUCCESS);
+        if (isOlderStreamDead) {
+            proxies.get(2).setFault(request -> true, Fault.DELAY_REQUEST);
+            int requestCount = proxies.get(2).listRequests(request -> true).size();
+            // As in a copy, the stream appears to be open until it is used.
+            runInBackground(() -> {
+                waitUntil("it is used", () -> proxies.get(2).listRequests(request -> true).size() > requestCount);
+                proxies.get(2).close();
+                return null;
+            });
+            assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.commit(xid, true));
+        } else {
+            resource.commit(xid, true);
+        }
+        assertFinalValue(isOlderStreamDead ? null : VALUE);
     }
 }

@@ -47,6 +47,10 @@ public abstract class NodeFixture {
     @BeforeEach
     final void startFirstNode() throws Exception {
         node = startNode("first");
+        // A node listens before it has recovered, which takes seconds on a loaded disk.
+        try (XalogClient observer = configureClient(node.getEndpoint()).build()) {
+            waitUntilConnected(observer);
+        }
         useClient(configureClient(node.getEndpoint()));
     }
 

@@ -324,6 +324,62 @@ class OneSyncCommitTest extends FleetFixture {
     }
 
     @Test
+    void operatorRollbackBeforeTheLastVoteIsAMixedOutcome() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        stopScans();
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.get(1).setFault(RequestProxy::isVote, Fault.DELAY_REQUEST);
+        Future<?> operator = runInBackground(() -> {
+            decideAsOperator(0, waitForVote(0), false);
+            waitUntil("the last vote is delayed", () -> !proxies.get(1).listRequests(RequestProxy::isVote).isEmpty());
+            Thread.sleep(500);
+            proxies.get(1).endFaults();
+            return null;
+        });
+        assertXaError(XAException.XA_HEURMIX, () -> resource.commit(xid, true));
+        operator.get();
+    }
+
+    @Test
+    void knownBugOperatorCommitOnASilentStoreIsNotReportedAsARollback() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.get(0).disconnectAtVote(Fault.LOSE_RESPONSE);
+        proxies.get(1).setFault(MultiplexRequest::hasRollback, Fault.DELAY_REQUEST);
+        Future<?> operator = runInBackground(() -> {
+            decideAsOperator(0, waitForVote(0), true);
+            proxies.get(1).endFaults();
+            return null;
+        });
+        int errorCode = assertThrows(XAException.class, () -> resource.commit(xid, true)).errorCode;
+        operator.get();
+        KnownBugs.expectFailure("rollback-reported-beside-silent-operator-commit",
+                () -> assertTrue(errorCode == XAException.XA_HEURMIX || errorCode == XAException.XAER_RMFAIL));
+    }
+
+    @Test
+    void voteThatPrecedesTheConnectionToAStoreWithAnAcceptedLossIsResolved() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        stopScans();
+        killStore(1);
+        nodes.get(1).acceptDataLoss();
+        waitUntilConnected(observers.get(1));
+        proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.NONE));
+        Retries.runTransaction(LONG_TIMEOUT, () -> {
+            Xid attemptXid = createXid();
+            resource.start(attemptXid, XAResource.TMNOFLAGS);
+            // As under Narayana, so that the vote is the branch's first request.
+            getAccessibleField(FleetBranch.class, "mayDeferLocks")
+                    .set(FleetBranch.findBranch(XalogXid.copyOf(attemptXid)), true);
+            putOnBoth(getSession(0), getSession(1));
+            resource.end(attemptXid, XAResource.TMSUCCESS);
+            resource.commit(attemptXid, true);
+        });
+        startOtherFleet();
+        assertFinalValue(VALUE);
+    }
+
+    @Test
     void resolverThatLacksAStoreDecidesNothing() throws Exception {
         useFleet(LONG_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);

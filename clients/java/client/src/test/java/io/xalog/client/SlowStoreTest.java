@@ -30,6 +30,13 @@ class SlowStoreTest extends FleetFixture {
     @BeforeEach
     void createFleet() throws Exception {
         useFleet(TIMEOUT);
+        // A scan's late response would end the second store's silence, or make the first store silent too.
+        stopScans();
+        // Silence lasts until the next response.
+        waitUntil("no store is silent", () -> fleet.getClients().stream().allMatch(store -> {
+            store.getNode().getStoreId();
+            return store.getNode().estimateLatencyNanos() < Long.MAX_VALUE;
+        }));
     }
 
     private void delayOneResponse() throws Exception {

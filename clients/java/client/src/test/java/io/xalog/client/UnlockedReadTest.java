@@ -46,9 +46,23 @@ class UnlockedReadTest extends NodeFixture {
     @Test
     void readsOfOneStoreKeepAFleetSnapshotFromExpiring() throws Exception {
         XalogClient other = createClient(startNode("second"));
-        FleetSnapshot idle = closeAfterTest(FleetSnapshot.create(List.of(other), Duration.ofSeconds(3)));
-        FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(List.of(client, other), Duration.ofSeconds(3)));
-        for (int index = 0; index < 35; index++) {
+        waitUntilConnected(other);
+        // A stall of the machine can expire a snapshot too. Without renewals, every timeout fails.
+        for (Duration timeout : List.of(Duration.ofSeconds(3), Duration.ofSeconds(10))) {
+            try {
+                assertReadsRenewSnapshot(other, timeout);
+                return;
+            } catch (SnapshotExpiredException expiry) {
+                System.err.println("repeating the test after " + expiry);
+            }
+        }
+        assertReadsRenewSnapshot(other, Duration.ofSeconds(30));
+    }
+
+    private void assertReadsRenewSnapshot(XalogClient other, Duration timeout) throws InterruptedException {
+        FleetSnapshot idle = closeAfterTest(FleetSnapshot.create(List.of(other), timeout));
+        FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(List.of(client, other), timeout));
+        for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < timeout.plusMillis(500).toNanos();) {
             snapshot.getSnapshot(client).get(KEY);
             Thread.sleep(100);
         }

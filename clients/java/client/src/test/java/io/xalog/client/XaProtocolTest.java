@@ -101,6 +101,16 @@ class XaProtocolTest extends NodeFixture {
     }
 
     @Test
+    void operationAfterASiblingsReadOnlyVoteIsRefused() throws Exception {
+        runBranch(xid, branch -> branch.get(KEY));
+        assertEquals(XA_RDONLY, resource.prepare(xid));
+        XalogXid sibling = new XalogXid(xid.getFormatId(), xid.getGlobalTransactionId(), encode("sibling"));
+        String message = assertThrows(IllegalStateException.class,
+                () -> runBranch(sibling, branch -> branch.put(OTHER_KEY, VALUE))).getMessage();
+        assertTrue(message.contains("has voted read-only"), message);
+    }
+
+    @Test
     void emptyBranchNeedsNoNode() throws Exception {
         node.kill();
         runBranch(xid, branch -> { });

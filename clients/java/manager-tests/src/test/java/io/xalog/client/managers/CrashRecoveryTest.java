@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.xalog.client.KnownBugs;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
@@ -274,15 +275,16 @@ class CrashRecoveryTest extends ParticipantsFixture {
                 new Booking(Participant.NODE_0, Participant.NODE_1, Step.BETWEEN_COMMITS).getKey()));
     }
 
-    /** Outside the fault model: the copy equals the log of a JVM that crashed before its decision. */
+    /** The copy equals the log of a JVM that crashed before its decision. */
     @ParameterizedTest
     @EnumSource
-    void copyFromTheMiddleOfABookingRollsBackItsRemainingBranch(Manager manager) throws Exception {
+    void knownBugCopyFromTheMiddleOfABookingDoesNotSplitIt(Manager manager) throws Exception {
         restartWithACopyOfTheLog(manager, "book-during-copy");
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         String key = ManagerProcess.BOOKING_DURING_COPY.getKey();
         assertEquals(1, readCounter(Participant.POSTGRES, key));
-        assertEquals(0, readCounter(Participant.NODE_1, key));
+        long nodeCounter = readCounter(Participant.NODE_1, key);
+        KnownBugs.expectFailure("old-jta-log-splits-running-booking", () -> assertEquals(1, nodeCounter));
     }
 
     @Test

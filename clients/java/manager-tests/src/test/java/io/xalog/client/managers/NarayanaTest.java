@@ -593,7 +593,8 @@ class NarayanaTest extends TransactionManagerTest {
             assertThrows(HeuristicMixedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
                 assertEquals(1, attemptCount.incrementAndGet());
                 manager.begin();
-                enlistSession(client).increment(key, 1);
+                // A deferred write would be the unanswered request, instead of the commit.
+                enlistSession(client).add(key, 1);
                 nodes.get(0).getProcess().sendSignal("STOP");
                 manager.commit();
             }));

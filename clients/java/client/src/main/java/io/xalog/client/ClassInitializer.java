@@ -1,0 +1,50 @@
+package io.xalog.client;
+
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.Descriptors.GenericDescriptor;
+import io.xalog.v1.Feed;
+import io.xalog.v1.Xalog;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Initializes the classes that the client may first need during a failure. If a full heap fails the initialization of
+ * a class, every later use throws NoClassDefFoundError.
+ */
+final class ClassInitializer {
+    /** Only some versions of Netty have these. */
+    private static final List<String> NETTY_CLASS_NAMES = List.of(
+            "AllocateBufferEvent", "ReallocateBufferEvent", "FreeBufferEvent", "AllocateChunkEvent", "FreeChunkEvent");
+    private static boolean isDone;
+
+    private ClassInitializer() {
+    }
+
+    static synchronized void initializeClasses() {
+        if (isDone) {
+            return;
+        }
+        for (FileDescriptor file : List.of(Xalog.getDescriptor(), Feed.getDescriptor())) {
+            Stream.<GenericDescriptor>concat(file.getMessageTypes().stream(), file.getEnumTypes().stream())
+                    .forEach(type -> initializeNest(Xalog.class.getPackageName() + "." + type.getName()));
+        }
+        NETTY_CLASS_NAMES.forEach(name -> initializeNest("io.grpc.netty.shaded.io.netty.buffer." + name));
+        Stream.of(Answer.class, FailureDetector.class, Inquiry.class, MarkedTransaction.class, NodeApi.class,
+                        OneSyncCommit.class, OutcomeResolver.class, SiblingResolver.class, XaErrors.class,
+                        XalogException.class, Connection.class)
+                .forEach(type -> initializeNest(type.getName()));
+        isDone = true;
+    }
+
+    /** The nest includes the enums, and the tables of switch statements. */
+    private static void initializeNest(String className) {
+        ClassLoader loader = ClassInitializer.class.getClassLoader();
+        try {
+            for (Class<?> member : Class.forName(className, false, loader).getNestMembers()) {
+                Class.forName(member.getName(), true, loader);
+            }
+        } catch (ClassNotFoundException | NoClassDefFoundError expected) {
+            // Netty's events need the module jdk.jfr, and it does not use them without that.
+        }
+    }
+}

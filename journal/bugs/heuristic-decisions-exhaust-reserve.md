@@ -1,10 +1,10 @@
 # On a full volume, heuristic decisions use up the reserve, and then no decision is answered, even after a restart
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: record/heuristic-decisions-exhaust-reserve
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** hang (rare).
 
@@ -19,9 +19,9 @@ Scripts: record/heuristic-decisions-exhaust-reserve
 
 **Cause:** `decide_prepared` (`crates/xalog-engine/src/xa/decisions.rs:78-106`) stores the reason as a live row without any check of space. `estimate_vote_bytes` (`space/needs.rs:15`) reserves about 170 bytes for such a vote, and nothing for a reason.
 
-**Suggested fix:** on a full volume, store the heuristic outcome with a truncated reason, or refuse a heuristic decision once only the ordinary decisions' space is left.
+**Fix:** while work that frees nothing is refused, the decision stores "see the node's log" instead of a longer reason. The node logs every reason in full. Refusing the decision lost: an operator needs it most when locks keep rows from being deleted. Reserving 1 KiB for each vote would enlarge the reserve several times for every small branch.
 
-**Test:** [`reproductions/record/heuristic-decisions-exhaust-reserve`](../../reproductions/record/heuristic-decisions-exhaust-reserve/run), which is expected to fail.
+**Test:** `heuristic_decisions_with_long_reasons_fit_in_the_reserve`, which failed without the fix. The tester's script then decided all 20,000 branches.
 
 The promises:
 

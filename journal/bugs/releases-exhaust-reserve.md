@@ -1,10 +1,10 @@
 # On a full volume, releases of disjoint ranges use up the reserve, and deletes get `STORAGE_FULL` even after a restart
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: record/releases-exhaust-reserve
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of deletes (rare). Nothing is lost.
 
@@ -19,9 +19,9 @@ Scripts: record/releases-exhaust-reserve
 
 **Cause:** `release_range` (`crates/xalog-engine/src/xa/decisions.rs:235`) calls only `check_last_segment`, which admits a release further than a delete. But a range that merges with no other stays in the log and in every checkpoint for good.
 
-**Suggested fix:** give releases that merge with no range the limit of `WriteKind::FreesNothing`, or a fixed share of the reserve.
+**Fix:** once work that frees nothing is refused, one such range is admitted for each 2 KiB of a segment, and later ones get `STORAGE_FULL`. A range that merges is admitted as before. Refusing all at once lost, because a series' first release may be all that can free space.
 
-**Test:** [`reproductions/record/releases-exhaust-reserve`](../../reproductions/record/releases-exhaust-reserve/run), which is expected to fail.
+**Test:** `releases_of_disjoint_ranges_leave_the_reserve_for_deletes` and `a_released_range_can_grow_after_disjoint_ranges_are_refused`, which failed without the fix. In the tester's script the delete then committed, after 5,996 releases.
 
 The promises:
 

@@ -54,6 +54,7 @@ const SEGMENT_BYTES_PER_UNRESERVED_VOTE_BYTE: u64 = 4;
 const SEGMENT_BYTES_PER_RESERVE_ROLLBACK: u64 = 2 << 10;
 /// Bounds an outcome. A deleted row of this length makes up for one branch that has deleted none.
 const OUTCOME_BYTES: u64 = 200;
+const OMITTED_REASON: &str = "see the node's log";
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// New segments take at most this fraction of the free space each.
 const SEGMENTS_PER_FREE_SPACE: u64 = 16;
@@ -95,6 +96,8 @@ pub struct DiskSpace {
     reserve_rollback_count: AtomicU64,
     /// Likewise the owners' conditional rollbacks of unknown XIDs.
     reserve_owner_rollback_count: AtomicU64,
+    /// Likewise the released ranges that merged with no other.
+    reserve_range_count: AtomicU64,
     /// Likewise the branches of deletes that found no row, less those for which deleted rows have made up.
     empty_delete_count: AtomicU64,
     /// One more head segment would leave too little to clean it.
@@ -130,6 +133,7 @@ impl DiskSpace {
             admitted_bytes: CachePadded::default(),
             reserve_rollback_count: AtomicU64::new(0),
             reserve_owner_rollback_count: AtomicU64::new(0),
+            reserve_range_count: AtomicU64::new(0),
             empty_delete_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
             failed_work_time: Mutex::new(None),
@@ -236,6 +240,23 @@ impl DiskSpace {
             }
             _ => result,
         }
+    }
+
+    /// Admits a released range that merges with no other, and so stays in every checkpoint. It may free outcomes, so
+    /// such ranges have a share of the reserve.
+    pub fn admit_disjoint_range(&self, log: &Log) -> Result<(), RequestError> {
+        self.check_write(log, WriteKind::FreesNothing).or_else(|refusal| {
+            let has_share = self.reserve_range_count.fetch_add(1, Relaxed) < get_rollback_limit(log);
+            if has_share { Ok(()) } else { Err(refusal) }
+        })
+    }
+
+    /// Returns what a heuristic decision stores of `reason`. It cannot be refused, but its vote has reserved no
+    /// space for a reason.
+    pub fn fit_reason(&self, log: &Log, reason: String) -> String {
+        let is_omitted =
+            reason.len() > OMITTED_REASON.len() && self.check_write(log, WriteKind::FreesNothing).is_err();
+        if is_omitted { OMITTED_REASON.into() } else { reason }
     }
 
     pub fn record_rollback(&self) {
@@ -512,6 +533,7 @@ impl DiskSpace {
         }
         if self.check_write(log, WriteKind::FreesNothing).is_ok() {
             self.reserve_owner_rollback_count.store(0, Relaxed);
+            self.reserve_range_count.store(0, Relaxed);
         }
         self.is_at_cleaning_floor.store(
             lacks_inodes || follower_lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size,

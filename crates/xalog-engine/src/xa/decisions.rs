@@ -117,7 +117,7 @@ impl Node {
         };
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
         let details = HeuristicDetails {
-            reason,
+            reason: self.space.fit_reason(&self.log, reason),
             time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
             coordinator_context: shard.prepared[&id].vote.coordinator_context.clone(),
             owner: shard.prepared[&id].vote.owner.clone(),
@@ -313,6 +313,9 @@ impl Node {
             let message =
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");
             return Err(RequestError::new(ErrorCode::Overloaded, message));
+        }
+        if !is_merged {
+            self.space.admit_disjoint_range(&self.log)?;
         }
         append_with_mode(&self.log, &mut shards[0], &record, None, sync_mode);
         for shard in &mut shards {

@@ -7,13 +7,14 @@ use xalog_engine::EngineOptions;
 use xalog_log::metadata_file;
 use xalog_platform::simulated_disk::{IoKind, SimulatedDisk};
 use xalog_proto::{
-    BranchState, Check,
+    BranchState, Check, CommitRequest,
     Completion::{self, Commit, Prepare, Unspecified},
-    ErrorCode, ExecuteRequest, Operation, RollbackCondition, RollbackRequest,
+    ErrorCode, ExecuteRequest, Operation, ReleaseOutcomesRequest, Request, RollbackCondition,
+    RollbackRequest,
     operation::Kind,
 };
 
-use crate::support::*;
+use crate::{snapshots::call_node, support::*};
 
 /// Simulated time for which a request may wait or be refused.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -204,6 +205,52 @@ async fn a_resolver_can_exclude_a_vote_after_other_rollbacks_of_unknown_xids_are
         let request = RollbackRequest { xid, condition: condition.into(), ..Default::default() };
         assert!(node.send_rollback(request).await.unwrap().was_unknown);
     }
+}
+
+async fn try_release(node: &TestNode, start_id: &str, end_id: &str) -> bool {
+    let (start_id, end_id) = (start_id.into(), end_id.into());
+    let request = ReleaseOutcomesRequest { format_id: 2, start_id, end_id, ..Default::default() };
+    call_node(node, Request::ReleaseOutcomes(request)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_of_disjoint_ranges_leave_the_reserve_for_deletes() {
+    check_deletes_after_outcomes(async |node, name| try_release(node, name, &format!("{name}\0")).await)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_range_can_grow_after_disjoint_ranges_are_refused() {
+    let node = create_node(8 << 20);
+    fill_with_rows(&node).await;
+    send_until_refused(&node, try_rollback).await;
+    assert!(try_release(&node, "a", "b").await);
+    send_until_refused(&node, async |node, name| try_release(node, name, &format!("{name}\0")).await).await;
+    assert!(!try_release(&node, "d", "e").await);
+    assert!(try_release(&node, "b", "c").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heuristic_decisions_with_long_reasons_fit_in_the_reserve() {
+    let node = create_node(8 << 20);
+    let names =
+        start_until_refused(&node, "held", Prepare, 0, |number| vec![put(&format!("{number}"), "")]).await;
+    node.disk.take_free_space();
+    let reason = "r".repeat(1024);
+    for names in names.chunks(20) {
+        let commits = futures::future::try_join_all(names.iter().map(|name| {
+            let heuristic_reason = Some(reason.clone());
+            let request = CommitRequest { xid: to_xid(name), heuristic_reason, ..Default::default() };
+            call_node(&node, Request::Commit(request))
+        }));
+        timeout(REQUEST_TIMEOUT, commits).await.expect("a decision is blocked").unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    let node = node.lose_power().await;
+    let branches = node.engine.list_branches(names.len(), 0);
+    assert_eq!(branches.len(), names.len());
+    let reasons = BTreeSet::from_iter(branches.iter().map(|branch| branch.heuristic_reason.as_deref()));
+    assert_eq!(reasons, BTreeSet::from([Some(&*reason), Some("see the node's log")]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,32 +4,60 @@
 
 [Joining the request's `EntityManager`](bugs/open-in-view-splits-booking.md) to each transaction fixed open-in-view, and moved the split elsewhere. A model tester lost entity changes [after a rollback](bugs/xalog-rollback-detaches-entities.md) and [under `REQUIRES_NEW`](bugs/requires-new-booking-drops-entity.md). In both, the application holds an entity that the committing transaction does not manage, and JPA ignores it without an error.
 
+The first check inferred from values what a transaction saves: a property counted as saved if the transaction's copy of the row also differed from the baseline. That was wrong in both directions. [Another transaction's update](bugs/other-update-hides-dropped-change.md) made a copy differ, and [a flushed and cleared copy](bugs/saved-change-refuses-booking.md) was missing.
+
+## What Spring does by itself
+
+One application ran on Spring Boot 3.5.16 with open-in-view and PostgreSQL: under `JpaTransactionManager`, under a plain `JtaTransactionManager` with Narayana, and with the starter. Without xalog, a commit hook counted the bookings. "Drops" means success without the entity's change.
+
+| The request | JPA | JTA | Starter |
+|---|---|---|---|
+| Changes the controller's entity, without a JPA call | Saves | Drops | Saves |
+| Changes it after a rollback, without a JPA call | Drops | Drops | Refuses |
+| The same, or a suspended one, after another update of that property | Drops | Drops | Refuses |
+| Merges it after a rollback, with or without a later flush and clear | Saves | Saves | Saves |
+| Merges one suspended entity in each inner booking | Saves | Saves | Saves |
+| Books other rows by ID or query after one has failed | Saves | Saves | Saves |
+| Books after it has saved the inverse side of an association | Saves | Saves | Saves |
+| Retries manually with the same value; only the retry reaches a JPA call | Drops | Saves | Refuses |
+| The same, with a JPA call in both attempts or in neither | Drops | Drops | Refuses |
+
 ## The decision
 
-A transaction that has written to a store commits only if no entity that the thread has loaded has a change that this commit omits. `EntityChangeCheck` compares those entities with a baseline before the first vote:
+A transaction that has written to a store commits only if **it has itself saved** each change to an entity that the thread holds outside its `EntityManager`. Hibernate's events are the only proof (`HibernateEvents`, `EntityActivity`): an update of that property in that row, or a merge of that instance and then a flush. The commit then becomes the baseline. The check does not require equal values, because a method may change its copy again.
 
 | Entity | Baseline |
 |---|---|
 | Detached from the request by a rollback | Its stored values when that transaction began |
 | Suspended, and a writing outer transaction will flush it | Its values when the inner transaction began |
-| Suspended otherwise | Its stored values |
+| Suspended otherwise, or loaded into a suspended `EntityManager` meanwhile | Its stored values |
 
-A changed property is acceptable if it has also changed in the transaction's own copy of the row, as after a merge or a reload. That commit then becomes the baseline. The check does not require equal values, because a method may change the merged copy again.
+A property that no flush would write has no changes: a column that is not updatable, or an inverse side without cascade.
+
+A failed transaction's own change stays in the object, and a manual retry that assigns the same value is invisible. So that change counts against a later transaction, unless the events show that this is no retry:
+
+- It writes the same property in a row that the failed one neither loaded nor changed, as for the next item of a batch.
+- The failed one got the unchanged entity from `find`, and the later one does not load that row without writing it.
+
+[The rest is refused](bugs/failed-change-refuses-other-kind-of-booking.md).
 
 In the other direction, a failed inner transaction's change must not be flushed later. The writing outer transaction rolls back; without one, the suspended `EntityManager` is cleared.
 
-`@RetryTransaction` uses the same comparison to see whether an attempt has left a change behind.
+`@RetryTransaction` ends its retries once an attempt has changed an earlier entity, or initialized an earlier proxy or collection. Its rollback detaches the request's entities without the caller's knowledge, so after a retry the check also covers transactions that write to no store.
 
 ## Options that lost
 
-- **The values at the rollback as the baseline** miss a manual retry, which sets the same value again.
+- **The values at the rollback as the baseline** miss the manual retry that plain JTA saves.
+- **Counting a failed change only against a transaction with the same keys or method** misses a retry on another sailing, and refuses a batch on one sailing.
 - **Refusing every write after a rollback** would end all retries under open-in-view.
 - **Keeping entities managed after a rollback that changed none** would keep more programs of 0.3.0 working. But Hibernate clears a joined session itself, and joining late is what [committed an outer transaction's changes](bugs/requires-new-commits-outer-entity.md).
-- **Restoring and reattaching entities** would rewrite the application's objects, and Hibernate 7 cannot reattach.
+- **Restoring and reattaching entities** would undo a change that the application merges after the rollback, and Hibernate 7 cannot reattach.
 - **Hibernate's dirty check** works only for managed entities. It also counts a converted value without `equals` as always changed, so the starter compares its column value too.
+
+Two wrong guesses: Hibernate's `isOpen` is no pure query, because it joins the session to the thread's transaction, and the first check thereby flushed the `EntityManager` of a `SUPPORTS` scope. And Narayana's registry throws in the clear event of a rollback, after which Hibernate never joined that session again.
 
 ## Cost
 
-Each writing transaction of a request copies the values of the entities that precede it, and each inner transaction those of the suspended ones. The time was not measured. A failed transaction's change to an earlier entity refuses the request's later bookings until one saves that property. Another provider's entities count as changed; none was run.
+Each writing transaction of a request reads the values of the entities that precede it, and each inner transaction [those of the suspended ones](bugs/inner-bookings-copy-all-entities.md). Another provider's entities count as changed; none was run.
 
-The comparison uses Hibernate's service provider interfaces, and the project's tests run only on Hibernate 6. The first version passed the testers' scripts on Hibernate 7 too, but failed there for every versioned entity, because a getter had been renamed. So run `DatabaseSafetyTest` on Hibernate 7 after a change to `HibernateEntities`. Spring has no getter for what a scope without a transaction has suspended, so three private fields are read.
+The check uses Hibernate's service provider interfaces, and the project's tests run only on Hibernate 6. The first version passed the testers' scripts on Hibernate 7 too, but failed there for every versioned entity, because a getter had been renamed. So run `DatabaseSafetyTest` and `EntityChangeTest` on Hibernate 7 after a change to `HibernateEntities` or `HibernateEvents`. Spring has no getter for what a scope without a transaction has suspended, so three private fields are read.

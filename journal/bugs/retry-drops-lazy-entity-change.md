@@ -8,5 +8,5 @@ Scripts: entities/retry-drops-lazy-entity-change
 - **Cause:** `RetryInterceptor` and `EntityChangeCheck` know only the values that were loaded when the call began. The first attempt initialized the proxy or collection, the rollback detached it, and the next attempt changed values that had no baseline.
 - **Fix:** A call makes one attempt if the request's `EntityManager` has any entity or proxy before it. The caller gets that attempt's failure. Proxies count because the target of `getReference` is detached in the same way.
 - **Options that lost:** Refusing a retry only beside an uninitialized proxy or collection, or tracking their values as they load. Both must cover every lazy mapping, and an omission splits a booking. Neither was tried.
-- **Cost:** It reopens [a lesser bug](second-booking-is-not-retried.md).
+- **Cost:** It reopened [a lesser bug](second-booking-is-not-retried.md), whose fix took the first of those options.
 - **Test:** In `DatabaseSafetyTest`, `bookingThatChangesAnEarlierEntityIsNotRetried`. It and that bug's test replace the two cases of `bookingIsRetriedUnlessItHasChangedAnEarlierEntity`. `bookingIsRetriedUnlessTheRollbackHasDetachedTheCallersEntities` shares their helper, so its node restarts after the entity change, with the same assertions.

@@ -3,7 +3,6 @@ package io.xalog.spring;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -77,22 +76,11 @@ final class BoundEntityManagers {
                 && !unitCheck.isSkipped(key);
     }
 
-    /** The current states of the entities that the request has loaded, including those that rollbacks have detached. */
-    static List<EntityState> captureRequestStates() {
-        List<EntityState> states = new ArrayList<>();
-        for (Object value : TransactionSynchronizationManager.getResourceMap().values()) {
-            if (value instanceof EntityManagerHolder holder && holder.getEntityManager().isOpen()) {
-                states.addAll(EntityState.getContext(holder.getEntityManager()).captureStoredStates().get());
-                states.addAll(DetachedEntities.listStates(holder));
-            }
-        }
-        return states.stream().map(EntityState::captureCurrentState).toList();
-    }
-
-    /** Whether the request's EntityManagers may have entities or proxies, which a rollback would detach. */
-    static boolean mayHaveManagedEntities() {
-        return listUnjoinedManagers().values().stream()
-                .anyMatch(manager -> !EntityState.getContext(manager).isEmpty());
+    /** Those of the thread whose EntityManagers are open, including those of skipped factories. */
+    static List<EntityManagerHolder> listOpenHolders() {
+        return TransactionSynchronizationManager.getResourceMap().values().stream()
+                .filter(EntityManagerHolder.class::isInstance).map(EntityManagerHolder.class::cast)
+                .filter(holder -> holder.getEntityManager().isOpen()).toList();
     }
 
     /** Whether an argument is or contains an entity. A rollback keeps its changes, so a retry would repeat those. */

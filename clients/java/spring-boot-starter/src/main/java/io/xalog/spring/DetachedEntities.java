@@ -1,15 +1,21 @@
 package io.xalog.spring;
 
+import io.xalog.spring.EntityState.PersistenceContext;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.springframework.orm.jpa.EntityManagerHolder;
 
-/** The entities that rollbacks have detached from a request's EntityManager, and that its caller may still change. */
+/**
+ * The entities that rollbacks have detached from a request's EntityManager, and that its caller may still change.
+ * Except for {@link #addStates}, the methods must run on the request's thread.
+ */
 final class DetachedEntities {
     /** No value refers to its holder, so an entry ends with its request. */
     private static final Map<EntityManagerHolder, DetachedEntities> INSTANCES = new WeakHashMap<>();
@@ -17,37 +23,79 @@ final class DetachedEntities {
     /** A timeout adds these on its own thread, which must not read the entities. */
     private final ConcurrentLinkedQueue<Supplier<List<EntityState>>> pendingStates = new ConcurrentLinkedQueue<>();
     private final List<EntityState> states = new ArrayList<>();
+    /** The baselines of managed entities whose changes an inner transaction has saved, until their next flush. */
+    private final Map<Object, EntityState> savedStates = new IdentityHashMap<>();
+    /** What the rollback of a transaction that has no other tracking would detach, or null. */
+    private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
+    private boolean hasCompletionListener;
+    private boolean hasHiddenRollback;
 
     private DetachedEntities() {
     }
 
-    static void addStates(EntityManagerHolder holder, Supplier<List<EntityState>> states) {
+    static DetachedEntities getInstance(EntityManagerHolder holder) {
         synchronized (INSTANCES) {
-            INSTANCES.computeIfAbsent(holder, key -> new DetachedEntities()).pendingStates.add(states);
+            return INSTANCES.computeIfAbsent(holder, key -> new DetachedEntities());
         }
     }
 
-    /** Must run on the request's thread. */
-    static List<EntityState> listStates(EntityManagerHolder holder) {
-        return List.copyOf(getMutableStates(holder));
+    void addStates(Supplier<List<EntityState>> supplier) {
+        pendingStates.add(supplier);
     }
 
-    /** Must run on the request's thread. */
-    static void replaceStates(EntityManagerHolder holder, UnaryOperator<EntityState> operator) {
-        getMutableStates(holder).replaceAll(operator);
+    /** Adds the entities that context has now, if the next transaction that it joins rolls back. */
+    void watchNextCompletion(PersistenceContext context) {
+        unwatchedStates.set(context.captureStoredStates());
+        if (!hasCompletionListener) {
+            hasCompletionListener = true;
+            context.addCompletionListener(isCommitted -> {
+                Supplier<List<EntityState>> supplier = unwatchedStates.getAndSet(null);
+                if (supplier != null && !isCommitted) {
+                    addStates(supplier);
+                }
+            });
+        }
     }
 
-    private static List<EntityState> getMutableStates(EntityManagerHolder holder) {
-        DetachedEntities entities;
-        synchronized (INSTANCES) {
-            entities = INSTANCES.get(holder);
+    void cancelCompletionWatch() {
+        unwatchedStates.set(null);
+    }
+
+    List<EntityState> listStates() {
+        return List.copyOf(getMutableStates());
+    }
+
+    void replaceStates(UnaryOperator<EntityState> operator) {
+        getMutableStates().replaceAll(operator);
+    }
+
+    private List<EntityState> getMutableStates() {
+        while (!pendingStates.isEmpty()) {
+            states.addAll(applySavedStates(pendingStates.remove().get()));
         }
-        if (entities == null) {
-            return new ArrayList<>();
-        }
-        while (!entities.pendingStates.isEmpty()) {
-            entities.states.addAll(entities.pendingStates.remove().get());
-        }
-        return entities.states;
+        return states;
+    }
+
+    List<EntityState> applySavedStates(List<EntityState> storedStates) {
+        return savedStates.isEmpty() ? storedStates
+                : storedStates.stream().map(state -> savedStates.getOrDefault(state.entity(), state)).toList();
+    }
+
+    void addSavedState(EntityState state) {
+        savedStates.put(state.entity(), state);
+    }
+
+    void clearSavedStates() {
+        getMutableStates();
+        savedStates.clear();
+    }
+
+    /** A retry has hidden a rollback from the request's code, which therefore expects its entities to be managed. */
+    void recordHiddenRollback() {
+        hasHiddenRollback = true;
+    }
+
+    boolean hasHiddenRollback() {
+        return hasHiddenRollback;
     }
 }

@@ -5,11 +5,15 @@ import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -19,7 +23,8 @@ import org.springframework.util.Assert;
 /**
  * Enforces one rule: a write to a store and a change to an entity of the same thread have one outcome. A transaction
  * flushes only the entities that its own EntityManagers manage. So it may not write to a store while another one has
- * a change: one that a rollback has detached from the request, or one of a suspended EntityManager. Requires JPA.
+ * a change: one that a rollback has detached from the request, or one of a suspended EntityManager. The only
+ * exception is a change that the transaction itself has merged or written. Requires JPA.
  */
 final class EntityChangeCheck {
     private final PersistenceUnitCheck unitCheck;
@@ -29,6 +34,14 @@ final class EntityChangeCheck {
 
     /** owner is the transaction that will flush holder, or null. */
     private record SuspendedManager(EntityManagerHolder holder, TransactionEntities owner, List<EntityState> states) {
+        /** Includes the entities that the transaction has loaded into holder through its proxies and collections. */
+        List<EntityState> listStates() {
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            List<EntityState> newStates = context == null ? List.of() : context.captureNewStates(states);
+            List<EntityState> allStates =
+                    newStates.isEmpty() ? states : Stream.concat(states.stream(), newStates.stream()).toList();
+            return owner == null ? DetachedEntities.getInstance(holder).applySavedStates(allStates) : allStates;
+        }
     }
 
     EntityChangeCheck(PersistenceUnitCheck unitCheck, TransactionSynchronizationRegistry registry) {
@@ -45,6 +58,20 @@ final class EntityChangeCheck {
         }
         if (!entities.initialStates.isEmpty() || !entities.suspendedManagers.isEmpty()) {
             registry.registerInterposedSynchronization(entities.new Completion());
+            if (!entities.isReadOnly) {
+                entities.activity.subscribeToEvents(registry);
+            }
+        }
+    }
+
+    /** Must run while any JTA transaction begins. {@link #watchTransaction} may never follow. */
+    void watchRollback() {
+        for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            if (context != null && !holder.isSynchronizedWithTransaction()) {
+                context.completeDelayedRollback();
+                DetachedEntities.getInstance(holder).watchNextCompletion(context);
+            }
         }
     }
 
@@ -59,11 +86,14 @@ final class EntityChangeCheck {
         private final boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
+        /** Those with a change that precedes the transaction, and that its rollback therefore does not cancel. */
+        private final Set<Object> initiallyChangedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        /** Those that this transaction flushes. */
-        private final List<PersistenceContext> contexts = new ArrayList<>();
-        /** The new baselines of detached entities, if the transaction commits their changes through managed copies. */
-        private final Map<EntityState, EntityState> mergedStates = new IdentityHashMap<>();
+        private final Thread thread = Thread.currentThread();
+        private final EntityActivity activity = new EntityActivity(this::listTrackedStates);
+        /** They update the baselines of the changes that the transaction saves. */
+        private final List<Runnable> commitActions = new ArrayList<>();
+        private boolean hasRecordedFailedChanges;
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
         private boolean hasXalogBranch;
         private boolean isCompleting;
@@ -74,9 +104,12 @@ final class EntityChangeCheck {
             for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
                 PersistenceContext context = EntityState.getContext(holder.getEntityManager());
                 context.completeDelayedRollback();
+                DetachedEntities.getInstance(holder).cancelCompletionWatch();
                 Supplier<List<EntityState>> supplier = context.captureStoredStates();
                 // Only a flush replaces the stored values, so a read-only transaction need not copy them.
-                List<EntityState> states = isReadOnly ? null : supplier.get();
+                List<EntityState> states = isReadOnly ? List.of() : supplier.get();
+                states.stream().filter(EntityState::hasChanged).map(EntityState::entity)
+                        .forEach(initiallyChangedEntities::add);
                 initialStates.put(holder, isReadOnly ? supplier : () -> states);
             }
             // A scope without a transaction, as with SUPPORTS, calls no listener, but has its EntityManagers suspended.
@@ -96,12 +129,19 @@ final class EntityChangeCheck {
 
         /** The changes that precede this transaction belong to owner, if there is one. */
         private void addSuspendedManager(EntityManagerHolder holder, TransactionEntities owner) {
-            if (holder.getEntityManager().isOpen()) {
-                List<EntityState> states =
-                        EntityState.getContext(holder.getEntityManager()).captureStoredStates().get();
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            if (context != null) {
                 suspendedManagers.add(new SuspendedManager(holder, owner,
-                        owner == null ? states : states.stream().map(EntityState::captureCurrentState).toList()));
+                        owner == null ? context.captureStoredStates().get() : context.captureCurrentStates()));
             }
+        }
+
+        private List<EntityState> listTrackedStates() {
+            List<EntityState> states = new ArrayList<>();
+            initialStates.values().forEach(supplier -> states.addAll(supplier.get()));
+            suspendedManagers.forEach(manager -> states.addAll(manager.states));
+            listKnownHolders().forEach(holder -> states.addAll(DetachedEntities.getInstance(holder).listStates()));
+            return states;
         }
 
         /** The other synchronizations unbind the EntityManagers. */
@@ -135,16 +175,6 @@ final class EntityChangeCheck {
                             + " inside the inner transaction");
                 }));
             }
-            if (!initialStates.isEmpty() || !suspendedManagers.isEmpty()) {
-                addBoundContexts();
-            }
-        }
-
-        private void addBoundContexts() {
-            if (!isReadOnly) {
-                BoundEntityManagers.listHolders(unitCheck).stream().map(EntityManagerHolder::getEntityManager)
-                        .filter(manager -> manager.isOpen()).map(EntityState::getContext).forEach(contexts::add);
-            }
         }
 
         private List<EntityManagerHolder> listKnownHolders() {
@@ -154,30 +184,74 @@ final class EntityChangeCheck {
         }
 
         private void checkChanges() {
-            if (!isCompleting) {
-                addBoundContexts();
-            }
             boolean hasWrites = hasXalogBranch && ReadOnlyCheck.hasStoreWrites();
             for (EntityManagerHolder holder : listKnownHolders()) {
-                for (EntityState state : isReadOnly && !hasWrites ? List.<EntityState>of()
-                        : DetachedEntities.listStates(holder)) {
-                    String change = state.findDroppedChange(contexts);
-                    checkChange(hasWrites ? change : null, "a rollback earlier in this request has detached");
-                    if (change == null && state.hasChanged()) {
-                        mergedStates.put(state, state.captureCurrentState());
-                    }
+                DetachedEntities entities = DetachedEntities.getInstance(holder);
+                if (hasWrites) {
+                    checkStates(entities.listStates(), "has written to xalog, and ",
+                            "a rollback earlier in this request has detached");
+                } else if (!isReadOnly && entities.hasHiddenRollback()) {
+                    checkStates(entities.listStates(), "", "a retry earlier in this request has detached");
+                }
+                if (activity.hasSavedChanges()) {
+                    Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
+                    commitActions.add(() -> entities.replaceStates(state -> savedStates.getOrDefault(state, state)));
                 }
             }
-            if (hasWrites) {
-                suspendedManagers.forEach(manager -> manager.states.forEach(state ->
-                        checkChange(state.findDroppedChange(contexts), "belongs to a suspended EntityManager")));
+            for (SuspendedManager manager : suspendedManagers) {
+                if (hasWrites) {
+                    checkStates(manager.listStates(), "has written to xalog, and ",
+                            "belongs to a suspended EntityManager");
+                }
+                if (manager.owner == null && activity.hasSavedChanges()) {
+                    Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());
+                    commitActions.add(() ->
+                            savedStates.values().forEach(DetachedEntities.getInstance(manager.holder)::addSavedState));
+                }
+            }
+            if (!isReadOnly) {
+                initialStates.keySet().forEach(
+                        holder -> commitActions.add(DetachedEntities.getInstance(holder)::clearSavedStates));
             }
         }
 
-        private static void checkChange(String change, String reason) {
-            Assert.state(change == null, () -> "this transaction has written to xalog, and would commit without the"
-                    + " change to " + change + ", in an entity that " + reason + "; load the entity inside the"
-                    + " transaction that changes it, or merge it there");
+        private void checkStates(List<EntityState> states, String action, String reason) {
+            for (EntityState state : states) {
+                String change = activity.getMergedState(state).findDroppedChange(activity);
+                Assert.state(change == null, () -> "this transaction " + action + "would commit without the change to "
+                        + change + ", in an entity that " + reason + "; load the entity inside the transaction that"
+                        + " changes it, or merge it there");
+            }
+        }
+
+        /** Maps each of states that this transaction saves to its baseline after the commit. */
+        private Map<EntityState, EntityState> captureSavedStates(List<EntityState> states) {
+            Map<EntityState, EntityState> savedStates = new IdentityHashMap<>();
+            for (EntityState state : states) {
+                EntityState savedState = activity.getMergedState(state).captureWrittenState(activity);
+                if (savedState != state) {
+                    savedStates.put(state, savedState);
+                }
+            }
+            return savedStates;
+        }
+
+        /** Must run on the transaction's thread, before its caller can change the detached entities. */
+        private void recordFailedChanges() {
+            if (hasRecordedFailedChanges || isReadOnly) {
+                return;
+            }
+            hasRecordedFailedChanges = true;
+            initialStates.forEach((holder, supplier) -> {
+                List<EntityState> changedStates = supplier.get().stream().filter(EntityState::hasChanged).toList();
+                Set<Object> changedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
+                changedStates.forEach(state -> changedEntities.add(state.entity()));
+                changedEntities.removeIf(initiallyChangedEntities::contains);
+                EntityActivity.FailedTransaction failure = activity.describeFailure(
+                        changedStates.stream().map(EntityState::getRow).collect(Collectors.toSet()));
+                DetachedEntities.getInstance(holder).replaceStates(state ->
+                        changedEntities.contains(state.entity()) ? state.captureFailedState(failure) : state);
+            });
         }
 
         @Override
@@ -187,20 +261,28 @@ final class EntityChangeCheck {
             }
             initialStates.keySet().forEach(
                     holder -> EntityState.getContext(holder.getEntityManager()).completeDelayedRollback());
-            if (hasXalogBranch) {
-                suspendedManagers.forEach(TransactionEntities::discardChanges);
+            recordFailedChanges();
+            for (SuspendedManager manager : suspendedManagers) {
+                PersistenceContext context = EntityState.findOpenContext(manager.holder.getEntityManager());
+                if (context != null && context.isEmpty()) {
+                    // A lazy load has joined it to this transaction, whose rollback has cleared it.
+                    List<EntityState> states = manager.states;
+                    DetachedEntities.getInstance(manager.holder).addStates(() -> states);
+                } else if (hasXalogBranch) {
+                    discardChanges(manager);
+                }
             }
         }
 
         /** Keeps a later flush of manager from committing the changes of this failed transaction. */
         private static void discardChanges(SuspendedManager manager) {
-            manager.states.stream().filter(EntityState::hasChanged).findFirst().ifPresent(state -> {
+            List<EntityState> states = manager.listStates();
+            states.stream().filter(EntityState::hasChanged).findFirst().ifPresent(state -> {
                 if (manager.owner != null) {
-                    manager.owner.failedChange = state.findDroppedChange(List.of());
+                    manager.owner.failedChange = state.findChange();
                 } else {
-                    List<EntityState> states = manager.states;
                     manager.holder.getEntityManager().clear();
-                    DetachedEntities.addStates(manager.holder, () -> states);
+                    DetachedEntities.getInstance(manager.holder).addStates(() -> states);
                 }
             });
         }
@@ -216,11 +298,13 @@ final class EntityChangeCheck {
 
             @Override
             public void afterCompletion(int status) {
-                if (status != Status.STATUS_COMMITTED) {
-                    initialStates.forEach(DetachedEntities::addStates);
-                } else if (!mergedStates.isEmpty()) {
-                    listKnownHolders().forEach(holder ->
-                            DetachedEntities.replaceStates(holder, state -> mergedStates.getOrDefault(state, state)));
+                if (status == Status.STATUS_COMMITTED) {
+                    commitActions.forEach(Runnable::run);
+                    return;
+                }
+                initialStates.forEach((holder, states) -> DetachedEntities.getInstance(holder).addStates(states));
+                if (Thread.currentThread() == thread) {
+                    recordFailedChanges();
                 }
             }
         }

@@ -1,8 +1,12 @@
 package io.xalog.spring;
 
+import io.xalog.spring.EntityActivity.FailedTransaction;
+import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.PersistenceException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** An entity and its baseline: the values from which each difference is a change that a commit has yet to write. */
@@ -14,7 +18,22 @@ interface EntityState {
     /** It counts as changed. */
     record Unknown(String description) implements EntityState {
         @Override
-        public String findDroppedChange(List<PersistenceContext> contexts) {
+        public Object entity() {
+            return this;
+        }
+
+        @Override
+        public Row getRow() {
+            return new Row(this, this);
+        }
+
+        @Override
+        public String findDroppedChange(EntityActivity activity) {
+            return description;
+        }
+
+        @Override
+        public String findChange() {
             return description;
         }
 
@@ -26,8 +45,22 @@ interface EntityState {
 
     /** The entities of one EntityManager. It remains readable while a closed one waits for its transaction. */
     interface PersistenceContext {
-        /** The result has the entities that are managed now, with their stored values at its evaluation. */
+        /** The result has the entities that are managed now. It reads their collections at its evaluation. */
         Supplier<List<EntityState>> captureStoredStates();
+
+        default List<EntityState> captureCurrentStates() {
+            return captureStoredStates().get();
+        }
+
+        /** The stored states of the entities that were loaded after the capture of knownStates. */
+        default List<EntityState> captureNewStates(List<EntityState> knownStates) {
+            return List.of();
+        }
+
+        /** The result tells whether a proxy or collection that is uninitialized now may have been used since. */
+        default BooleanSupplier watchLazyValues() {
+            return () -> true;
+        }
 
         /** Whether it is known to have no entity and no proxy. */
         default boolean isEmpty() {
@@ -36,6 +69,10 @@ interface EntityState {
 
         /** Completes a rollback that the manager's timeout ran on another thread. */
         default void completeDelayedRollback() {
+        }
+
+        /** listener gets whether each later transaction that this context joins has committed. */
+        default void addCompletionListener(Consumer<Boolean> listener) {
         }
     }
 
@@ -47,13 +84,40 @@ interface EntityState {
         }
     }
 
-    /** Names a changed property that has not also changed in a copy that one of contexts manages, or returns null. */
-    String findDroppedChange(List<PersistenceContext> contexts);
+    /** Returns null if manager is closed. Hibernate's isOpen would join it to the thread's transaction. */
+    static PersistenceContext findOpenContext(EntityManager manager) {
+        try {
+            PersistenceContext context = getContext(manager);
+            return context != OTHER_PROVIDER || manager.isOpen() ? context : null;
+        } catch (IllegalStateException closedManager) {
+            return null;
+        }
+    }
+
+    Object entity();
+
+    Row getRow();
+
+    /** Names a changed property that activity has not written in this row, or returns null. */
+    String findDroppedChange(EntityActivity activity);
+
+    /** Names a changed property, or returns null. */
+    String findChange();
 
     /** The same entity, with its current values as the baseline. */
     EntityState captureCurrentState();
 
+    /** The same entity, with the current values of the properties that activity has written as their baseline. */
+    default EntityState captureWrittenState(EntityActivity activity) {
+        return this;
+    }
+
+    /** The same baseline, with the current values as those that transaction has left behind. */
+    default EntityState captureFailedState(FailedTransaction transaction) {
+        return this;
+    }
+
     default boolean hasChanged() {
-        return findDroppedChange(List.of()) != null;
+        return findChange() != null;
     }
 }

@@ -1,22 +1,35 @@
 package io.xalog.spring;
 
+import io.xalog.spring.EntityActivity.FailedTransaction;
+import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.hibernate.Hibernate;
 import org.hibernate.HibernateException;
+import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
+import org.hibernate.engine.spi.CascadeStyle;
+import org.hibernate.engine.spi.CascadingActions;
 import org.hibernate.engine.spi.EntityEntry;
-import org.hibernate.engine.spi.EntityKey;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.resource.transaction.backend.jta.internal.JtaTransactionCoordinatorImpl;
 import org.hibernate.type.BasicType;
@@ -29,7 +42,9 @@ import org.springframework.util.ObjectUtils;
 /** Reads and compares the values of a session's entities. It loads nothing and changes nothing. Requires Hibernate. */
 record HibernateEntities(SessionImplementor session) implements EntityState.PersistenceContext {
     static EntityState.PersistenceContext unwrapContext(EntityManager manager) {
-        return new HibernateEntities(manager.unwrap(SessionImplementor.class));
+        SessionImplementor session = manager.unwrap(SessionImplementor.class);
+        HibernateEvents.installListener(session.getFactory());
+        return new HibernateEntities(session);
     }
 
     static boolean isUnloadedCollection(Object value) {
@@ -46,24 +61,111 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
+    /** A flush replaces the array of stored values, and leaves the old one unchanged. */
+    private record ManagedEntity(Object entity, Object identifier, EntityPersister persister, Object[] storedValues) {
+    }
+
     /** Omits read-only entities, which have no stored values, and which no transaction would write. */
+    private List<ManagedEntity> listEntities() {
+        List<ManagedEntity> entities = new ArrayList<>();
+        for (Map.Entry<Object, EntityEntry> pair : session.getPersistenceContextInternal()
+                .reentrantSafeEntityEntries()) {
+            EntityEntry entry = pair.getValue();
+            if (entry.getLoadedState() != null && entry.getId() != null) {
+                entities.add(
+                        new ManagedEntity(pair.getKey(), entry.getId(), entry.getPersister(), entry.getLoadedState()));
+            }
+        }
+        return entities;
+    }
+
     @Override
     public Supplier<List<EntityState>> captureStoredStates() {
-        Map.Entry<Object, EntityEntry>[] entries = session.getPersistenceContextInternal().reentrantSafeEntityEntries();
-        return () -> Stream.of(entries)
-                .filter(entry -> entry.getValue().getLoadedState() != null && entry.getValue().getId() != null)
-                .map(entry -> captureState(entry.getKey(), entry.getValue().getEntityKey(),
-                        entry.getValue().getPersister(), entry.getValue().getLoadedState(), true))
-                .toList();
+        List<ManagedEntity> entities = listEntities();
+        return () -> captureStates(entities, createMembershipTest(entities));
+    }
+
+    @Override
+    public List<EntityState> captureCurrentStates() {
+        return captureStates(listEntities(), null);
+    }
+
+    @Override
+    public List<EntityState> captureNewStates(List<EntityState> knownStates) {
+        if (session.getPersistenceContextInternal().getNumberOfManagedEntities() == knownStates.size()) {
+            return List.of();
+        }
+        Set<Object> knownEntities = Collections.newSetFromMap(new IdentityHashMap<>());
+        knownStates.forEach(state -> knownEntities.add(state.entity()));
+        List<ManagedEntity> entities = listEntities();
+        return captureStates(entities.stream().filter(managed -> !knownEntities.contains(managed.entity)).toList(),
+                createMembershipTest(entities));
+    }
+
+    private static Predicate<Object> createMembershipTest(List<ManagedEntity> entities) {
+        Set<Object> instances = Collections.newSetFromMap(new IdentityHashMap<>());
+        return value -> {
+            if (instances.isEmpty()) {
+                entities.forEach(managed -> instances.add(managed.entity));
+            }
+            return instances.contains(value);
+        };
+    }
+
+    /** Captures the current values if isManaged is null, and otherwise the stored ones. */
+    private static List<EntityState> captureStates(List<ManagedEntity> entities, Predicate<Object> isManaged) {
+        Map<EntityPersister, Mapping> mappings = new IdentityHashMap<>();
+        List<EntityState> states = new ArrayList<>(entities.size());
+        for (ManagedEntity managed : entities) {
+            states.add(captureState(managed.persister, () -> {
+                Mapping mapping = mappings.computeIfAbsent(managed.persister, Mapping::new);
+                return new State(managed.entity, managed.identifier, mapping, isManaged == null
+                        ? mapping.copyCurrentValues(managed.entity) : mapping.copyStoredValues(managed, isManaged),
+                        null, null);
+            }));
+        }
+        return states;
     }
 
     /** A custom type that cannot be copied must fail only the transactions that depend on its entity's state. */
-    private static EntityState captureState(
-            Object entity, EntityKey key, EntityPersister persister, Object[] values, boolean isStored) {
+    private static EntityState captureState(EntityPersister persister, Supplier<EntityState> capture) {
         try {
-            return new State(entity, key, persister, copyProperties(persister, values, isStored));
+            return capture.get();
         } catch (RuntimeException | LinkageError failure) {
             return new EntityState.Unknown(persister.getEntityName() + ", which is unreadable (" + failure + ")");
+        }
+    }
+
+    /** With hibernate.enable_lazy_load_no_trans, a later attempt could initialize and change a detached value. */
+    @Override
+    public BooleanSupplier watchLazyValues() {
+        if (session.getFactory().getSessionFactoryOptions().isInitializeLazyStateOutsideTransactionsEnabled()) {
+            return () -> true;
+        }
+        List<Object> values = new ArrayList<>();
+        try {
+            var holders = session.getPersistenceContextInternal().getEntityHoldersByKey();
+            if (holders != null) {
+                holders.values().forEach(holder -> values.add(holder.getManagedObject()));
+            }
+            session.getPersistenceContextInternal()
+                    .forEachCollectionEntry((collection, entry) -> values.add(collection), false);
+        } catch (LinkageError missingMethod) {
+            return () -> true;
+        }
+        values.removeIf(Hibernate::isInitialized);
+        return () -> values.stream().anyMatch(Hibernate::isInitialized);
+    }
+
+    @Override
+    public void addCompletionListener(Consumer<Boolean> listener) {
+        session.addEventListeners(new CompletionListener(listener));
+    }
+
+    private record CompletionListener(Consumer<Boolean> listener) implements SessionEventListener {
+        @Override
+        public void transactionCompletion(boolean isCommitted) {
+            listener.accept(isCommitted);
         }
     }
 
@@ -78,52 +180,145 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
-    private record State(Object entity, EntityKey key, EntityPersister persister, List<Object> baseline)
-            implements EntityState {
+    /** failedValues are those at the rollback of failure. Both are null unless that left a change behind. */
+    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline,
+            FailedTransaction failure, Object[] failedValues) implements EntityState {
         @Override
-        public String findDroppedChange(List<PersistenceContext> contexts) {
-            List<Integer> indexes = listChangedIndexes(entity);
-            for (PersistenceContext context : contexts) {
-                if (!indexes.isEmpty() && context instanceof HibernateEntities other
-                        && other.session.getFactory() == persister.getFactory()) {
-                    Object copy = other.session.getPersistenceContextInternal().getEntity(key);
-                    if (entity.getClass().isInstance(copy)) {
-                        indexes.removeAll(listChangedIndexes(copy));
-                    }
+        public Row getRow() {
+            return HibernateEvents.createRow(mapping.persister, identifier);
+        }
+
+        @Override
+        public String findChange() {
+            return findChange(mapping.persister.getValues(entity), index -> true);
+        }
+
+        @Override
+        public String findDroppedChange(EntityActivity activity) {
+            Object[] values = mapping.persister.getValues(entity);
+            return findChange(values, index -> !isWritten(activity, index)
+                    && (failure == null || mapping.isChanged(index, values[index], failedValues[index])
+                            || failure.mayBeRepeatedBy(activity, getRow(), mapping.names[index])));
+        }
+
+        private String findChange(Object[] values, IntPredicate isIncluded) {
+            for (int index = 0; index < values.length; index++) {
+                if (mapping.isChanged(index, values[index], baseline[index]) && isIncluded.test(index)) {
+                    return mapping.persister.getEntityName() + "." + mapping.names[index];
                 }
             }
-            return indexes.isEmpty() ? null
-                    : persister.getEntityName() + "." + persister.getPropertyNames()[indexes.get(0)];
+            return null;
+        }
+
+        private boolean isWritten(EntityActivity activity, int index) {
+            Row row = getRow();
+            return activity.listWrittenRows(row.entityType(), mapping.names[index]).contains(row);
         }
 
         @Override
         public EntityState captureCurrentState() {
-            return captureState(entity, key, persister, persister.getValues(entity), false);
+            return captureState(mapping.persister,
+                    () -> new State(entity, identifier, mapping, mapping.copyCurrentValues(entity), null, null));
         }
 
-        private List<Integer> listChangedIndexes(Object instance) {
-            List<Object> values = copyProperties(persister, persister.getValues(instance), false);
-            List<Integer> indexes = new ArrayList<>();
-            for (int index = 0; index < values.size(); index++) {
-                if (values.get(index) != LazyPropertyInitializer.UNFETCHED_PROPERTY
-                        && !Objects.equals(values.get(index), baseline.get(index))) {
-                    indexes.add(index);
-                }
-            }
-            return indexes;
+        @Override
+        public EntityState captureWrittenState(EntityActivity activity) {
+            return !activity.hasWritten(getRow()) ? this : captureState(mapping.persister, () -> {
+                Object[] values = mapping.copyCurrentValues(entity);
+                Arrays.setAll(values, index -> isWritten(activity, index) ? values[index] : baseline[index]);
+                return new State(entity, identifier, mapping, values, failure, failedValues);
+            });
+        }
+
+        @Override
+        public EntityState captureFailedState(FailedTransaction transaction) {
+            return captureState(mapping.persister, () ->
+                    new State(entity, identifier, mapping, baseline, transaction, mapping.copyCurrentValues(entity)));
         }
     }
 
-    /** Omits the version and the synthetic back references, which only Hibernate sets. */
-    private static List<Object> copyProperties(EntityPersister persister, Object[] values, boolean isStored) {
-        // Hibernate 6 and 7 have different names for the direct getter.
-        int versionIndex = persister.isVersioned()
-                ? persister.getVersionMapping().getVersionAttribute().getStateArrayPosition() : -1;
-        return IntStream.range(0, values.length).mapToObj(index ->
-                index == versionIndex
-                        || persister.getPropertyNames()[index].endsWith("Backref") ? null
-                        : copyValue(persister.getPropertyTypes()[index], values[index], persister.getFactory(),
-                                isStored)).toList();
+    private enum PropertyKind {
+        /** No flush writes the application's value. */
+        IGNORED,
+        /** The value is its own copy. */
+        IMMUTABLE,
+        /** A flush only cascades through it, and leaves its stored value outdated. */
+        CASCADING,
+        COPIED
+    }
+
+    /** Copies and compares the properties of one entity class. */
+    private static final class Mapping {
+        private final EntityPersister persister;
+        private final String[] names;
+        private final Type[] types;
+        private final PropertyKind[] kinds;
+
+        Mapping(EntityPersister persister) {
+            this.persister = persister;
+            names = persister.getPropertyNames();
+            types = persister.getPropertyTypes();
+            kinds = IntStream.range(0, names.length).mapToObj(this::classifyProperty).toArray(PropertyKind[]::new);
+        }
+
+        /** Only Hibernate sets the version and the synthetic back references. */
+        private PropertyKind classifyProperty(int index) {
+            // Hibernate 6 and 7 have different names for the direct getter of the version's index.
+            if (names[index].endsWith("Backref") || persister.isVersioned()
+                    && index == persister.getVersionMapping().getVersionAttribute().getStateArrayPosition()) {
+                return PropertyKind.IGNORED;
+            }
+            CascadeStyle style = persister.getPropertyCascadeStyles()[index];
+            boolean isCascading = style.doCascade(CascadingActions.PERSIST_ON_FLUSH) || style.hasOrphanDelete();
+            if (types[index] instanceof CollectionType type) {
+                CollectionPersister collection =
+                        persister.getFactory().getMappingMetamodel().getCollectionDescriptor(type.getRole());
+                return collection.isInverse() && !collection.hasIndex() && !isCascading ? PropertyKind.IGNORED
+                        : PropertyKind.COPIED;
+            }
+            if (!(types[index] instanceof CompositeType) && !persister.getPropertyUpdateability()[index]) {
+                return isCascading ? PropertyKind.CASCADING : PropertyKind.IGNORED;
+            }
+            return types[index] instanceof BasicType<?> && !types[index].isMutable() ? PropertyKind.IMMUTABLE
+                    : PropertyKind.COPIED;
+        }
+
+        Object[] copyCurrentValues(Object entity) {
+            return copyValues(persister.getValues(entity), false);
+        }
+
+        Object[] copyStoredValues(ManagedEntity managed, Predicate<Object> isManaged) {
+            Object[] values = managed.storedValues.clone();
+            for (int index = 0; index < values.length; index++) {
+                if (kinds[index] == PropertyKind.CASCADING) {
+                    Object target = persister.getValue(managed.entity, index);
+                    boolean isStored = target == null ? !isManaged.test(values[index]) : isManaged.test(target);
+                    values[index] = isStored ? target : values[index];
+                }
+            }
+            return copyValues(values, true);
+        }
+
+        /** Overwrites values. */
+        private Object[] copyValues(Object[] values, boolean isStored) {
+            for (int index = 0; index < values.length; index++) {
+                if (kinds[index] != PropertyKind.IGNORED && kinds[index] != PropertyKind.IMMUTABLE) {
+                    values[index] = copyValue(types[index], values[index], persister.getFactory(), isStored);
+                }
+            }
+            return values;
+        }
+
+        boolean isChanged(int index, Object value, Object copy) {
+            PropertyKind kind = kinds[index];
+            if (kind == PropertyKind.IGNORED || value == LazyPropertyInitializer.UNFETCHED_PROPERTY
+                    || kind == PropertyKind.IMMUTABLE && Objects.equals(value, copy)) {
+                return false;
+            }
+            SessionFactoryImplementor factory = persister.getFactory();
+            return !Objects.equals(copyValue(types[index], value, factory, false),
+                    kind == PropertyKind.IMMUTABLE ? copyValue(types[index], copy, factory, false) : copy);
+        }
     }
 
     /** Returns an immutable form that equals that of each value which the database would store in the same way. */

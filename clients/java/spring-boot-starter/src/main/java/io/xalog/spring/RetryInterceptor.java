@@ -2,7 +2,6 @@ package io.xalog.spring;
 
 import io.xalog.client.Retries;
 import jakarta.transaction.Status;
-import java.util.List;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
@@ -34,36 +33,37 @@ final class RetryInterceptor implements MethodInterceptor {
         if (status != Status.STATUS_NO_TRANSACTION && status != Status.STATUS_COMMITTED) {
             return invocation.proceed();
         }
-        // An attempt may initialize a proxy or collection of an earlier entity. No baseline has its values, so the next
-        // attempt could commit without a change to it.
-        if (OptionalLibraries.HAS_JPA && (BoundEntityManagers.mayHaveManagedEntities()
-                || BoundEntityManagers.mayHaveEntities(invocation.getArguments()))) {
+        if (OptionalLibraries.HAS_JPA && BoundEntityManagers.mayHaveEntities(invocation.getArguments())) {
             return invocation.proceed();
         }
-        List<EntityState> states = OptionalLibraries.HAS_JPA ? BoundEntityManagers.captureRequestStates() : List.of();
+        EarlierEntities entities = OptionalLibraries.HAS_JPA ? new EarlierEntities() : null;
+        if (entities != null && !entities.isComparable()) {
+            return invocation.proceed();
+        }
         Object result = Retries.callTransaction(
-                properties.obtain().retryTimeout(), () -> callAttempt((ProxyMethodInvocation) invocation, states));
+                properties.obtain().retryTimeout(), () -> callAttempt((ProxyMethodInvocation) invocation, entities));
         if (result instanceof FinalFailure failure) {
             throw failure.exception();
         }
         return result;
     }
 
-    /** A rollback keeps the changes to the entities of states, so another attempt could repeat them. */
-    private static Object callAttempt(ProxyMethodInvocation invocation, List<EntityState> states) throws Throwable {
+    /** entities is null without JPA. */
+    private static Object callAttempt(ProxyMethodInvocation invocation, EarlierEntities entities) throws Throwable {
+        if (entities != null) {
+            entities.recordAttempt();
+        }
         try {
             // An invocation passes each interceptor once, so only a clone begins a new transaction.
             return invocation.invocableClone().proceed();
         } catch (Exception exception) {
-            for (EntityState state : states) {
-                String change = state.findDroppedChange(List.of());
-                if (change != null) {
-                    LogFactory.getLog(RetryInterceptor.class).info(invocation.getMethod() + " is not retried, because"
-                            + " it has changed " + change + " in an entity that the request loaded before the call");
-                    return new FinalFailure(exception);
-                }
+            String change = entities == null ? null : entities.findChange();
+            if (change == null) {
+                throw exception;
             }
-            throw exception;
+            LogFactory.getLog(RetryInterceptor.class).info(invocation.getMethod() + " is not retried, because it has "
+                    + change + " in an entity that the request loaded before the call");
+            return new FinalFailure(exception);
         }
     }
 }

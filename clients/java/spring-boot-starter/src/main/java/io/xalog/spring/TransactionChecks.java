@@ -1,6 +1,7 @@
 package io.xalog.spring;
 
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import io.xalog.client.narayana.BeginListeners;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ final class TransactionChecks implements DisposableBean {
     private final EntityChangeCheck changeCheck = unitCheck == null ? null : new EntityChangeCheck(unitCheck, registry);
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
+    private final Runnable jtaBeginListener = this::watchRollback;
     /** Until then, it is unknown which sources the application has listed. */
     private volatile boolean hasCheckedBeans;
 
@@ -83,8 +85,13 @@ final class TransactionChecks implements DisposableBean {
         sourceCheck.checkBeans(beans);
         if (unitCheck != null) {
             unitCheck.checkBeans(beans, sourceCheck);
+            BeginListeners.addListener(jtaBeginListener);
         }
         hasCheckedBeans = true;
+    }
+
+    private void watchRollback() {
+        changeCheck.watchRollback();
     }
 
     /** Must run when the thread's transaction enlists xalog. JTA may have begun it without Spring's listeners. */
@@ -116,6 +123,7 @@ final class TransactionChecks implements DisposableBean {
     /** The manager may belong to a parent context, which stays open. */
     @Override
     public void destroy() {
+        BeginListeners.removeListener(jtaBeginListener);
         List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
         listeners.remove(listener);
         manager.setTransactionExecutionListeners(listeners);

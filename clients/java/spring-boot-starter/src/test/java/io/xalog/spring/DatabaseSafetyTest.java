@@ -3,7 +3,6 @@ package io.xalog.spring;
 import static io.xalog.spring.BookingApplication.NO_HOOK;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -16,40 +15,30 @@ import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
 import io.xalog.testing.HookResource;
-import io.xalog.testing.PostgresServer;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.sql.DataSource;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.opentest4j.AssertionFailedError;
-import org.springframework.boot.SpringApplication;
-import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
-import org.springframework.core.NestedExceptionUtils;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.core.namedparam.NamedParameterJdbcTemplate;
@@ -59,7 +48,6 @@ import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
-import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.transaction.HeuristicCompletionException;
 import org.springframework.transaction.TransactionExecution;
@@ -72,11 +60,9 @@ import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
-import org.springframework.util.ReflectionUtils;
 
 /** Spring's ordinary ways to reach a database either join a booking or are refused. */
-class DatabaseSafetyTest extends StarterFixture {
-    private static final String INSERT_SQL = "INSERT INTO bookings VALUES ('booking', 'new')";
+class DatabaseSafetyTest extends DatabaseFixture {
     private static final String SKIP_PROPERTY = "xalog.non-transactional-data-sources";
 
     static class TemplateBean {
@@ -179,67 +165,6 @@ class DatabaseSafetyTest extends StarterFixture {
         }
     }
 
-    private final AtomicInteger sailingCount = new AtomicInteger();
-    private PostgresServer postgres;
-    private JdbcTemplate plainTemplate;
-    private String sailing;
-
-    @BeforeAll
-    void startDatabase(@TempDir Path directory) throws Exception {
-        postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB");
-        plainTemplate = new JdbcTemplate(new DriverManagerDataSource(postgres.getJdbcUrl()));
-        plainTemplate.execute("CREATE TABLE bookings (id text, status text)");
-    }
-
-    @AfterAll
-    void stopDatabase() {
-        postgres.close();
-    }
-
-    @BeforeEach
-    void resetData() {
-        plainTemplate.execute("DELETE FROM bookings");
-        plainTemplate.execute(Shipment.SCHEMA_SQL);
-        sailing = "sailing-" + sailingCount.incrementAndGet();
-        createSailing(sailing, 1);
-    }
-
-    private ConfigurableApplicationContext startContext(Map<String, String> overrides, Class<?>... beanClasses) {
-        Map<String, String> merged = new HashMap<>(Map.of("url", postgres.getJdbcUrl(), "xa", "true"));
-        merged.putAll(overrides);
-        SpringApplication springApplication = new SpringApplication(BookingApplication.class);
-        springApplication.addPrimarySources(List.of(beanClasses));
-        return springApplication.run(buildArguments(merged));
-    }
-
-    private void bookSlot(ConfigurableApplicationContext other, Callable<?> hook) throws Exception {
-        other.getBean(BookingApplication.class).bookSlot(sailing, NO_HOOK, hook);
-    }
-
-    private void assertOutcome(long bookingCount, String... statuses) {
-        assertCounters(sailing, 1 - bookingCount, 100 * bookingCount);
-        assertEquals(List.of(statuses), plainTemplate.queryForList("SELECT status FROM bookings", String.class));
-    }
-
-    private static void assertRefused(String expectedText, Executable action) {
-        String message =
-                NestedExceptionUtils.getMostSpecificCause(assertThrows(RuntimeException.class, action)).getMessage();
-        assertTrue(message.contains(expectedText), message);
-    }
-
-    /** Binds an EntityManager as OpenEntityManagerInViewInterceptor does, which needs spring-web. */
-    private void runRequest(ConfigurableApplicationContext other, ThrowingConsumer<EntityManager> controller)
-            throws Throwable {
-        plainTemplate.update(INSERT_SQL);
-        EntityManagerFactory factory = other.getBean(EntityManagerFactory.class);
-        try (EntityManager manager = factory.createEntityManager()) {
-            TransactionSynchronizationManager.bindResource(factory, new EntityManagerHolder(manager));
-            controller.accept(manager);
-        } finally {
-            TransactionSynchronizationManager.unbindResource(factory);
-        }
-    }
-
     @Test
     void bookingFlushesAnEntityThatTheRequestHasLoaded() throws Throwable {
         try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
@@ -297,39 +222,6 @@ class DatabaseSafetyTest extends StarterFixture {
     private void runJpaRequest(ThrowingConsumer<Request> controller) throws Throwable {
         try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
             runRequest(other, manager -> controller.accept(new Request(other, manager)));
-        }
-    }
-
-    private record Request(ConfigurableApplicationContext context, EntityManager manager) {
-        BookingRow findRow() {
-            return getCurrentManager().find(BookingRow.class, "booking");
-        }
-
-        EntityManager getCurrentManager() {
-            return EntityManagerFactoryUtils.getTransactionalEntityManager(context.getBean(EntityManagerFactory.class));
-        }
-
-        TransactionTemplate createTemplate() {
-            return new TransactionTemplate(context.getBean(JtaTransactionManager.class));
-        }
-
-        void rollBackTransaction(Runnable work) {
-            createTemplate().executeWithoutResult(status -> {
-                work.run();
-                status.setRollbackOnly();
-            });
-        }
-
-        void rollBackTransaction() {
-            rollBackTransaction(() -> context.getBean(XalogNodes.class).getSession("inventory").get(new byte[1]));
-        }
-    }
-
-    private void bookSlot(Request request, Runnable work) {
-        try {
-            bookSlot(request.context(), Executors.callable(work));
-        } catch (Exception exception) {
-            ReflectionUtils.rethrowRuntimeException(exception);
         }
     }
 
@@ -440,16 +332,6 @@ class DatabaseSafetyTest extends StarterFixture {
         assertOutcome(1, "booked");
     }
 
-    /** Restarts the node after work in the first attempt, which then fails with a retryable error. */
-    private void bookSlotWithOneFailure(Request request, AtomicInteger attemptCount, Runnable work) {
-        bookSlot(request, () -> {
-            work.run();
-            if (attemptCount.incrementAndGet() == 1) {
-                assertDoesNotThrow(servers.get(0)::restart);
-            }
-        });
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"property", "association", "collection", "reference"})
     void bookingThatChangesAnEarlierEntityIsNotRetried(String changeType) throws Throwable {
@@ -472,17 +354,6 @@ class DatabaseSafetyTest extends StarterFixture {
             }));
         });
         assertEquals(1, attemptCount.get());
-        assertOutcome(0, "new");
-    }
-
-    @Test
-    void knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity() throws Throwable {
-        runJpaRequest(request -> {
-            request.manager().find(Shipment.class, 1);
-            assertThrows(AssertionFailedError.class, () -> assertDoesNotThrow(
-                    () -> bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findRow().markBooked())),
-                    "journal/bugs/second-booking-is-not-retried.md appears to be fixed");
-        });
         assertOutcome(0, "new");
     }
 

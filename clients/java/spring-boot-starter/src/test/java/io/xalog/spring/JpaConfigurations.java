@@ -1,6 +1,7 @@
 package io.xalog.spring;
 
 import jakarta.persistence.AttributeConverter;
+import jakarta.persistence.CascadeType;
 import jakarta.persistence.CollectionTable;
 import jakarta.persistence.Convert;
 import jakarta.persistence.ElementCollection;
@@ -11,6 +12,8 @@ import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.FetchType;
 import jakarta.persistence.Id;
 import jakarta.persistence.ManyToOne;
+import jakarta.persistence.OneToMany;
+import jakarta.persistence.OneToOne;
 import jakarta.persistence.Table;
 import jakarta.persistence.Version;
 import java.util.List;
@@ -86,12 +89,47 @@ final class JpaConfigurations {
         List<String> labels;
     }
 
+    /** Has the inverse side of each association. */
+    @Entity(name = "Voyage")
+    @Table(name = "voyages")
+    static class Voyage {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS voyages, documents;
+                CREATE TABLE voyages (id int, slots int);
+                CREATE TABLE documents (id int, manifested_id int, permitted_id int, billed_id int);
+                INSERT INTO voyages VALUES (1, 0), (2, 0), (3, 0)""";
+
+        @Id
+        int id;
+        int slots;
+        @OneToOne(mappedBy = "manifested")
+        Document manifest;
+        @OneToOne(mappedBy = "permitted", cascade = CascadeType.ALL)
+        Document permit;
+        @OneToMany(mappedBy = "billed")
+        List<Document> bills;
+    }
+
+    @Entity(name = "Document")
+    @Table(name = "documents")
+    static class Document {
+        @Id
+        int id;
+        @OneToOne
+        Voyage manifested;
+        @OneToOne
+        Voyage permitted;
+        @ManyToOne
+        Voyage billed;
+    }
+
     static class SpringFactory {
         @Bean
         LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
             LocalContainerEntityManagerFactoryBean bean = new LocalContainerEntityManagerFactoryBean();
             bean.setJtaDataSource(source);
-            bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName()));
+            bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
+                    Voyage.class.getName(), Document.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

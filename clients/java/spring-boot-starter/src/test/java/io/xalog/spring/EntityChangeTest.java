@@ -1,0 +1,287 @@
+package io.xalog.spring;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.xalog.spring.JpaConfigurations.BookingRow;
+import io.xalog.spring.JpaConfigurations.Document;
+import io.xalog.spring.JpaConfigurations.Shipment;
+import io.xalog.spring.JpaConfigurations.SpringFactory;
+import io.xalog.spring.JpaConfigurations.Voyage;
+import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.opentest4j.AssertionFailedError;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** A booking is refused unless its own merges and writes save the changes to the request's earlier entities. */
+class EntityChangeTest extends DatabaseFixture {
+    private ConfigurableApplicationContext jpaContext;
+
+    @BeforeAll
+    void startJpaContext() {
+        jpaContext = startContext(Map.of(), ManagedPool.class, SpringFactory.class);
+    }
+
+    @AfterAll
+    void stopJpaContext() {
+        jpaContext.close();
+    }
+
+    private void runJpaRequest(ThrowingConsumer<Request> controller) throws Throwable {
+        runRequest(jpaContext, manager -> controller.accept(new Request(jpaContext, manager)));
+    }
+
+    private void assertSlots(long bookingCount, Integer... slotCounts) {
+        assertEquals(100 * bookingCount, readCounters(sailing).get(1));
+        assertEquals(List.of(slotCounts),
+                plainTemplate.queryForList("SELECT slots FROM voyages ORDER BY id", Integer.class));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateOfAnotherTransactionDoesNotHideADroppedChange(boolean isSuspended) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            Runnable booking = () -> bookSlot(request, () -> {
+                voyage.slots += request.findVoyage(1).slots;
+            });
+            plainTemplate.update("UPDATE voyages SET slots = 1 WHERE id = 1");
+            if (!isSuspended) {
+                request.rollBackTransaction();
+            }
+            assertRefused("Voyage.slots", isSuspended ? () -> request.runReadOnlyTransaction(booking) : booking::run);
+        });
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedBookingDoesNotRefuseThoseOfOtherRows(boolean usesQuery) throws Throwable {
+        createSailing(sailing, 1);
+        runJpaRequest(request -> {
+            IntFunction<Voyage> lookup = usesQuery ? request::queryVoyage : request::findVoyage;
+            List.of(1, 2, 3).forEach(lookup::apply);
+            request.rollBackTransaction(() -> lookup.apply(1).slots++);
+            bookSlot(request, () -> lookup.apply(2).slots++);
+            bookSlot(request, () -> lookup.apply(3).slots++);
+        });
+        assertSlots(2, 0, 1, 1);
+    }
+
+    @Test
+    void failedChangeToAFoundEntityDoesNotRefuseAnotherKindOfBooking() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction(() -> request.findVoyage(1).slots++);
+            bookSlot(request, () -> { });
+            createSailing(sailing, 1);
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> voyage.slots++));
+        });
+        assertSlots(1, 0, 0, 0);
+    }
+
+    @Test
+    void knownBugFailedChangeThroughAReferenceRefusesAnotherKindOfBooking() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction(() -> voyage.slots = 1);
+            assertThrows(AssertionFailedError.class, () -> assertDoesNotThrow(() -> bookSlot(request, () -> { })),
+                    "journal/bugs/failed-change-refuses-other-kind-of-booking.md appears to be fixed");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void manualRetryThatAssignsTheSameValueIsRefused(int foundId) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            Runnable work = () -> {
+                request.findVoyage(foundId).slots += foundId - 1;
+                voyage.slots = 1;
+            };
+            request.rollBackTransaction(work);
+            assertRefused("Voyage.slots", () -> bookSlot(request, work));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void rollbackDoesNotCancelAChangeThatPrecedesItsTransaction() throws Throwable {
+        runJpaRequest(request -> {
+            request.findVoyage(1).slots++;
+            request.rollBackTransaction(() -> request.findVoyage(1));
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> request.findVoyage(2).slots++));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void savedInverseSideDoesNotRefuseABooking() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            Document document = new Document();
+            request.createTemplate().executeWithoutResult(status -> {
+                document.manifested = voyage;
+                document.permitted = voyage;
+                voyage.manifest = document;
+                voyage.permit = document;
+                assertEquals(List.of(), List.copyOf(voyage.bills));
+            });
+            request.rollBackTransaction();
+            bookSlot(request, () -> voyage.bills.add(document));
+            createSailing(sailing, 1);
+            assertRefused("Voyage.permit", () -> bookSlot(request, () -> voyage.permit = null));
+        });
+        assertSlots(1, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flush and clear", "same value", "clear", "later change"})
+    void mergeSavesOnlyTheValuesThatAFlushHasSeen(String step) throws Throwable {
+        boolean isSaved = step.equals("flush and clear") || step.equals("same value");
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            plainTemplate.update("UPDATE voyages SET slots = ? WHERE id = 1", step.equals("same value") ? 1 : 0);
+            Executable booking = () -> bookSlot(request, () -> {
+                voyage.slots += step.equals("later change") ? 0 : 1;
+                request.manager().merge(voyage);
+                if (step.contains("flush")) {
+                    request.manager().flush();
+                }
+                if (step.contains("clear")) {
+                    request.manager().clear();
+                }
+                voyage.slots = 1;
+            });
+            if (isSaved) {
+                booking.execute();
+            } else {
+                assertRefused("Voyage.slots", booking);
+            }
+        });
+        assertSlots(isSaved ? 1 : 0, isSaved ? 1 : 0, 0, 0);
+    }
+
+    @Test
+    void bookingMayRepeatAFailedCollectionChangeInItsOwnCopy() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            request.rollBackTransaction(() -> shipment.labels.add("cold"));
+            bookSlot(request, () -> request.manager().find(Shipment.class, 1).labels.add("cold"));
+        });
+        assertEquals(2, plainTemplate.queryForObject("SELECT count(*) FROM labels", Integer.class));
+    }
+
+    @Test
+    void eachInnerBookingMayMergeAnotherSuspendedEntity() throws Throwable {
+        createSailing(sailing, 2);
+        runJpaRequest(request -> request.runReadOnlyTransaction(() -> {
+            List<Voyage> voyages = List.of(request.findVoyage(1), request.findVoyage(2));
+            voyages.forEach(voyage -> bookSlot(request, () -> {
+                voyage.slots++;
+                request.getCurrentManager().merge(voyage);
+            }));
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> voyages.get(0).slots--));
+        }));
+        assertSlots(2, 1, 1, 0);
+    }
+
+    @Test
+    void bookingIsRefusedIfItLoadsItsEntityIntoASuspendedManager() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            assertRefused("BookingRow.status",
+                    () -> request.runReadOnlyTransaction(() -> bookSlot(request, shipment.booking::markBooked)));
+        });
+        assertOutcome(0, "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingAfterAJtaTransactionWithoutXalogIsRefusedOnlyIfThatRolledBack(boolean commits) throws Throwable {
+        runJpaRequest(request -> {
+            BookingRow row = request.findRow();
+            var jta = request.context().getBean(JtaTransactionManager.class).getTransactionManager();
+            jta.begin();
+            request.manager().joinTransaction();
+            if (commits) {
+                jta.commit();
+                bookSlot(request, row::markBooked);
+            } else {
+                jta.rollback();
+                assertRefused("BookingRow.status", () -> bookSlot(request, row::markBooked));
+            }
+        });
+        assertOutcome(commits ? 1 : 0, commits ? "booked" : "new");
+    }
+
+    @Test
+    void bookingIsRetriedBesideAnUnchangedEarlierEntity() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findVoyage(1).slots++);
+            assertRefused("Shipment.weight, in an entity that a retry",
+                    () -> request.createTemplate().executeWithoutResult(status -> shipment.weight++));
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @Test
+    void knownBugBookingThatFindsAnEarlierProxyIsNotRetried() throws Throwable {
+        runJpaRequest(request -> {
+            request.manager().find(Shipment.class, 1);
+            assertThrows(AssertionFailedError.class, () -> assertDoesNotThrow(
+                    () -> bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findRow().markBooked())),
+                    "journal/bugs/booking-of-earlier-entity-is-not-retried.md appears to be fixed");
+        });
+        assertOutcome(0, "new");
+    }
+
+    @Test
+    void bookingThatChangesAndMergesADetachedEntityIsNotRetried() throws Throwable {
+        AtomicInteger attemptCount = new AtomicInteger();
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            assertThrows(UnexpectedRollbackException.class, () -> bookSlotWithOneFailure(request, attemptCount, () -> {
+                voyage.slots++;
+                request.manager().merge(voyage);
+            }));
+        });
+        assertEquals(1, attemptCount.get());
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void rollbackThatALazyLoadHasJoinedKeepsTrackingItsEntities() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            TransactionTemplate outer = request.createTemplate();
+            outer.setPropagationBehavior(Propagation.SUPPORTS.value());
+            outer.executeWithoutResult(status -> {
+                request.getCurrentManager();
+                request.rollBackTransaction(shipment.labels::size);
+            });
+            assertFalse(request.manager().contains(shipment));
+            assertRefused("Shipment.weight", () -> bookSlot(request, () -> shipment.weight++));
+        });
+        assertOutcome(0, "new");
+    }
+}

@@ -77,9 +77,9 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
         try {
             if (event.getState() == TxState.PREPARING) {
-                checkNotTimedOut(coordinator);
                 List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
                 findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::checkTransaction);
+                checkNotTimedOut(coordinator);
                 log.syncTransaction(coordinator.getCoordinatorId());
             }
         } catch (IOException exception) {

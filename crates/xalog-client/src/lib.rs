@@ -56,4 +56,4 @@ pub use retry::{Attempt, run_with_retries};
 pub use snapshot::{Snapshot, create_snapshot_ids};
 pub use transport::Transport;
 pub use xalog_proto as proto;
-pub use xalog_tls::{Role, TlsContext, TlsFiles, TlsOptions};
+pub use xalog_tls::{CertificateUsage, Role, TlsContext, TlsFiles, TlsOptions};

@@ -5,7 +5,7 @@ use std::{fmt, io, net::IpAddr, path::PathBuf, sync::Arc};
 use parking_lot::RwLock;
 use tokio_rustls::rustls::{
     self, ClientConfig, RootCertStore, ServerConfig,
-    client::{verify_server_cert_signed_by_trust_anchor, verify_server_name},
+    client::verify_server_name,
     crypto::ring,
     pki_types::{
         CertificateDer, PrivateKeyDer, ServerName, UnixTime,
@@ -13,9 +13,16 @@ use tokio_rustls::rustls::{
     },
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
 };
-use x509_parser::{certificate::X509Certificate, extensions::GeneralName, parse_x509_certificate};
+use x509_parser::{
+    certificate::X509Certificate, extensions::GeneralName, parse_x509_certificate, time::ASN1Time,
+};
 
-use crate::{Role, pem_sections::decode_pem};
+use crate::{
+    CertificateUsage, Role,
+    authorities::{Authorities, Side},
+    pem_sections::decode_pem,
+    revocation::OpenConnections,
+};
 
 const ALPN_HTTP2: &[u8] = b"h2";
 
@@ -62,6 +69,7 @@ pub(crate) struct Credentials {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub status: TlsStatus,
+    pub authorities: Arc<Authorities>,
     chain: Vec<CertificateDer<'static>>,
     /// Whether this side's own authorities accepted `chain` as a server's when it was parsed.
     is_trusted: bool,
@@ -141,34 +149,29 @@ impl Credentials {
         for certificate in ca_certificates {
             authorities.add(certificate).map_err(|error| create_invalid_error("ca", error))?;
         }
-        let authorities = Arc::new(authorities);
+        let roots = Arc::new(authorities);
         #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
         let provider = Arc::new(ring::default_provider());
-        let is_trusted = ParsedCertificate::try_from(&chain[0]).is_ok_and(|certificate| {
-            let algorithms = provider.signature_verification_algorithms.all;
-            verify_server_cert_signed_by_trust_anchor(
-                &certificate,
-                &authorities,
-                &chain[1..],
-                UnixTime::now(),
-                algorithms,
-            )
-            .is_ok()
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build();
+        let authorities = Arc::new(Authorities {
+            roots,
+            client_verifier: verifier.map_err(|error| create_invalid_error("ca", error))?,
+            algorithms: provider.signature_verification_algorithms,
         });
+        let is_trusted = authorities.accepts_chain(Side::Server, &chain, UnixTime::now());
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
-            .with_root_certificates(authorities.clone())
+            .with_root_certificates(authorities.roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())
             .map_err(convert_identity_error)?;
         client.alpn_protocols = vec![ALPN_HTTP2.into()];
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(authorities, provider.clone()).build();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
-            .with_client_cert_verifier(verifier.map_err(|error| create_invalid_error("ca", error))?)
+            .with_client_cert_verifier(authorities.client_verifier.clone())
             .with_single_cert(chain.clone(), key)
             .map_err(convert_identity_error)?;
         server.alpn_protocols = vec![ALPN_HTTP2.into()];
@@ -177,25 +180,32 @@ impl Credentials {
         server.send_tls13_tickets = 0;
 
         let status = TlsStatus { certificate_expiry_time, ca_expiry_time, has_reload_failed: false };
-        Ok(Self { client: client.into(), server: server.into(), status, chain, is_trusted })
+        Ok(Self { client: client.into(), server: server.into(), status, authorities, chain, is_trusted })
+    }
+
+    fn parse_own_certificate(&self) -> X509Certificate<'_> {
+        parse_x509_certificate(&self.chain[0]).expect("it has been parsed before").1
+    }
+
+    pub fn list_unmet_requirements(&self, usage: CertificateUsage) -> Vec<&'static str> {
+        usage.list_unmet_requirements(&self.parse_own_certificate())
     }
 
     /// Refuses a new certificate that the other side would reject. Rustls checks only the other side's.
-    pub fn check_replacement_of(&self, previous: &Self) -> Result<(), TlsError> {
+    pub fn check_replacement_of(&self, previous: &Self, usage: CertificateUsage) -> Result<(), TlsError> {
         if self.chain == previous.chain {
             return Ok(());
         }
-        let (_, certificate) = parse_x509_certificate(&self.chain[0]).expect("it has been parsed before");
+        let (certificate, previous_certificate) =
+            (self.parse_own_certificate(), previous.parse_own_certificate());
         let validity = certificate.validity();
         if !validity.is_valid() {
             let reason = format!("it is valid only from {} to {}", validity.not_before, validity.not_after);
             return Err(create_invalid_error("certificate", reason));
         }
-        // Servers and clients may have separate authorities, and then neither certificate is trusted here.
-        if previous.is_trusted && !self.is_trusted {
-            let reason =
-                "unlike the previous one, it is no server certificate of an authority in the CA file";
-            return Err(create_invalid_error("certificate", reason));
+        // Nobody accepts an expired certificate, so no replacement is worse.
+        if previous_certificate.validity().not_after < ASN1Time::now() {
+            return Ok(());
         }
         let create_loss_error = |lost_part: String| {
             let reason = format!(
@@ -203,8 +213,22 @@ impl Credentials {
             );
             Err(create_invalid_error("certificate", reason))
         };
-        let (_, previous_certificate) =
-            parse_x509_certificate(&previous.chain[0]).expect("it has been parsed before");
+        let previously_unmet = previous.list_unmet_requirements(usage);
+        if let Some(requirement) =
+            self.list_unmet_requirements(usage).into_iter().find(|each| !previously_unmet.contains(each))
+        {
+            return create_loss_error(requirement.into());
+        }
+        // A client's CA file need not have its own authority, and nobody checks its names.
+        if usage == CertificateUsage::Client {
+            return Ok(());
+        }
+        // Servers and clients may have separate authorities, and then neither certificate is trusted here.
+        if previous.is_trusted && !self.is_trusted {
+            let reason =
+                "unlike the previous one, it is no server certificate of an authority in the CA file";
+            return Err(create_invalid_error("certificate", reason));
+        }
         if Role::Peer.is_granted_by(&previous_certificate) && !Role::Peer.is_granted_by(&certificate) {
             return create_loss_error(format!("OU={}", Role::Peer.get_organizational_unit()));
         }
@@ -225,6 +249,8 @@ impl Credentials {
 pub struct TlsContext {
     pub(crate) credentials: Arc<RwLock<Credentials>>,
     pub(crate) required_server_role: Option<Role>,
+    /// `None` if the credentials never change.
+    pub(crate) open_connections: Option<Arc<OpenConnections>>,
 }
 
 impl TlsContext {
@@ -232,12 +258,20 @@ impl TlsContext {
         Ok(Self {
             credentials: Arc::new(RwLock::new(Credentials::parse(options)?)),
             required_server_role: None,
+            open_connections: None,
         })
     }
 
     /// The same credentials, for connections only to servers whose certificate grants `role`.
     pub fn with_server_role(self, role: Role) -> Self {
         Self { required_server_role: Some(role), ..self }
+    }
+
+    /// Logs what the certificate lacks for `usage`. It may still serve some clients, so a process starts with it.
+    pub fn warn_of_unmet_requirements(&self, usage: CertificateUsage) {
+        for requirement in self.credentials.read().list_unmet_requirements(usage) {
+            tracing::warn!("the TLS certificate lacks {requirement}");
+        }
     }
 
     pub fn get_status(&self) -> TlsStatus {

@@ -3,11 +3,15 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::Duration,
 };
 
-use crate::context::{Credentials, TlsContext, TlsError, TlsOptions};
+use crate::{
+    CertificateUsage,
+    context::{Credentials, TlsContext, TlsError, TlsOptions},
+};
 
 /// Polling the contents notices a rename, an overwrite and a swapped symbolic link alike.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,12 +31,13 @@ fn load_options(
     context: &TlsContext,
     loaded_options: &mut TlsOptions,
     options: TlsOptions,
+    usage: CertificateUsage,
 ) -> Result<bool, TlsError> {
     if options == *loaded_options {
         return Ok(false);
     }
     let credentials = Credentials::parse(&options)?;
-    credentials.check_replacement_of(&context.credentials.read())?;
+    credentials.check_replacement_of(&context.credentials.read(), usage)?;
     *context.credentials.write() = credentials;
     *loaded_options = options;
     Ok(true)
@@ -47,33 +52,46 @@ impl TlsFiles {
         })
     }
 
-    /// Loads the files, and keeps the returned context up to date until the process exits.
+    /// Loads a client's files, and keeps the returned context up to date until the process exits.
     pub fn start_reloading(self) -> io::Result<TlsContext> {
+        self.start_reloading_for(CertificateUsage::Client)
+    }
+
+    /// [`Self::start_reloading`] for any process. A renewed certificate must be fit for `usage`.
+    pub fn start_reloading_for(self, usage: CertificateUsage) -> io::Result<TlsContext> {
         let options = self.read_options().map_err(io::Error::other)?;
         let context = TlsContext::new(&options).map_err(io::Error::other)?;
+        let context = TlsContext { open_connections: Some(Arc::default()), ..context };
         let shared_context = context.clone();
         thread::Builder::new()
             .name("tls-reload".into())
-            .spawn(move || self.poll_files(&shared_context, options))?;
+            .spawn(move || self.poll_files(&shared_context, options, usage))?;
         Ok(context)
     }
 
     /// Returns why a part of the files is not in use.
-    fn reload_files(&self, context: &TlsContext, loaded_options: &mut TlsOptions) -> Result<(), String> {
-        let reason =
-            match self.read_options().and_then(|options| load_options(context, loaded_options, options)) {
-                Ok(has_changed) => {
-                    if has_changed {
-                        tracing::info!("reloaded the TLS files");
-                    }
-                    return Ok(());
+    fn reload_files(
+        &self,
+        context: &TlsContext,
+        loaded_options: &mut TlsOptions,
+        usage: CertificateUsage,
+    ) -> Result<(), String> {
+        let reason = match self
+            .read_options()
+            .and_then(|options| load_options(context, loaded_options, options, usage))
+        {
+            Ok(has_changed) => {
+                if has_changed {
+                    tracing::info!("reloaded the TLS files");
                 }
-                Err(error) => error.to_string(),
-            };
+                return Ok(());
+            }
+            Err(error) => error.to_string(),
+        };
         // A refused certificate may wait for a restart, and the removal of an authority must not.
         let result = read_file("ca", &self.ca_path).and_then(|ca_pem| {
             let options = TlsOptions { ca_pem, ..loaded_options.clone() };
-            load_options(context, loaded_options, options)
+            load_options(context, loaded_options, options, usage)
         });
         match result.map_err(|error| error.to_string()) {
             Ok(true) => tracing::info!("reloaded the TLS authorities, with the previous certificate"),
@@ -84,11 +102,19 @@ impl TlsFiles {
     }
 
     /// An unusable file leaves its previous contents in use: a renewal replaces one file at a time.
-    fn poll_files(&self, context: &TlsContext, mut loaded_options: TlsOptions) {
+    fn poll_files(&self, context: &TlsContext, mut loaded_options: TlsOptions, usage: CertificateUsage) {
         let mut last_failure = None;
         loop {
             thread::sleep(POLL_INTERVAL);
-            let failure = self.reload_files(context, &mut loaded_options).err();
+            let previous_authorities = context.credentials.read().authorities.clone();
+            let failure = self.reload_files(context, &mut loaded_options, usage).err();
+            // The start of a CA file that is being written can be valid, so two polls must agree.
+            let authorities = context.credentials.read().authorities.clone();
+            if let Some(connections) = &context.open_connections
+                && Arc::ptr_eq(&previous_authorities, &authorities)
+            {
+                connections.close_revoked_connections(&authorities);
+            }
             if failure.is_some() && failure != last_failure {
                 tracing::warn!(
                     reason = failure,

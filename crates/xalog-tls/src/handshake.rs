@@ -1,6 +1,6 @@
 //! Both sides of the handshake, and the causes of its failures.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt},
@@ -11,12 +11,18 @@ use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
         self, AlertDescription, CertificateError,
-        pki_types::{ServerName, UnixTime},
+        pki_types::{CertificateDer, ServerName, UnixTime},
     },
 };
 use x509_parser::time::ASN1Time;
 
-use crate::{Caller, TlsContext, movable_stream::MovableStream, warn_of_rejection};
+use crate::{
+    Caller, TlsContext,
+    authorities::{Authorities, Side},
+    movable_stream::MovableStream,
+    revocation::VerifiedConnection,
+    warn_of_rejection,
+};
 
 /// A server closes a connection that has not sent its handshake and its preface within this time.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,6 +89,20 @@ fn describe_failure(error: &io::Error, local: &str, remote: &str) -> String {
     }
 }
 
+/// Subjects a connection to the removal of its authority. `authorities` are those that have accepted `chain`.
+fn register_connection(
+    context: &TlsContext,
+    address: SocketAddr,
+    remote_side: Side,
+    chain: &[CertificateDer<'static>],
+    authorities: Arc<Authorities>,
+) -> Option<Arc<VerifiedConnection>> {
+    let connections = context.open_connections.as_ref()?;
+    let connection = VerifiedConnection::new(address, remote_side, chain, authorities);
+    connections.add_connection(&connection);
+    Some(connection)
+}
+
 /// The client's side. The server's certificate must name the host of `address`, which is `HOST:PORT`.
 pub async fn connect_handshake(
     socket: TcpStream,
@@ -93,15 +113,20 @@ pub async fn connect_handshake(
     let Some(context) = context else { return Ok(Box::new(socket)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
     let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    let connector = TlsConnector::from(context.credentials.read().client.clone());
+    let (connector, authorities) = {
+        let credentials = context.credentials.read();
+        (TlsConnector::from(credentials.client.clone()), credentials.authorities.clone())
+    };
     let convert_error = |error| io::Error::other(describe_failure(&error, "client", "server"));
     let mut stream = connector.connect(server_name, socket).await.map_err(convert_error)?;
     // In TLS 1.3 the server verifies the client after the client's handshake has ended. HTTP/2 would lose
     // the alert of a rejection, so wait here for the server's preface, which it sends unprompted.
     stream.fill_buf().await.map_err(convert_error)?;
+    let (peer_address, (socket, session)) = (peer_address?, stream.get_mut());
+    let chain = session.peer_certificates().expect("a verified server has a certificate");
+    socket.verified_connection = register_connection(context, peer_address, Side::Server, chain, authorities);
     if let Some(role) = context.required_server_role {
-        let chain = stream.get_ref().1.peer_certificates().expect("a verified server has a certificate");
-        let server = Caller::from_certificate(peer_address?, &chain[0]).map_err(io::Error::other)?;
+        let server = Caller::from_certificate(peer_address, &chain[0]).map_err(io::Error::other)?;
         server.require_server_role(role).map_err(io::Error::other)?;
     }
     Ok(Box::new(stream))
@@ -122,10 +147,16 @@ pub async fn accept_handshake(
     let Some(context) = context else {
         return Ok((Box::new(socket), Caller::without_certificate(address).into()));
     };
-    let acceptor = TlsAcceptor::from(context.credentials.read().server.clone());
+    let (acceptor, authorities) = {
+        let credentials = context.credentials.read();
+        (TlsAcceptor::from(credentials.server.clone()), credentials.authorities.clone())
+    };
     match acceptor.accept(socket).into_fallible().await {
-        Ok(stream) => {
-            let chain = stream.get_ref().1.peer_certificates().expect("the verifier requires a certificate");
+        Ok(mut stream) => {
+            let (socket, session) = stream.get_mut();
+            let chain = session.peer_certificates().expect("the verifier requires a certificate");
+            socket.verified_connection =
+                register_connection(context, address, Side::Client, chain, authorities);
             let caller = Caller::from_certificate(address, &chain[0]).map_err(|error| {
                 warn_of_rejection(address, &format!("the client's certificate is malformed: {error}"));
                 io::Error::other(error)

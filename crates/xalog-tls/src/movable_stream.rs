@@ -3,6 +3,7 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -12,20 +13,25 @@ use tokio::{
     runtime::{self, Handle},
 };
 
+use crate::revocation::VerifiedConnection;
+
 /// Only the task that reads it may wait to write, because a move forgets the registered wakers.
 pub(crate) struct MovableStream {
     /// `None` after a failed move.
     stream: Option<TcpStream>,
     runtime_id: runtime::Id,
+    /// Its revocation fails every operation, and wakes the reader.
+    pub verified_connection: Option<Arc<VerifiedConnection>>,
 }
 
 impl MovableStream {
     /// `stream` belongs to the current runtime.
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), runtime_id: Handle::current().id() }
+        Self { stream: Some(stream), runtime_id: Handle::current().id(), verified_connection: None }
     }
 
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        self.verified_connection.as_deref().map_or(Ok(()), VerifiedConnection::check_revocation)?;
         Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
 }
@@ -44,7 +50,12 @@ impl AsyncRead for MovableStream {
             // The task may already have registered for a write in this poll.
             context.waker().wake_by_ref();
         }
-        self.get_stream()?.poll_read(context, buffer)
+        let result = self.get_stream()?.poll_read(context, buffer);
+        if let Some(connection) = self.verified_connection.as_ref().filter(|_| result.is_pending()) {
+            connection.register_waker(context.waker());
+            connection.check_revocation()?;
+        }
+        result
     }
 }
 

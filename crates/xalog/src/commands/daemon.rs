@@ -13,7 +13,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
-use xalog_client::{TlsContext, TlsFiles};
+use xalog_client::{CertificateUsage, TlsContext};
 
 use crate::{
     arguments::TlsArguments,
@@ -97,14 +97,18 @@ pub fn start_logging(log_level: Level, log_format: LogFormat) {
 
 impl DaemonArguments {
     /// Fails if `listen` or the metrics address would be open to the network without permission.
-    pub fn build_listen_options(&self, listen: &ListenAddress) -> anyhow::Result<ListenOptions> {
+    pub fn build_listen_options(
+        &self,
+        listen: &ListenAddress,
+        usage: CertificateUsage,
+    ) -> anyhow::Result<ListenOptions> {
         let metrics_address = self
             .metrics_listen
             .as_ref()
             .map(|address| address.resolve_host("--metrics-listen"))
             .transpose()?;
         let listen_address = listen.resolve_host("--listen")?;
-        let tls = self.tls.get_files().map(TlsFiles::start_reloading).transpose()?;
+        let tls = self.tls.get_files().map(|files| files.start_reloading_for(usage)).transpose()?;
         let mut addresses = [Some(listen_address), metrics_address].into_iter().flatten();
         if let Some(address) = addresses.find(|address| !address.ip().to_canonical().is_loopback())
             && tls.is_none()
@@ -120,9 +124,9 @@ impl DaemonArguments {
 
     /// [`Self::build_listen_options`] for a process that serves only metrics.
     pub fn resolve_metrics_address(&self) -> anyhow::Result<Option<SocketAddr>> {
-        self.metrics_listen
-            .as_ref()
-            .map_or(Ok(None), |address| Ok(self.build_listen_options(address)?.metrics_address))
+        self.metrics_listen.as_ref().map_or(Ok(None), |address| {
+            Ok(self.build_listen_options(address, CertificateUsage::Client)?.metrics_address)
+        })
     }
 
     /// `serve` gets a function that prints its address, and a future that a signal completes.

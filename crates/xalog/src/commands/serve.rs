@@ -6,7 +6,7 @@ use std::{
 use bytesize::ByteSize;
 use clap::Args;
 use xalog_access::RuleFile;
-use xalog_client::{ClientOptions, Role};
+use xalog_client::{CertificateUsage, ClientOptions, Role};
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
 use xalog_replication::{control::MAX_VOTER_COUNT, group::VM_CLOCK_PATH, grpc::GrpcTransport};
@@ -188,7 +188,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         None => thread::available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT),
     };
     let ListenOptions { listen_address, metrics_address, tls } =
-        arguments.daemon.build_listen_options(&arguments.listen)?;
+        arguments.daemon.build_listen_options(&arguments.listen, CertificateUsage::Server)?;
     Ok(ServerOptions {
         thread_count,
         data_directory: arguments.data_directory.clone(),
@@ -214,6 +214,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     arguments.daemon.run(async |announce, shutdown| {
         let mut options = options?;
+        options.tls.iter().for_each(|tls| tls.warn_of_unmet_requirements(CertificateUsage::Server));
         configure_heap(&mut options.engine);
         check_file_systems(&options.data_directory, options.listen_address, &arguments.file_system)?;
         claim_linked_directories(&options.data_directory)?;

@@ -1,5 +1,7 @@
 //! Replacing the TLS files of running processes.
 
+use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose};
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -12,8 +14,7 @@ async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unu
         TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
     let has_metric =
         |line: &str| get_http(&node.process, "/metrics").contains(&format!("\nxalog_tls_{line}"));
-    let connected_client = create_client(&node, Some(old_tls.clone()));
-    connected_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    create_client(&node, Some(old_tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
     assert!(has_metric("certificate_expiry_timestamp_seconds 4102444800") && has_metric("reload_failed 0"));
     for suffix in include_str!("../../../../../deploy/alerts.yml").split("xalog_tls_").skip(1) {
         let name = suffix.split_inclusive(' ').next().unwrap();
@@ -36,7 +37,6 @@ async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unu
     let old_certificate = TlsOptions { ca_pem: new_tls.ca_pem, ..old_tls };
     run_with_tls(&node, &old_certificate, &["get", "key"])
         .assert_failure(6, "rejected the client's certificate");
-    try_put(&connected_client, "key", "value").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -217,5 +217,136 @@ async fn commented_authority_is_not_trusted() {
         create_client(&node, Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
         let result = run_with_tls(&node, &removed_tls, &["get", "key"]);
         assert!(result.stderr.contains("rejected the client's certificate"), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_of_an_authority_closes_its_connections_and_no_others() {
+    let [authority, removed] = [(); 2].map(|()| Authority::generate());
+    let tls = authority.issue_certificate("127.0.0.1");
+    let ca_pem = [authority.0.pem(), removed.0.pem()].concat().into();
+    let (directory, flags) = write_files(&TlsOptions { ca_pem, ..tls.clone() });
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    let [operator, application] =
+        [removed.issue_with_unit("alice", "xalog-operator"), authority.issue_certificate("application")].map(
+            |client_tls| create_client(&node, Some(TlsOptions { ca_pem: tls.ca_pem.clone(), ..client_tls })),
+        );
+    for client in [&operator, &application] {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    try_put(&operator, "key", "first").await.unwrap();
+    // A branch that has not voted ends with its connection.
+    let mut branch = create_branch(&application, "open");
+    branch.execute(vec![operation::put("other", "value")]).await.unwrap();
+
+    replace_files(directory.path(), &authority.issue_with_expiry("127.0.0.1", 2200));
+    wait_until("the operator is disconnected", async || try_get(&operator, "key").await.is_err()).await;
+    try_put(&operator, "key", "second").await.unwrap_err();
+    branch.execute_and_commit(Vec::new()).await.unwrap();
+    assert_eq!(try_get(&application, "key").await.unwrap().as_deref(), Some("first"));
+    assert_eq!(list_log_events(&node.process, "whose authority has left").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_stops_replicating_to_a_peer_whose_authority_is_removed() {
+    let authorities = [(); 2].map(|()| Authority::generate());
+    let ca_pem = Vec::from(authorities.each_ref().map(|authority| authority.0.pem()).concat());
+    let tls = authorities.each_ref().map(|authority| TlsOptions {
+        ca_pem: ca_pem.clone(),
+        ..authority.issue_with_unit("127.0.0.1", "xalog-peer")
+    });
+    let (files, mut group) = (tls.each_ref().map(write_files), TestGroup::create_with_spares(2, 0));
+    for (member, (_, flags)) in group.members.iter_mut().zip(&files) {
+        member.serve_arguments.extend(flags.iter().cloned().chain(["--log-format=json".into()]));
+    }
+    group.restart_members();
+    let connect_client = |endpoint: &str, index: usize| {
+        Client::new(endpoint, ClientOptions { tls: Some(tls[index].clone()), ..build_client_options() })
+            .unwrap()
+    };
+    let client = connect_client(&group.get_endpoint(), 0);
+    wait_until("the group commits", async || try_put(&client, "key", "first").await.is_ok()).await;
+    let has_served = |member| !list_log_events(member, "serving").is_empty();
+    let leader_index = group.members.iter().position(has_served).unwrap();
+
+    fs::write(files[leader_index].0.path().join("ca"), authorities[leader_index].0.pem()).unwrap();
+    let client = connect_client(&group.members[leader_index].get_endpoint(), leader_index);
+    wait_until("no commit reaches both voters", async || {
+        let commit =
+            tokio::time::timeout(std::time::Duration::from_secs(2), try_put(&client, "key", "second"));
+        !matches!(commit.await, Ok(Ok(_)))
+    })
+    .await;
+    wait_for_log_event(
+        &group.members[leader_index],
+        "whose authority has left",
+        &group.members[1 - leader_index].get_endpoint(),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn renewal_that_peers_or_boringssl_would_reject_does_not_replace_a_working_certificate() {
+    let authority = Authority::generate();
+    let (directory, flags) = write_files(&authority.issue_with_unit("127.0.0.1", "xalog-peer"));
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    let issue_renewal = |algorithm, key_usages, extended_key_usages| {
+        let (key, mut parameters) = (
+            KeyPair::generate_for(algorithm).unwrap(),
+            CertificateParams::new(["127.0.0.1".into()]).unwrap(),
+        );
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, "xalog-peer");
+        (parameters.key_usages, parameters.extended_key_usages) = (key_usages, extended_key_usages);
+        parameters.not_after = rcgen::date_time_ymd(2200, 1, 1);
+        let certificate_pem = parameters.signed_by(&key, &authority.0).unwrap().pem().into();
+        TlsOptions { certificate_pem, key_pem: key.serialize_pem().into(), ca_pem: authority.0.pem().into() }
+    };
+    let is_renewed = async || {
+        get_http(&node.process, "/metrics").contains("certificate_expiry_timestamp_seconds 7258118400")
+    };
+    let (ecdsa, server_usage) = (&rcgen::PKCS_ECDSA_P384_SHA384, ExtendedKeyUsagePurpose::ServerAuth);
+    for (renewal, expected_reason) in [
+        (issue_renewal(ecdsa, vec![], vec![server_usage.clone()]), "lacks the extended key usage clientAuth"),
+        (issue_renewal(&rcgen::PKCS_ED25519, vec![], vec![]), "lacks an RSA or ECDSA key"),
+        (
+            issue_renewal(ecdsa, vec![KeyUsagePurpose::KeyAgreement], vec![]),
+            "lacks the key usage digitalSignature",
+        ),
+    ] {
+        replace_files(directory.path(), &renewal);
+        wait_for_log_event(&node.process, "cannot reload", expected_reason).await;
+        assert!(!is_renewed().await);
+    }
+    let extended_usages = vec![server_usage, ExtendedKeyUsagePurpose::ClientAuth];
+    replace_files(
+        directory.path(),
+        &issue_renewal(ecdsa, vec![KeyUsagePurpose::DigitalSignature], extended_usages),
+    );
+    wait_until("the node has reloaded", is_renewed).await;
+}
+
+#[tokio::test]
+async fn renewal_needs_only_the_usage_of_its_process() {
+    let authority = Authority::generate();
+    for (usage, name, purpose) in [
+        (xalog_tls::CertificateUsage::Client, "another-name", ExtendedKeyUsagePurpose::ClientAuth),
+        (xalog_tls::CertificateUsage::Server, "first-name", ExtendedKeyUsagePurpose::ServerAuth),
+    ] {
+        let (directory, _) = write_files(&authority.issue_with_expiry("first-name", 2100));
+        let [certificate_path, key_path, ca_path] =
+            ["certificate", "key", "ca"].map(|name| directory.path().join(name));
+        let context =
+            xalog_tls::TlsFiles { certificate_path, key_path, ca_path }.start_reloading_for(usage).unwrap();
+        let renewal = authority.issue_customized(name, |parameters| {
+            (parameters.extended_key_usages, parameters.not_after) =
+                (vec![purpose], rcgen::date_time_ymd(2200, 1, 1));
+        });
+        replace_files(directory.path(), &renewal);
+        wait_until("the renewal is in use", async || {
+            context.get_status().certificate_expiry_time == 7258118400
+        })
+        .await;
     }
 }

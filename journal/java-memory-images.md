@@ -11,6 +11,7 @@ After CRaC or the clone of a running VM, two JVMs have one series of ordered IDs
 | Event | Rule |
 |---|---|
 | A transaction would start on a stream that is newer than the proven time | The fleet draws a new series |
+| The fleet has never had a stream | The transaction [waits for one](bugs/short-jobs-exhaust-claims.md) |
 | The fleet has no open stream | The transaction gets a random sequence number in a second series, which nobody releases. A series for each [used up the claims](bugs/outages-exhaust-claims.md) |
 | A release | It ends at the last ID that was drawn before the proven time |
 | A commit on several stores, under an unproven ID | It needs a vote or a response on a proven stream. Otherwise it rolls back retryably, because the other copy may release its evidence |

@@ -29,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -108,6 +110,18 @@ final class NodeApi {
 
     MultiplexStream findOpenStream() {
         return connection.findOpenStream();
+    }
+
+    /** Returns after one connection attempt, or after timeoutNanos. The next request reports a failure. */
+    void waitForStream(long timeoutNanos) {
+        try {
+            connection.joinAttempt(requestTimeout).exceptionally(failure -> null)
+                    .get(Math.min(timeoutNanos, requestTimeout.toNanos()), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException failure) {
+            LOGGER.log(Level.DEBUG, "no stream has opened in time", failure);
+        }
     }
 
     MultiplexStream findLatestStream() {

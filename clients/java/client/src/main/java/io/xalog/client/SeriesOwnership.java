@@ -1,5 +1,7 @@
 package io.xalog.client;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import io.xalog.client.TransactionIds.Series;
 import io.xalog.client.TransactionIds.TransactionId;
 import io.xalog.v1.GetStoreInfoRequest;
@@ -7,6 +9,7 @@ import io.xalog.v1.MultiplexRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Proves that no other JVM uses a fleet's series, as one would that has resumed from the same memory image. At most one
@@ -14,8 +17,13 @@ import java.util.concurrent.CompletableFuture;
  * response, and thereby to the streams opened since. See journal/java-memory-images.md.
  */
 final class SeriesOwnership {
+    private static final long FIRST_STREAM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final List<XalogClient> clients;
     private final TransactionIds ids;
+    /** Starts with the first transaction that waits, so an unreachable store delays no later ones. */
+    private final Supplier<Long> firstStreamDeadlineNanos =
+            Suppliers.memoize(() -> System.nanoTime() + FIRST_STREAM_TIMEOUT_NANOS);
 
     SeriesOwnership(List<XalogClient> clients, TransactionIds ids) {
         this.clients = clients;
@@ -24,6 +32,11 @@ final class SeriesOwnership {
 
     /** For a transaction that starts on firstClient. Replaces a series that only unproven streams would carry. */
     TransactionId createId(XalogClient firstClient) {
+        // Otherwise each new fleet would start an unreleased series, which keeps one of its application's claims.
+        if (firstClient.getNode().findLatestStream() == null
+                && clients.stream().allMatch(client -> client.getNode().findLatestStream() == null)) {
+            firstClient.getNode().waitForStream(firstStreamDeadlineNanos.get() - System.nanoTime());
+        }
         Series series = ids.getCurrentSeries();
         MultiplexStream stream = firstClient.getNode().findOpenStream();
         if (stream == null ? hasProvenStream(series) : isProven(series, stream.getOpenTime())) {

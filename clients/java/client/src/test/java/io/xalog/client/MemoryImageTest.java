@@ -130,6 +130,20 @@ class MemoryImageTest extends FleetFixture {
         assertNotEquals(series, ownership.createId(fleet.getClients().get(0)).series());
     }
 
+    @Test
+    void firstTransactionOfANewClientTakesASeriesThatIsReleased() throws Exception {
+        // On a loaded machine, one connection can take longer than the fleet waits.
+        waitUntil("a new fleet's first ID is in a proven series", () -> {
+            try (XalogClient newClient = configureClient(nodes.get(0).getEndpoint()).build();
+                    XalogFleet newFleet = new XalogFleet(List.of(newClient))) {
+                Series series = newFleet.getSeriesOwnership().createId(newClient).series();
+                long idTime = LogicalClock.advanceTime();
+                newClient.get(KEY);
+                return !series.isUnreleased() && newFleet.getSeriesOwnership().isProven(series, idTime);
+            }
+        });
+    }
+
     /** Under access rules, each series takes one of the application's claims for as long as it has an outcome. */
     @Test
     void transactionsWithoutAStreamShareOneSeries() {

@@ -7,12 +7,12 @@
 ## The design
 
 1. **Every vote under rules logs its owner,** and every series with a branch or an outcome keeps its claim, which is the owner of its outcomes.
-2. **An owner is a subject with two labels:** its application's name, and a checksum of that application's `write` list. The subject survives a rename, the name a revocation, and the checksum both at once. Labels are extra attributes of the subject, so no encoding changes. They wait for format 5, because 0.3.0 would not recognize a revoked subject that has them.
+2. **An owner is a subject with labels:** its application's name, a checksum of that application's `write` list, and checksums of its subjects. The subject survives a rename, the name a revocation, and the checksum both at once. Labels are extra attributes of the subject, so no encoding changes. They wait for format 5, because 0.3.0 would not recognize a revoked subject that has them.
 3. **A request that acts on evidence names the vote that it came from,** as `expected_vote`. The node compares owner and context under the branch's lock.
 4. **A mismatch is no answer.** The models and `one-sync-cases.txt` already have that case, so the commit protocol has no new step, and the simulation, which has no rules, is unchanged.
 5. **An XID does not identify a transaction.** A coordinator's recovery [resolves each distinct vote](bugs/foreign-participants-release-commit.md) by itself, and [logs no decision](bugs/logged-foreign-commit-splits-booking.md) that it took from one.
-6. **Labels are local.** Those of another store count [only for an unknown subject](bugs/equal-names-on-two-stores-split-booking.md), and a claim keeps its [former claimants](bugs/renamed-application-leaves-commit-in-doubt.md).
-7. **Snapshots and plans compare owners too.** Outside a series, a commit's owner is [only in memory](bugs/foreign-sibling-splits-snapshot.md).
+6. **Names and prefixes are local.** Between stores, [only subjects count](application-identity.md), and a claim keeps its [former claimants](bugs/renamed-application-leaves-commit-in-doubt.md).
+7. **Snapshots and plans compare owners too.** Outside a series, an outcome has an [owner number](bugs/foreign-xids-outside-a-series.md).
 
 | Option | Result |
 |---|---|
@@ -28,4 +28,4 @@ I first had the node answer "rolled back" for a foreign vote, if the labels prov
 
 ## What has no owner
 
-A vote from before the rules, a revoked subject without labels, and a node without rules match every owner, so their bookings finish as before. A vote that 0.3.0 has logged in a series has the owner of its claim when it is asked about, and names none when it is listed. If its claim is replaced and the node then restarts, it goes by its locks.
+A vote from before the rules, a revoked subject without labels, and a node without rules match every owner, so their bookings finish as before. A vote that 0.3.0 has logged in a series has the owner of its claim when it is asked about, and names none when it is listed. The claim [keeps its position](bugs/upgraded-vote-loses-owner.md) through handovers.

@@ -26,24 +26,35 @@ impl RuleSet {
 
     /// Whether both have one subject or one application, or the application of one is unknown.
     ///
-    /// The labels of `remote` may be from another store's rules, in which the name means another application. They
-    /// count only if these rules do not have its subject.
+    /// The labels of `remote` may be from another store's rules, in which its name or its `write` list means another
+    /// application. So only subjects join two owners: those in these rules, and those in their labels.
     pub(crate) fn is_same_owner(&self, remote: &Subject, local: &Subject) -> bool {
         let is_unknown = |owner| !has_known_origin(owner) && self.find_application(owner).is_none();
-        let has_local = |index| self.list_owner_applications(local).any(|other| other == index);
-        let has_same_application = match self.find_application(remote) {
-            Some(index) => has_local(index),
-            None => has_same_name(remote, local) || self.list_owner_applications(remote).any(has_local),
+        let has_remote = |index: usize| match self.find_application(remote) {
+            Some(remote_index) => remote_index == index,
+            None => remote.decode_application().is_some_and(|identity| {
+                identity.is_same_application(&self.applications[index].create_identity(local))
+            }),
         };
-        remote.has_same_attributes(local) || has_same_application || is_unknown(remote) || is_unknown(local)
+        is_same_logged_owner(remote, local)
+            || self.list_owner_applications(local).any(has_remote)
+            || is_unknown(remote)
+            || is_unknown(local)
     }
 
     /// [`Self::is_same_owner`] for a subject that has handed its series over. An application to which it has moved
     /// since then does not count.
     pub(crate) fn is_former_owner(&self, remote: &Subject, former: &Subject) -> bool {
-        remote.has_same_attributes(former)
+        is_same_logged_owner(remote, former)
             || (has_same_name(remote, former) && self.is_same_owner(remote, former))
     }
+}
+
+/// Needs no rules, so no later change of them separates the two.
+fn is_same_logged_owner(first: &Subject, second: &Subject) -> bool {
+    first.has_same_attributes(second)
+        || (first.decode_application().zip(second.decode_application()))
+            .is_some_and(|(first, second)| first.is_same_application(&second))
 }
 
 fn has_same_name(first: &Subject, second: &Subject) -> bool {
@@ -104,12 +115,16 @@ mod tests {
             |rules, name| Subject::clone(create_permissions(rules, name).get_labeled_subject());
         let [a1, a2, b1] = ["a1", "a2", "b1"].map(|name| create_owner(RULES, name));
         let renamed_a2 = create_owner("renamed:a/:a1,a2", "a2");
+        let added_a3 = create_owner("a:a/:a1,a2,a3", "a3");
         let (unlabeled_b1, role) = (Subject::from_attributes([("CN", "b1")]), Subject::create_for_roles());
         for (rules, other, expected) in [
             (RULES, &a2, true),
             ("b:b/:b1", &a2, true),
             ("renamed:a/:a2", &renamed_a2, true),
-            ("c:c/:a1 renamed:a/:a2", &renamed_a2, false),
+            ("c:c/:a1 renamed:a/:a2", &renamed_a2, true),
+            ("a:a/:a1 b:b/:b1,a2", &a2, true),
+            ("a:a/:a1 b:b/:b1,a3", &added_a3, true),
+            ("b:b/:b1", &added_a3, true),
             (RULES, &b1, false),
             (RULES, &role, false),
             ("a:a/:a1", &b1, false),
@@ -126,20 +141,62 @@ mod tests {
     fn remote_name_does_not_count_for_a_subject_that_the_local_rules_have() {
         let create_owner =
             |rules, name| Subject::clone(create_permissions(rules, name).get_labeled_subject());
-        // The remote store has either moved a2, or has always used the name for another application than this store.
-        let ([a1, a2], rules) =
-            (["a1", "a2"].map(|name| create_owner(RULES, name)), parse_rules("a:a/:a1 b:b/:b1,a2"));
-        assert!(!rules.is_same_owner(&a2, &a1));
-        assert!(rules.is_same_owner(&a1, &a2));
+        let rules = "a:a/:a1 b:b/:b1";
+        let (remote, local) = (create_owner("a:a/:b1 b:b/:a1", "b1"), create_owner(rules, "a1"));
+        assert!(!parse_rules(rules).is_same_owner(&remote, &local));
     }
 
-    /// An open bug: see `journal/bugs/equal-names-without-a-common-subject.md`.
     #[test]
-    #[should_panic(expected = "a name has joined two applications")]
     fn remote_name_does_not_count_for_a_subject_that_the_local_rules_lack() {
-        let (remote, local) =
-            (create_permissions("writer:a/:a1", "a1"), create_permissions("writer:b/:b1", "b1"));
-        let is_same = local.is_same_owner(remote.get_labeled_subject(), local.get_labeled_subject());
-        assert!(!is_same, "a name has joined two applications");
+        let local = create_permissions("writer:b/:b1", "b1");
+        for remote_rules in ["writer:a/:a1", "writer:b/:a1", "other:b/:a1"] {
+            let remote = create_permissions(remote_rules, "a1");
+            let [remote_owner, local_owner] = [&remote, &local].map(Permissions::get_labeled_subject);
+            assert!(!local.is_same_owner(remote_owner, local_owner), "{remote_rules}");
+            assert!(!local.is_former_owner(remote_owner, local_owner), "{remote_rules}");
+        }
+    }
+
+    #[test]
+    fn moved_subject_does_not_join_its_new_application_with_its_former_one() {
+        let (former_owner, rules) = (create_permissions(RULES, "a1"), "a:a/:a1 b:b/:b1,a2");
+        for name in ["b1", "a2"] {
+            let remote = create_permissions(rules, name);
+            assert!(
+                !remote.is_same_owner(remote.get_labeled_subject(), former_owner.get_labeled_subject()),
+                "{name}"
+            );
+        }
+    }
+
+    #[test]
+    fn stores_may_name_an_application_differently_and_list_further_subjects() {
+        let many_names = itertools::join((0..100).map(|index| format!("a{index}")), ",");
+        for (remote_rules, local_rules) in [
+            ("first:a/:a1,a2,a3".into(), "second:b/:a4,a2,a1".into()),
+            (format!("first:a/:{many_names}"), format!("second:b/:{many_names}")),
+            (format!("a:a/:{many_names}"), format!("a:b/:{many_names},a100")),
+        ] {
+            let [remote, local] = [(&remote_rules, "a1"), (&local_rules, "a2")]
+                .map(|(rules, name): (&String, _)| create_permissions(rules, name));
+            // Both subjects are revoked.
+            assert!(
+                parse_rules("c:c/:c1")
+                    .is_same_owner(remote.get_labeled_subject(), local.get_labeled_subject()),
+                "{remote_rules}"
+            );
+        }
+    }
+
+    #[test]
+    fn revoked_subject_matches_an_owner_without_labels_by_the_current_rules() {
+        let (remote, local) = (create_permissions(RULES, "a1"), Subject::from_attributes([("CN", "a2")]));
+        for (rules, expected) in [("a:a/:a2", true), ("a:a/:a3 b:b/:a2", false)] {
+            assert_eq!(
+                parse_rules(rules).is_same_owner(remote.get_labeled_subject(), &local),
+                expected,
+                "{rules}"
+            );
+        }
     }
 }

@@ -54,8 +54,9 @@ impl Permissions {
         let has_role = subject.is_role();
         let application_index = rules.find_application(&subject);
         let labeled_subject = application_index.filter(|_| !has_role).map_or(subject.clone(), |index| {
-            let Application { name, write_checksum, .. } = &rules.applications[index];
-            Subject::clone(&subject).with_labels(name, write_checksum.as_deref()).into()
+            let application = &rules.applications[index];
+            let identity = application.create_identity(&subject);
+            Subject::clone(&subject).with_labels(identity, application.write_checksum.as_deref()).into()
         });
         Self { subject, labeled_subject, rules, application_index, has_role }
     }

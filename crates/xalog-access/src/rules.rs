@@ -8,10 +8,11 @@ use serde::{
     de::{self, MapAccess, Visitor},
 };
 use toml::Spanned;
+use xalog_proto::ApplicationIdentity;
 
 use crate::{
     prefix_set::PrefixSet,
-    subject::{ATTRIBUTE_NAMES, Subject},
+    subject::{ATTRIBUTE_NAMES, MAX_SUBJECT_CHECKSUM_COUNT, Subject},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -141,12 +142,26 @@ impl Grant {
 pub(crate) struct Application {
     pub name: String,
     subjects: Vec<Subject>,
+    /// See [`ApplicationIdentity`].
+    subject_checksums: Vec<u32>,
     /// Includes `write`.
     pub read: Grant,
     pub write: Grant,
     /// Of the prefixes in `write`, if there are any.
     pub write_checksum: Option<String>,
     pub decides_all: bool,
+}
+
+impl Application {
+    /// If `owner` has left the application, `owner_checksum` is that of the whole subject.
+    pub fn create_identity(&self, owner: &Subject) -> ApplicationIdentity {
+        let pattern = self.subjects.iter().find(|pattern| owner.matches_pattern(pattern));
+        ApplicationIdentity {
+            name: self.name.clone(),
+            subject_checksums: self.subject_checksums.clone(),
+            owner_checksum: pattern.unwrap_or(owner).compute_checksum(),
+        }
+    }
 }
 
 fn compute_checksum(prefixes: &[Prefix]) -> Option<String> {
@@ -206,8 +221,10 @@ impl RuleSet {
                     return Err(create_error(subject.span().start, reason));
                 }
             }
+            let checksums = subjects.iter().map(|subject| subject.get_ref().0.compute_checksum());
             rules.applications.push(Application {
                 name: name.into_inner(),
+                subject_checksums: checksums.sorted().dedup().take(MAX_SUBJECT_CHECKSUM_COUNT).collect(),
                 subjects: subjects.into_iter().map(|subject| subject.into_inner().0).collect(),
                 read: Grant::new(read.iter().chain(&write)),
                 write: Grant::new(write.iter()),

@@ -4,14 +4,19 @@ use std::fmt;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use xalog_proto::ApplicationIdentity;
 
 pub(crate) const ATTRIBUTE_NAMES: [&str; 7] = ["CN", "OU", "O", "L", "ST", "C", "DC"];
 /// A subject is part of an index key.
 const MAX_SUBJECT_LENGTH: usize = 1024;
 /// No certificate has these attributes. They sort after every name in `ATTRIBUTE_NAMES`.
 const APPLICATION_NAME_LABEL: &str = "application";
+/// `owner_checksum` and then `subject_checksums` of an [`ApplicationIdentity`], in hexadecimal.
+const SUBJECT_CHECKSUMS_LABEL: &str = "subjects";
 const WRITE_CHECKSUM_LABEL: &str = "write";
 const MAX_LABEL_LENGTH: usize = 256;
+/// Each vote logs them. A larger application is identified by its lowest ones, which few changes of the list replace.
+pub(crate) const MAX_SUBJECT_CHECKSUM_COUNT: usize = 16;
 /// A certificate with this attribute has a role, so no application has this subject.
 const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
 
@@ -48,13 +53,36 @@ impl Subject {
         matches!(&self.0[..], [(name, value)] if (&name[..], &value[..]) == ROLE_ATTRIBUTE)
     }
 
-    /// Adds no label if `application_name` is too long for an index key.
-    pub(crate) fn with_labels(mut self, application_name: &str, write_checksum: Option<&str>) -> Self {
-        if application_name.len() <= MAX_LABEL_LENGTH {
-            self.0.push((APPLICATION_NAME_LABEL.into(), application_name.into()));
+    /// Adds no label if the application's name is too long for an index key.
+    pub(crate) fn with_labels(mut self, identity: ApplicationIdentity, write_checksum: Option<&str>) -> Self {
+        let ApplicationIdentity { name, subject_checksums, owner_checksum } = identity;
+        if name.len() <= MAX_LABEL_LENGTH {
+            let checksums = [owner_checksum].into_iter().chain(subject_checksums).flat_map(u32::to_be_bytes);
+            self.0.push((APPLICATION_NAME_LABEL.into(), name));
+            self.0.push((SUBJECT_CHECKSUMS_LABEL.into(), hex::encode(checksums.collect_vec())));
             self.0.extend(write_checksum.map(|checksum| (WRITE_CHECKSUM_LABEL.into(), checksum.into())));
         }
         self
+    }
+
+    /// Returns `None` for a subject without labels.
+    pub fn decode_application(&self) -> Option<ApplicationIdentity> {
+        let bytes = hex::decode(self.find_label(SUBJECT_CHECKSUMS_LABEL)?).ok()?;
+        let mut checksums = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes);
+        let (name, owner_checksum) = (self.get_application_name()?.into(), checksums.next()?);
+        Some(ApplicationIdentity {
+            name,
+            owner_checksum,
+            subject_checksums: checksums.take(MAX_SUBJECT_CHECKSUM_COUNT).collect(),
+        })
+    }
+
+    /// For an entry of `subjects` in the rules. The result is part of the log's format.
+    pub(crate) fn compute_checksum(&self) -> u32 {
+        let encode_text = |text: &String| [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat();
+        crc32c::crc32c(
+            &self.0.iter().flat_map(|(name, value)| [name, value]).flat_map(encode_text).collect_vec(),
+        )
     }
 
     fn find_label(&self, label: &str) -> Option<&str> {

@@ -10,8 +10,17 @@ pub struct Entry {
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Value {
     Tombstone,
-    Location { segment: u64, offset: u32, length: u32 },
-    Outcome { kind: u8, time: u32 },
+    Location {
+        segment: u64,
+        offset: u32,
+        length: u32,
+    },
+    /// Tables omit an `owner_number` of 0.
+    Outcome {
+        kind: u8,
+        time: u32,
+        owner_number: u32,
+    },
 }
 
 const TOMBSTONE_TAG: u8 = 0;
@@ -66,10 +75,13 @@ impl Entry {
                 length = write_varint(buffer, length + 4, value_length.into());
                 LOCATION_TAG
             }
-            Value::Outcome { kind, time } => {
+            Value::Outcome { kind, time, owner_number } => {
                 buffer[length] = kind;
                 buffer[length + 1..][..4].copy_from_slice(&time.to_le_bytes());
                 length += 5;
+                if owner_number != 0 {
+                    length = write_varint(buffer, length, owner_number.into());
+                }
                 OUTCOME_TAG
             }
         };
@@ -95,7 +107,11 @@ impl Entry {
                 offset: read_u32(input)?,
                 length: read_varint(input)?.try_into().ok()?,
             },
-            OUTCOME_TAG => Value::Outcome { kind: *input.split_off_first()?, time: read_u32(input)? },
+            OUTCOME_TAG => Value::Outcome {
+                kind: *input.split_off_first()?,
+                time: read_u32(input)?,
+                owner_number: if input.is_empty() { 0 } else { read_varint(input)?.try_into().ok()? },
+            },
             _ => return None,
         };
         Some(Self { version, value })
@@ -108,7 +124,9 @@ impl Entry {
             Value::Location { segment, offset, length } => {
                 (LOCATION_TAG, u128::from(segment) << 64 | u128::from(offset) << 32 | u128::from(length))
             }
-            Value::Outcome { kind, time } => (OUTCOME_TAG, u128::from(kind) << 32 | u128::from(time)),
+            Value::Outcome { kind, time, owner_number } => {
+                (OUTCOME_TAG, u128::from(owner_number) << 64 | u128::from(kind) << 32 | u128::from(time))
+            }
         };
         let mut bytes = [tag; Self::FIXED_SIZE];
         bytes[1..9].copy_from_slice(&self.version.to_le_bytes());
@@ -126,7 +144,11 @@ impl Entry {
                 offset: (fields >> 32) as u32,
                 length: fields as u32,
             },
-            _ => Value::Outcome { kind: (fields >> 32) as u8, time: fields as u32 },
+            _ => Value::Outcome {
+                kind: (fields >> 32) as u8,
+                time: fields as u32,
+                owner_number: (fields >> 64) as u32,
+            },
         };
         Self { version, value }
     }

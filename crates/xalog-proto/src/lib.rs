@@ -1,5 +1,6 @@
 //! The messages of `proto/xalog/v1`, and the text form of an XID.
 
+mod application_identity;
 mod id_formats;
 mod marked_context;
 mod partial_encoding;

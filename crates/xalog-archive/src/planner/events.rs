@@ -33,6 +33,8 @@ pub struct Event {
     pub action: Action,
     /// Of a prepare record under access rules.
     pub owner: Option<Arc<Subject>>,
+    /// Of an outcome outside a series under access rules, and otherwise 0.
+    pub owner_number: u32,
     /// A cut has whole batches.
     pub batch_end: HistoryPosition,
     /// Of the prepare record that an outcome decides.
@@ -110,13 +112,14 @@ fn decode_events(
         let tip = batch.compute_tip();
         let batch_end = HistoryPosition { timeline_id, incarnation: tip.incarnation, sequence: tip.sequence };
         for record in batch.parse_records() {
-            let mut owner = None;
+            let (mut owner, mut owner_number) = (None, 0);
             let (xid, action, vote_sequence) = match decode_record(&record?)? {
                 LogRecord::Prepare(vote) => {
                     owner = vote.owner.clone();
                     (vote.id.to_xid(), Action::Prepare(vote.coordinator_context.clone()), None)
                 }
                 LogRecord::Update { decision: Some(decision), .. } => {
+                    owner_number = decision.owner_number;
                     (decision.id.to_xid(), Action::Finish(decision.outcome), decision.prepare_sequence)
                 }
                 LogRecord::Update { decision: None, writes } => {
@@ -129,6 +132,7 @@ fn decode_events(
                 xid,
                 action,
                 owner,
+                owner_number,
                 batch_end,
                 vote_sequence,
                 round_number,

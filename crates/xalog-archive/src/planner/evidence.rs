@@ -18,7 +18,7 @@ use xalog_coordinator::{
     assessment::{Assessment, assess_transaction},
 };
 use xalog_engine::{
-    offline::{Subject, set_owners},
+    offline::{ClaimChange, Subject, set_owners},
     records::Outcome,
 };
 use xalog_log::StoreId;
@@ -64,6 +64,8 @@ struct BranchRecords {
     branches: HashMap<Xid, TransactionBranch>,
     voted_xids: HashSet<Xid>,
     vote_owners: HashMap<Xid, Arc<Subject>>,
+    /// Of each branch's first outcome that has one.
+    owner_numbers: HashMap<Xid, u32>,
     /// The end of the batch with each branch's first outcome.
     outcome_sequences: HashMap<Xid, u64>,
     /// Also one that a later use of its XID has replaced.
@@ -116,6 +118,9 @@ impl BranchRecords {
     /// `event` is within the cut. `base_branches` are those of a base that precedes it.
     fn add_event(&mut self, event: &Event, transaction: &Transaction, base_branches: &[TransactionBranch]) {
         self.vote_owners.extend(event.owner.clone().map(|owner| (event.xid.clone(), owner)));
+        if event.owner_number != 0 {
+            self.owner_numbers.entry(event.xid.clone()).or_insert(event.owner_number);
+        }
         if matches!(event.action, Action::Finish(_)) {
             self.outcome_sequences.entry(event.xid.clone()).or_insert(event.batch_end.sequence);
         }
@@ -343,7 +348,7 @@ impl<S: EventSource> Planner<'_, S> {
         Ok(evidence)
     }
 
-    /// The record of an outcome names no owner. That is its vote's, or else the claimant of its series. Finding a claim
+    /// An outcome's owner is its vote's, or else the claimant of its owner number or its series. Finding a claim
     /// reads the base and every chunk since.
     async fn add_outcome_owners(
         &self,
@@ -359,9 +364,12 @@ impl<S: EventSource> Planner<'_, S> {
                     continue;
                 } else if let Some(owner) = records.vote_owners.get(xid) {
                     set_owners(branch, &[owner.as_ref()]);
-                } else if get_series_id_length(xid.format_id).is_some() {
+                } else if let Some(claimed_xid) =
+                    (records.owner_numbers.get(xid).copied().map(ClaimChange::create_owner_xid))
+                        .or_else(|| get_series_id_length(xid.format_id).map(|_| xid.clone()))
+                {
                     outcomes.push((
-                        xid.clone(),
+                        claimed_xid,
                         *records.outcome_sequences.get(xid).unwrap_or(&store.cut.sequence),
                     ));
                     claimed_branches.push(branch);

@@ -555,6 +555,7 @@ impl Record {
             xid: self.xid.clone(),
             action: self.action.clone()?,
             owner: None,
+            owner_number: 0,
             batch_end: to_position(self.batch_end),
             vote_sequence: self.vote_sequence,
             round_number: round.number,

@@ -77,6 +77,7 @@ impl Fleet {
             xid,
             action,
             owner: None,
+            owner_number: 0,
             batch_end: to_position(log.len() + 1),
             round_number,
             previous_complete_number: round_number - 1,

@@ -244,6 +244,15 @@ fn list_earlier_timeline_ids<'a>(responses: impl Iterator<Item = &'a GetTransact
     ids
 }
 
+fn has_same_owner(vote: &TransactionBranch, other: &TransactionBranch) -> bool {
+    other.owner_subject == vote.owner_subject
+        || other.former_owner_subjects.contains(&vote.owner_subject)
+        || vote
+            .applications
+            .iter()
+            .any(|own| other.applications.iter().any(|each| own.is_same_application(each)))
+}
+
 /// Describes two branches that may belong to different transactions. Under access rules, another application can
 /// vote under the XID on a store that the series has not used. Any other manager's transaction may span
 /// applications, and only a commit decides it, so only a commit conflicts.
@@ -261,11 +270,14 @@ fn describe_owner_conflict(format_id: i32, answers: &[StoreAnswer<'_>]) -> Optio
     };
     list_owned_branches().filter(|(_, vote)| vote.in_doubt.is_some()).find_map(|(vote_store, vote)| {
         let (other_store, other) = list_owned_branches().find(|(_, other)| {
-            (is_coordinator_format(format_id) || other.state() == BranchState::Committed) && other.application_name != vote.application_name && other.owner_subject != vote.owner_subject && !other.former_owner_subjects.contains(&vote.owner_subject)
+            (is_coordinator_format(format_id) || other.state() == BranchState::Committed)
+                && !has_same_owner(vote, other)
         })?;
+        let has_same_name = vote.application_name == other.application_name;
+        let detail = if has_same_name { " with other subjects" } else { "" };
         Some(format!(
-            "the branch on {vote_store} belongs to the application {:?}, and that on {other_store} to {:?}, so they \
-             may be different transactions",
+            "the branch on {vote_store} belongs to the application {:?}, and that on {other_store} to {:?}{detail}, so \
+             they may be different transactions",
             vote.application_name, other.application_name
         ))
     })
@@ -409,6 +421,7 @@ mod tests {
                 is_reused: false,
                 owner_subject: String::new(),
                 former_owner_subjects: Vec::new(),
+                applications: Vec::new(),
                 application_name: String::new(),
                 precedes_accepted_loss: has_word("restored") && has_word("prepared"),
                 earlier_timeline_ids: Vec::from_iter(has_word("after_the_loss").then_some(1)),

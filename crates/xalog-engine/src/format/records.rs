@@ -247,20 +247,48 @@ impl Outcome {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "(BranchId, u32, u32, Option<u64>)")]
 pub struct Decision {
     pub id: BranchId,
     pub outcome: Outcome,
     pub time_unix_s: u32,
     /// The prepare record that this decides. `None` if there was none, or no copy of it is left.
     pub prepare_sequence: Option<u64>,
+    /// See [`crate::xa::outcome_owners`]. 0 is none. It is encoded in the bits above those of `outcome`.
+    pub owner_number: u32,
+}
+
+const OUTCOME_BIT_COUNT: u32 = 4;
+pub(crate) const MAX_OWNER_NUMBER: u32 = u32::MAX >> OUTCOME_BIT_COUNT;
+
+impl Serialize for Decision {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let code = self.owner_number << OUTCOME_BIT_COUNT | self.outcome as u32;
+        (&self.id, code, self.time_unix_s, self.prepare_sequence).serialize(serializer)
+    }
+}
+
+impl TryFrom<(BranchId, u32, u32, Option<u64>)> for Decision {
+    type Error = &'static str;
+
+    fn try_from(
+        (id, code, time_unix_s, prepare_sequence): (BranchId, u32, u32, Option<u64>),
+    ) -> Result<Self, Self::Error> {
+        let outcome = Outcome::from_kind((code % (1 << OUTCOME_BIT_COUNT)) as u8).ok_or("unknown outcome")?;
+        Ok(Self { id, outcome, time_unix_s, prepare_sequence, owner_number: code >> OUTCOME_BIT_COUNT })
+    }
 }
 
 impl Decision {
     pub(crate) fn to_entry(&self, sequence: u64) -> Entry {
         Entry {
             version: sequence,
-            value: Value::Outcome { kind: self.outcome as u8, time: self.time_unix_s },
+            value: Value::Outcome {
+                kind: self.outcome as u8,
+                time: self.time_unix_s,
+                owner_number: self.owner_number,
+            },
         }
     }
 }

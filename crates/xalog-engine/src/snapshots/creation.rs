@@ -7,7 +7,9 @@
 //! | 2 | Holds commits | `Holding` |
 //! | 3 | Takes the cut, and ends the hold | The cut's branches in doubt |
 //! | 4 | Looks up every store's branches in its own cut | Its evidence |
-//! | 5 | Chooses which of its own branches are shown | None |
+//! | 5 | Chooses which of its own branches are shown | None, or `Decided` if the creation continues |
+//! | 6 | Looks for [`super::late_votes`] of every store's decided branches | `LateVotes`, or none without such branches |
+//! | 7 | Lets those without one follow their decisions | None |
 //!
 //! [`crate::xa::commit_hold`] explains why the cuts are consistent. Like any reply, that of step 3 is sent only once
 //! the cut is durable, and the node has confirmed that it still led when the request arrived.
@@ -37,13 +39,14 @@ use crate::{
     reply::Reply,
     request_error::RequestError,
     snapshots::{
-        commit_proof::{CommitProof, list_commit_proofs},
+        commit_proof::{CommitProof, list_commit_proofs, needs_late_votes},
         cut::{Cut, PendingCut},
         evidence::{Evidence, Question, Visibility, choose_visibility, collect_evidence},
         hold_budget::BudgetedHold,
+        late_votes::wait_for_decisions,
         position::format_signed_position,
         rows::Snapshot,
-        stage::{Parameters, Stage, Step},
+        stage::{Choice, Parameters, Stage, Step},
     },
     state::values::ReadFailure,
     xa::authorization::CallerPermissions,
@@ -62,6 +65,9 @@ enum Content {
     /// One element for each question, in the order of the stores' IDs. The bytes follow the encoded message; see
     /// [`super::commit_proof`].
     Evidence(Vec<Evidence>, #[serde(skip)] Vec<u8>),
+    Decided(Vec<BranchId>),
+    /// One element for each decided branch, in the order of the stores' IDs.
+    LateVotes(Vec<bool>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +82,11 @@ impl Step {
         match (self, content) {
             (Self::Created, Content::Created)
             | (Self::Holding(_), Content::Holding)
-            | (Self::Cut(_), Content::Questions(_)) => true,
+            | (Self::Cut(_), Content::Questions(_))
+            | (Self::Decided(_), Content::Decided(_)) => true,
+            (Self::Checked { choice, first_index }, Content::LateVotes(flags)) => {
+                flags.len() >= first_index + choice.unproven_indexes.len()
+            }
             (Self::Answered { cut, first_question_index, .. }, Content::Evidence(evidence, _)) => {
                 evidence.len() >= first_question_index + cut.branches.len()
             }
@@ -139,6 +149,7 @@ impl Node {
             exact_range,
             store_count,
             start_sequence: self.log.get_end_position().sequence,
+            start_timestamp: self.retention_clock.get_timestamp(),
             inline_sync_suspension: (store_count > 1).then(|| self.log.suspend_inline_syncs()),
         };
         self.wait_for_recent_votes().await;
@@ -284,23 +295,84 @@ impl Node {
                 }
                 Step::Cut(cut) => self.answer_questions(cut, contents).await?,
                 Step::Answered { cut, first_question_index, reused_ids } => {
-                    let permissions = permissions.cloned();
-                    let build = move |_: &Self| {
-                        build_snapshot(
+                    let reports = contents.values().filter_map(|content| match content {
+                        Content::Evidence(_, report) => Some(&report[..]),
+                        _ => None,
+                    });
+                    let (continues, permissions) = (needs_late_votes(reports), permissions.cloned());
+                    let scope = (parameters.store_count, parameters.start_sequence);
+                    let choose = move |_: &Self| {
+                        choose_visibilities(
                             cut,
-                            parameters,
+                            scope,
                             first_question_index,
                             &reused_ids,
                             &contents,
                             permissions.as_deref(),
                         )
                     };
-                    return Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None));
+                    let mut choice = self.run_blocking(choose).await?;
+                    if !continues {
+                        return self.build_snapshot(choice, parameters).await;
+                    }
+                    choice.unproven_indexes = wait_for_decisions(&choice.cut, choice.unproven_indexes).await;
+                    let ids = choice
+                        .unproven_indexes
+                        .iter()
+                        .map(|index| choice.cut.branches[*index].vote.id.clone())
+                        .collect();
+                    (Step::Decided(choice), Content::Decided(ids))
+                }
+                Step::Decided(choice) => {
+                    let (mut all_ids, mut first_index) = (Vec::new(), 0);
+                    for (store_id, content) in contents {
+                        if store_id == self.log.get_store_id().0 {
+                            first_index = all_ids.len();
+                        }
+                        if let Content::Decided(ids) = content {
+                            all_ids.extend(ids);
+                        }
+                    }
+                    if all_ids.is_empty() {
+                        return self.build_snapshot(choice, parameters).await;
+                    }
+                    let (cut, start_timestamp) = (choice.cut.clone(), parameters.start_timestamp);
+                    let read_votes = move |node: &Self, mode| match mode {
+                        ReadMode::CachedOnly => Err(ReadFailure::WouldBlock),
+                        _ => {
+                            node.find_late_votes(&cut, &all_ids, start_timestamp).map_err(ReadFailure::Store)
+                        }
+                    };
+                    let flags = self.run_read(&mut ReadPriority::Admitted, read_votes).await?;
+                    (Step::Checked { choice, first_index }, Content::LateVotes(flags))
+                }
+                Step::Checked { mut choice, first_index } => {
+                    for (branch_index, index) in choice.unproven_indexes.iter().zip(first_index..) {
+                        if contents
+                            .values()
+                            .all(|content| matches!(content, Content::LateVotes(flags) if !flags[index]))
+                        {
+                            choice.visibilities[*branch_index] = Visibility::FollowsDecision;
+                        }
+                    }
+                    return self.build_snapshot(choice, parameters).await;
                 }
             };
             Ok((Stage::Incomplete(parameters, step), Some(content)))
         };
         run_action.await.inspect_err(|_| self.snapshots.release_snapshot(snapshot_id))
+    }
+
+    async fn build_snapshot(
+        self: &Arc<Self>,
+        choice: Choice,
+        parameters: Parameters,
+    ) -> Result<(Stage, Option<Content>), RequestError> {
+        let build = move |_: &Self| {
+            let snapshot = Snapshot::new(choice.cut, choice.visibilities);
+            parameters.exact_range.iter().try_for_each(|range| snapshot.check_exact(range)).map(|()| snapshot)
+        };
+        Ok((Stage::Ready(Arc::new(self.run_blocking(build).await??)), None))
     }
 
     /// Takes the cut before its first await, and ends `hold` right after it.
@@ -340,7 +412,7 @@ impl Node {
             _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions, first_question_index)
                 .and_then(|(evidence, reused_ids)| {
                     let owner_bytes =
-                        node.encode_commit_owners(&shared_cut, &all_questions, &evidence, store_count)?;
+                        node.encode_report(&shared_cut, &all_questions, &evidence, store_count)?;
                     Ok((Content::Evidence(evidence, owner_bytes), reused_ids))
                 })
                 .map_err(ReadFailure::Store),
@@ -350,14 +422,14 @@ impl Node {
     }
 }
 
-fn build_snapshot(
+fn choose_visibilities(
     cut: Arc<Cut>,
-    parameters: Parameters,
+    (store_count, start_sequence): (usize, u64),
     first_question_index: usize,
     reused_ids: &BTreeSet<BranchId>,
     contents: &Contents,
     permissions: Option<&Permissions>,
-) -> Result<Snapshot, RequestError> {
+) -> Choice {
     let question_indexes = first_question_index..first_question_index + cut.branches.len();
     let mut proofs = vec![CommitProof::Missing; cut.branches.len()];
     for content in contents.values() {
@@ -374,7 +446,8 @@ fn build_snapshot(
         }
     }
     // Any other caller may have altered a message, in order to read an undecided write.
-    let trusts_messages = parameters.store_count == 1 || permissions.is_some_and(Permissions::decides_all);
+    let trusts_messages = store_count == 1 || permissions.is_some_and(Permissions::decides_all);
+    let mut unproven_indexes = Vec::new();
     let visibilities = cut.branches.iter().zip(first_question_index..).map(|(branch, question_index)| {
         let reports = contents.values().filter_map(|content| match content {
             Content::Evidence(evidence, _) => Some(evidence[question_index]),
@@ -382,13 +455,7 @@ fn build_snapshot(
         });
         let evidence = reports.fold(Evidence::Inconclusive, Evidence::max);
         let is_reused = reused_ids.contains(&branch.vote.id);
-        match choose_visibility(
-            branch,
-            is_reused,
-            evidence,
-            cut.segments.get_manifest(),
-            parameters.start_sequence,
-        ) {
+        match choose_visibility(branch, is_reused, evidence, cut.segments.get_manifest(), start_sequence) {
             Visibility::Shown if permissions.is_some() => match proofs[question_index - first_question_index]
             {
                 CommitProof::SameOwner if trusts_messages => Visibility::Shown,
@@ -400,6 +467,7 @@ fn build_snapshot(
                     )
                     .is_empty() =>
                 {
+                    unproven_indexes.push(question_index - first_question_index);
                     Visibility::Refused
                 }
                 _ => Visibility::FollowsDecision,
@@ -408,6 +476,5 @@ fn build_snapshot(
         }
     });
     let visibilities = visibilities.collect_vec();
-    let snapshot = Snapshot::new(cut, visibilities);
-    parameters.exact_range.iter().try_for_each(|range| snapshot.check_exact(range)).map(|()| snapshot)
+    Choice { cut, visibilities, unproven_indexes }
 }

@@ -8,6 +8,7 @@ pub mod creation;
 mod cut;
 mod evidence;
 mod hold_budget;
+mod late_votes;
 pub mod marks;
 mod message_budget;
 pub mod position;

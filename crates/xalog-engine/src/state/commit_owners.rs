@@ -1,4 +1,5 @@
-//! The owners of recent commits outside a series, which the index does not have. They do not survive a restart.
+//! The owners of recent commits outside a series, for those without an owner number: format 5 is not active yet, or the
+//! vote precedes the access rules. They do not survive a restart.
 
 use std::{collections::VecDeque, sync::Arc};
 

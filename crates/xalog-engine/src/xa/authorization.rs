@@ -10,8 +10,8 @@ use std::{hash::BuildHasher, sync::Arc};
 use foldhash::fast::FixedState;
 use xalog_access::{Denial, KeyAccess, Ownership, Permissions, Subject};
 use xalog_proto::{
-    ErrorCode, IMPORT_FORMAT_ID, Operation, ReleaseOutcomesRequest, Request, Xid, find_owner_series,
-    operation::Kind,
+    ErrorCode, IMPORT_FORMAT_ID, Operation, ReleaseOutcomesRequest, Request, Response, Xid,
+    find_owner_series, operation::Kind,
 };
 
 use crate::{
@@ -148,6 +148,21 @@ pub(super) fn authorize_request(
     }
 }
 
+/// An operator's free text is for the branch's own application. No recovery needs it, unlike the XID and the context.
+pub(super) fn hide_foreign_reasons(claims: &XidClaims, permissions: &Permissions, response: &mut Response) {
+    let Response::Recover(page) = response else { return };
+    for branch in page.heuristic_branches.iter_mut().filter(|_| !permissions.decides_all()) {
+        let ownership = match postcard::from_bytes(&branch.owner) {
+            Ok(owner) => permissions.find_ownership(&owner),
+            Err(_) => BranchId::from_request(branch.xid.as_ref())
+                .map_or(Ownership::Foreign, |id| claims.find_ownership(permissions, &id, u64::MAX)),
+        };
+        if ownership == Ownership::Foreign {
+            branch.reason.clear();
+        }
+    }
+}
+
 fn authorize_new_xid(
     claims: &XidClaims,
     permissions: &Permissions,
@@ -202,6 +217,7 @@ pub(super) fn authorize_branch(
     shard: &BranchShard,
     id: &BranchId,
     lookup: &BranchLookup,
+    owner_number: u32,
 ) -> Result<(), RequestError> {
     let Some(permissions) = permissions.filter(|permissions| !permissions.decides_all()) else {
         return Ok(());
@@ -229,7 +245,11 @@ pub(super) fn authorize_branch(
                 ownership => ownership == Ownership::Own,
             }
         }
-        // A manager's recovery would take another application's commit for that of its own sibling.
+        // A manager's recovery would take another application's outcome for that of its own sibling.
+        BranchLookup::Decided { .. } if owner_number != 0 => {
+            find_ownership(claims.outcome_owners.find_owner(owner_number).as_ref(), u64::MAX)
+                != Ownership::Foreign
+        }
         BranchLookup::Decided { outcome: Outcome::Committed, sequence, is_heuristic: false }
             if get_series(id).is_none() =>
         {

@@ -84,7 +84,7 @@ impl Node {
         prepare_sequence: Option<u64>,
     ) -> Decision {
         let time_unix_s = self.retention_clock.get_timestamp();
-        Decision { id: id.clone(), outcome, time_unix_s, prepare_sequence }
+        Decision { id: id.clone(), outcome, time_unix_s, prepare_sequence, owner_number: 0 }
     }
 
     /// Returns the sequence number of the decision and whether it is heuristic.
@@ -146,26 +146,41 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let sync_mode = SyncMode::from_flag(request.defers_sync);
-        let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, lookup| {
-            self.check_expected_vote(request.expected_vote.as_deref(), permissions, shard, &id, &lookup)?;
-            match lookup {
-                BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
-                    Err(RequestError::from_state("commit fenced", &id, &lookup))
+        let decided = self.with_branch_and_owner(
+            &id,
+            permissions,
+            ReadPriority::Decision,
+            |shard, lookup, owner_number| {
+                self.check_expected_vote(
+                    request.expected_vote.as_deref(),
+                    permissions,
+                    shard,
+                    &id,
+                    &lookup,
+                    owner_number,
+                )?;
+                match lookup {
+                    BranchLookup::Prepared { .. }
+                        if request.unless_fenced && shard.fenced_ids.contains(&id) =>
+                    {
+                        Err(RequestError::from_state("commit fenced", &id, &lookup))
+                    }
+                    BranchLookup::Prepared { sequence } => {
+                        let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
+                        let owner =
+                            self.keeps_commit_owner(&id).then(|| shard.prepared[&id].vote.owner.clone());
+                        let (sequence, is_heuristic) =
+                            self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
+                        owner.inspect(|owner| shard.commit_owners.record_commit(sequence, owner.as_ref()));
+                        Ok((sequence, is_heuristic))
+                    }
+                    BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
+                        Ok((sequence, is_heuristic))
+                    }
+                    lookup => Err(self.create_state_error("commit", &id, &lookup)),
                 }
-                BranchLookup::Prepared { sequence } => {
-                    let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                    let owner = self.keeps_commit_owner(&id).then(|| shard.prepared[&id].vote.owner.clone());
-                    let (sequence, is_heuristic) =
-                        self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
-                    owner.inspect(|owner| shard.commit_owners.record_commit(sequence, owner.as_ref()));
-                    Ok((sequence, is_heuristic))
-                }
-                BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
-                    Ok((sequence, is_heuristic))
-                }
-                lookup => Err(self.create_state_error("commit", &id, &lookup)),
-            }
-        });
+            },
+        );
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
         Ok(Reply { sync_mode, ..Reply::new(response, self.cover_forget(durable_at, heuristic)) })
@@ -208,13 +223,25 @@ impl Node {
             }
             lookup => Err(RequestError::from_state("roll back", &id, &lookup)),
         };
-        let decided = self.with_branch(&id, permissions, ReadPriority::Decision, |shard, mut lookup| {
-            self.check_expected_vote(request.expected_vote.as_deref(), permissions, shard, &id, &lookup)?;
-            if let Some(conditional) = conditional {
-                conditional.check_condition(self.get_writer(), shard, &id, &mut lookup)?;
-            }
-            roll_back_branch(shard, lookup)
-        });
+        let decided = self.with_branch_and_owner(
+            &id,
+            permissions,
+            ReadPriority::Decision,
+            |shard, mut lookup, owner_number| {
+                self.check_expected_vote(
+                    request.expected_vote.as_deref(),
+                    permissions,
+                    shard,
+                    &id,
+                    &lookup,
+                    owner_number,
+                )?;
+                if let Some(conditional) = conditional {
+                    conditional.check_condition(self.get_writer(), shard, &id, &mut lookup)?;
+                }
+                roll_back_branch(shard, lookup)
+            },
+        );
         let ((durable_at, heuristic), was_unknown) = decided.await?;
         let response = Response::Rollback(RollbackResponse {
             state: BranchState::RolledBack.into(),
@@ -239,6 +266,7 @@ impl Node {
             shard,
             &id,
             lookup.as_ref().unwrap_or(&BranchLookup::Unknown),
+            0,
         )?;
         match lookup {
             Some(BranchLookup::Decided { outcome, .. }) => {

@@ -473,8 +473,9 @@ impl Node {
 
     /// Ends an active branch without applying its writes. Returns the sequence number of its outcome.
     pub fn finish_active(&self, shard: &mut BranchShard, branch: &ActiveBranch, outcome: Outcome) -> u64 {
-        shard.active.remove(&branch.id);
+        // The outcome takes its owner from the branch in `shard`.
         let sequence = self.get_writer().log_decision(shard, self.create_decision(&branch.id, outcome, None));
+        shard.active.remove(&branch.id);
         branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
         sequence
     }

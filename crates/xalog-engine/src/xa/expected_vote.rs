@@ -29,6 +29,7 @@ impl Node {
         shard: &BranchShard,
         id: &BranchId,
         lookup: &BranchLookup,
+        owner_number: u32,
     ) -> Result<(), RequestError> {
         let Some(expected) = expected else { return Ok(()) };
         let (owner, context) = match lookup {
@@ -47,7 +48,8 @@ impl Node {
                 (shard.heuristics.get(id).and_then(|heuristic| heuristic.details.owner.as_ref()), None)
             }
         };
-        let owners = owner.map_or_else(|| self.xid_claims.list_claimants(id), |owner| vec![owner.clone()]);
+        let owner = owner.cloned().or_else(|| self.xid_claims.outcome_owners.find_owner(owner_number));
+        let owners = owner.map_or_else(|| self.xid_claims.list_claimants(id), |owner| vec![owner]);
         let expected_context = &expected.coordinator_context;
         let field = if !self.is_expected_owner(expected, permissions, &owners)? {
             "owner"

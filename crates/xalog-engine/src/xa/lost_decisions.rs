@@ -39,7 +39,7 @@ impl Node {
             Some(lookup @ BranchLookup::Prepared { sequence })
                 if precedes_accepted_loss(&manifest, sequence) =>
             {
-                authorize_branch(&self.xid_claims, permissions, &shard, &id, &lookup)?;
+                authorize_branch(&self.xid_claims, permissions, &shard, &id, &lookup, 0)?;
                 let message = format!(
                     "branch {id} was prepared before an accepted loss of data, which may include its commit; an \
                      operator must decide it with `xalog commit` or `xalog rollback`"

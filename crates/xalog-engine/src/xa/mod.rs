@@ -32,6 +32,7 @@ pub mod known_timelines;
 mod large_record;
 mod linearizable_calls;
 mod lost_decisions;
+pub mod outcome_owners;
 pub mod prefetch;
 pub mod queries;
 pub mod read_barrier;
@@ -64,7 +65,7 @@ use crate::{
         released::{Coverage, is_expired},
     },
     trace::{WaitKind, start_wait},
-    xa::authorization::{CallerPermissions, authorize_branch, authorize_request},
+    xa::authorization::{CallerPermissions, authorize_branch, authorize_request, hide_foreign_reasons},
 };
 
 impl Node {
@@ -103,7 +104,13 @@ impl Node {
                 self.check_rollback_after_loss(&request, permissions)?;
                 self.roll_back(request, permissions).await
             }
-            Request::Recover(request) => self.recover(request),
+            Request::Recover(request) => {
+                let mut reply = self.recover(request)?;
+                if let Some(permissions) = permissions {
+                    hide_foreign_reasons(&self.xid_claims, permissions, &mut reply.response);
+                }
+                Ok(reply)
+            }
             Request::Read(request) => self.read(request, origin).await,
             Request::ReleaseOutcomes(request) => {
                 self.release_outcomes(Box::pin(self.include_unused_gap(request)).await)
@@ -119,20 +126,31 @@ impl Node {
 
     /// Runs `action` with the XID's shard locked and its state known, if `permissions` extend to the branch. The shard
     /// is not held while an outcome is read from the disk.
-    pub async fn with_branch<T>(
+    pub fn with_branch<T>(
+        self: &Arc<Self>,
+        id: &BranchId,
+        permissions: CallerPermissions<'_>,
+        priority: ReadPriority,
+        action: impl FnOnce(&mut BranchShard, BranchLookup) -> Result<T, RequestError>,
+    ) -> impl Future<Output = Result<T, RequestError>> {
+        self.with_branch_and_owner(id, permissions, priority, |shard, lookup, _| action(shard, lookup))
+    }
+
+    /// [`Self::with_branch`] for an `action` that also takes the owner number of an outcome.
+    async fn with_branch_and_owner<T>(
         self: &Arc<Self>,
         id: &BranchId,
         permissions: CallerPermissions<'_>,
         mut priority: ReadPriority,
-        action: impl FnOnce(&mut BranchShard, BranchLookup) -> Result<T, RequestError>,
+        action: impl FnOnce(&mut BranchShard, BranchLookup, u32) -> Result<T, RequestError>,
     ) -> Result<T, RequestError> {
         let mut earlier_lookup = None;
         loop {
             {
                 let mut shard = self.state.branches.lock_shard(id);
-                if let Some(lookup) = self.find_state(&shard, id, earlier_lookup) {
-                    authorize_branch(&self.xid_claims, permissions, &shard, id, &lookup)?;
-                    return action(&mut shard, lookup);
+                if let Some((lookup, owner_number)) = self.find_state(&shard, id, earlier_lookup) {
+                    authorize_branch(&self.xid_claims, permissions, &shard, id, &lookup, owner_number)?;
+                    return action(&mut shard, lookup, owner_number);
                 }
             }
             earlier_lookup = Some(Box::pin(self.read_outcome(id, &mut priority)).await?);
@@ -177,19 +195,20 @@ impl Node {
         self.retention_clock.get_retained_age_ms(&self.log.get_manifest())
     }
 
-    /// Returns `None` if that needs the disk, or if the lookup fails: the blocking one reports why.
+    /// Also returns the owner number of an outcome. Returns `None` if that needs the disk,
+    /// or if the lookup fails: the blocking one reports why.
     fn find_state(
         &self,
         shard: &BranchShard,
         id: &BranchId,
         earlier_lookup: Option<(Generation, Option<Entry>)>,
-    ) -> Option<BranchLookup> {
+    ) -> Option<(BranchLookup, u32)> {
         if let Some(lookup) = shard.find_branch(id) {
-            return Some(lookup);
+            return Some((lookup, 0));
         }
         let coverage = self.state.read_released().find_coverage(id.get_transaction_key());
         if coverage == Some(Coverage::Released) {
-            return Some(BranchLookup::Released);
+            return Some((BranchLookup::Released, 0));
         }
         let index = &self.state.index;
         let entry = match earlier_lookup {
@@ -199,22 +218,25 @@ impl Node {
             }
         };
         let decided = entry.and_then(|entry| match entry.value {
-            Value::Outcome { kind, time }
+            Value::Outcome { kind, time, owner_number }
                 if !is_expired(id.as_key(), time, self.retention_clock.get_expiry_timestamp())
                     && !coverage.is_some_and(|coverage| coverage.includes_outcome(time)) =>
             {
-                Some(BranchLookup::Decided {
-                    outcome: Outcome::from_kind(kind)?,
-                    sequence: entry.version,
-                    is_heuristic: false,
-                })
+                Some((
+                    BranchLookup::Decided {
+                        outcome: Outcome::from_kind(kind)?,
+                        sequence: entry.version,
+                        is_heuristic: false,
+                    },
+                    owner_number,
+                ))
             }
             _ => None,
         });
         Some(decided.unwrap_or(if coverage.is_some() {
-            BranchLookup::Expired
+            (BranchLookup::Expired, 0)
         } else {
-            BranchLookup::Unknown
+            (BranchLookup::Unknown, 0)
         }))
     }
 }

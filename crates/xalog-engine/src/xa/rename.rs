@@ -57,7 +57,7 @@ impl Node {
         loop {
             {
                 let (shard, new_shard) = self.state.branches.lock_shard_pair([id, new_id]);
-                if let Some(lookup) =
+                if let Some((lookup, _)) =
                     self.find_state(new_shard.as_ref().unwrap_or(&shard), new_id, earlier_lookup)
                 {
                     return Ok((shard, RenameTarget { id: new_id, lookup, shard: new_shard }));
@@ -79,9 +79,9 @@ impl Node {
         {
             let (mut shard, target) = self.lock_for_rename(id, new_id).await?;
             let lookup = shard.find_branch(id);
-            lookup
-                .iter()
-                .try_for_each(|lookup| authorize_branch(&self.xid_claims, permissions, &shard, id, lookup))?;
+            lookup.iter().try_for_each(|lookup| {
+                authorize_branch(&self.xid_claims, permissions, &shard, id, lookup, 0)
+            })?;
             let lookup = lookup.map(|lookup| self.apply_timeout(&mut shard, lookup));
             if let Some(BranchLookup::Active(branch)) = lookup {
                 take_token(&branch, token)?;

@@ -24,6 +24,7 @@ use crate::{
     },
     xa::{
         known_timelines::TimelineRows,
+        outcome_owners::create_owner_id,
         xid_claims::{get_series, read_claimants},
     },
 };
@@ -44,7 +45,9 @@ pub(crate) struct DecidedBranches {
     /// be that of an earlier transaction with the same ID, so it counts no more than one that is discarded.
     pub branches: BTreeMap<BranchId, TransactionBranch>,
     /// The sequence number of each outcome, expired ones included.
-    outcome_sequences: BTreeMap<BranchId, u64>,
+    pub outcome_sequences: BTreeMap<BranchId, u64>,
+    /// Of the outcomes that have one.
+    pub owner_numbers: BTreeMap<BranchId, u32>,
     /// False if the scan has reached its limit.
     pub is_complete: bool,
 }
@@ -85,10 +88,11 @@ impl DecidedBranches {
             for (key, entry) in &entries {
                 if let Some(id) =
                     BranchId::from_key(key).filter(|id| id.get_transaction_key() == transaction_key)
-                    && let Value::Outcome { kind, time } = entry.value
+                    && let Value::Outcome { kind, time, owner_number } = entry.value
                     && let Some(outcome) = Outcome::from_kind(kind)
                 {
                     self.outcome_sequences.insert(id.clone(), entry.version);
+                    self.owner_numbers.extend((owner_number != 0).then(|| (id.clone(), owner_number)));
                     if !is_expired(key, time, expiry_unix_s) {
                         let branch = TransactionBranch { xid: Some(id.to_xid()), ..outcome.to_branch() };
                         self.branches.insert(id, branch);
@@ -164,6 +168,7 @@ pub fn set_owners(branch: &mut TransactionBranch, owners: &[impl Borrow<Subject>
     }
     branch.former_owner_subjects =
         former_owners.iter().map(|former| former.borrow().describe_attributes()).collect();
+    branch.applications = owners.iter().filter_map(|owner| owner.borrow().decode_application()).collect();
 }
 
 /// `first_id` has an empty qualifier. An offline store has no `time_unix_ms`. Blocks.
@@ -220,6 +225,10 @@ pub(crate) fn find_transaction(
         if let Some(owner) = owner.filter(|_| get_series(&id).is_none()) {
             decided.branches.entry(id).and_modify(|branch| set_owners(branch, owner.as_slice()));
         }
+    }
+    for (id, owner_number) in decided.owner_numbers {
+        let owners = read_claimants(state, &create_owner_id(owner_number))?;
+        decided.branches.entry(id).and_modify(|branch| set_owners(branch, &owners));
     }
     branches.extend(decided.branches);
     let coverage = state.read_released().find_coverage(transaction_key);

@@ -15,6 +15,7 @@ use crate::{
         branches::{BranchShard, PreparedBranch},
         workspace::HeldIncrement,
     },
+    xa::outcome_owners::OutcomeOwners,
 };
 
 #[derive(Default)]
@@ -60,12 +61,16 @@ pub struct RecordWriter<'a> {
     pub contention: &'a ContentionPolicy,
     pub admission: &'a Admission,
     pub space: &'a DiskSpace,
+    pub outcome_owners: &'a OutcomeOwners,
 }
 
 impl RecordWriter<'_> {
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
-        let Update { decision, mut writes, values, large_payload, increments, sync_mode } = update;
+        let Update { mut decision, mut writes, values, large_payload, increments, sync_mode } = update;
+        if let Some(decision) = &mut decision {
+            decision.owner_number = self.outcome_owners.assign_number(*self, shard, decision);
+        }
         // Holders of one counter commit under different shards. Each counter stays locked until its new
         // value is in the index, so that the log, the index and the counter have the commits in one order.
         let mut counters = SmallVec::<[_; 2]>::new();

@@ -17,7 +17,7 @@ use std::{
 };
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use xalog_access::{Ownership, Permissions, Subject};
 use xalog_index::Key;
 use xalog_log::Log;
@@ -35,7 +35,10 @@ use crate::{
     request_error::RequestError,
     state::{State, branches::BranchShard},
     store_view::StoreView,
-    xa::update::{RecordWriter, Update},
+    xa::{
+        outcome_owners::{OWNER_FORMAT_ID, OutcomeOwners, create_owner_id},
+        update::{RecordWriter, Update},
+    },
 };
 
 /// The series and the subject follow, in postcard. The second byte is no outcome of a heuristic decision.
@@ -50,7 +53,7 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 /// A series that needs more lookups keeps its claim.
 const MAX_RECORD_LOOKUP_COUNT: usize = 1000;
 /// Earlier releases would not recognize a revoked subject that has labels.
-const MIN_LABEL_FORMAT: u32 = 5;
+pub(super) const MIN_LABEL_FORMAT: u32 = 5;
 /// Of one series. The oldest is deleted first.
 const MAX_FORMER_CLAIMANT_COUNT: usize = 16;
 
@@ -147,11 +150,21 @@ impl ClaimTable {
 }
 
 /// Every new branch under access rules reads it. A shard is locked before it.
-pub struct XidClaims(ShardedLock<ClaimTable>);
+pub struct XidClaims {
+    table: ShardedLock<ClaimTable>,
+    /// The series that had a vote without an owner when the node started, as release 0.3.0 logs them.
+    ownerless_vote_series: HashSet<Key>,
+    pub outcome_owners: OutcomeOwners,
+}
 
 /// The prefix that the transaction keys of one series share.
 pub fn get_series(id: &BranchId) -> Option<&[u8]> {
     id.get_transaction_key().get(..PREFIX_LENGTH + get_series_id_length(id.get_format_id())?)
+}
+
+/// [`get_series`], also for the result of [`create_owner_id`].
+fn get_row_series(id: &BranchId) -> Option<&[u8]> {
+    if id.get_format_id() == OWNER_FORMAT_ID { Some(id.get_transaction_key()) } else { get_series(id) }
 }
 
 /// The subject that `log` records as the owner of the caller's votes and series.
@@ -162,7 +175,7 @@ pub fn get_logged_owner<'a>(log: &Log, permissions: &'a Permissions) -> &'a Arc<
     }
 }
 
-fn encode_key(series: &[u8], subject: &Subject) -> Key {
+pub(super) fn encode_key(series: &[u8], subject: &Subject) -> Key {
     let bytes = postcard::to_allocvec(&(series, subject)).expect("encoding into memory cannot fail");
     Key::from_parts(&[&CLAIM_KEY_PREFIX, &bytes])
 }
@@ -174,7 +187,7 @@ fn decode_key(key: &[u8]) -> Result<(&[u8], Subject), StoreError> {
 
 /// [`XidClaims::list_claimants`] for a store that may be offline. Blocks.
 pub(crate) fn read_claimants(state: &State, id: &BranchId) -> Result<Vec<Subject>, StoreError> {
-    let Some(series) = get_series(id) else { return Ok(Vec::new()) };
+    let Some(series) = get_row_series(id) else { return Ok(Vec::new()) };
     let start =
         postcard::to_extend(series, CLAIM_KEY_PREFIX.to_vec()).expect("encoding into memory cannot fail");
     let mut entries =
@@ -191,6 +204,11 @@ pub struct ClaimChange {
 }
 
 impl ClaimChange {
+    /// The XID whose only claimant is the owner of the outcomes with `owner_number`.
+    pub fn create_owner_xid(owner_number: u32) -> Xid {
+        create_owner_id(owner_number).to_xid()
+    }
+
     pub fn from_write(write: &LockedKey) -> Option<Self> {
         let (series, subject) =
             write.key.starts_with(&CLAIM_KEY_PREFIX).then(|| decode_key(&write.key))?.ok()?;
@@ -203,7 +221,7 @@ impl ClaimChange {
 
     /// `claimants` are those of the series of `xid`, the current one last.
     pub fn update_claimants(&self, xid: &Xid, claimants: &mut Vec<Subject>) {
-        if get_series(&BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]))
+        if get_row_series(&BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]))
             == Some(&self.series)
         {
             claimants.retain(|claimant| *claimant != self.subject);
@@ -224,28 +242,38 @@ impl XidClaims {
         let end = [CLAIM_KEY_PREFIX[0], CLAIM_KEY_PREFIX[1] + 1];
         let mut entries = state.index.scan(&CLAIM_KEY_PREFIX, &end, usize::MAX, ReadMode::Blocking)?.entries;
         entries.sort_by_key(|(_, entry)| entry.version);
-        let mut table = ClaimTable::default();
+        let (mut table, mut outcome_owners) = (ClaimTable::default(), OutcomeOwners::default());
         for (key, entry) in entries {
             let (series, subject) = decode_key(&key)?;
+            if outcome_owners.try_restore_row(&key, series, &subject) {
+                continue;
+            }
+            // The former claimants are of the same application, so the claim covers the votes since the first.
+            let sequence = table.claims.get(series).map_or(entry.version, |claim| claim.sequence);
             let shared_subject = table.queues.get_key_value(&subject).map(|(subject, _)| subject.clone());
             let former_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
             table.insert_claim(
                 Key::from(series),
                 shared_subject.unwrap_or_else(|| subject.into()),
                 former_subjects,
-                entry.version,
+                sequence,
                 false,
             );
         }
-        Ok(Self(table.into()))
+        let mut ownerless_vote_series = HashSet::default();
+        for shard in state.branches.lock_each_shard() {
+            let votes = shard.prepared.iter().filter(|(_, branch)| branch.vote.owner.is_none());
+            ownerless_vote_series.extend(votes.filter_map(|(id, _)| get_series(id)).map(Key::from));
+        }
+        Ok(Self { table: table.into(), ownerless_vote_series, outcome_owners })
     }
 
     fn read_table(&self) -> ShardedLockReadGuard<'_, ClaimTable> {
-        self.0.read().expect("a panic aborts the process")
+        self.table.read().expect("a panic aborts the process")
     }
 
     fn write_table(&self) -> ShardedLockWriteGuard<'_, ClaimTable> {
-        self.0.write().expect("a panic aborts the process")
+        self.table.write().expect("a panic aborts the process")
     }
 
     /// A claim says nothing about a vote that precedes it, so it counts only if it is below `sequence_bound`.
@@ -274,6 +302,8 @@ impl XidClaims {
     ) -> Result<bool, RequestError> {
         let Some(series) = get_series(id) else { return Ok(true) };
         let subject = get_logged_owner(writer.log, permissions);
+        let has_labels = writer.log.get_active_format() >= MIN_LABEL_FORMAT;
+        let covers_ownerless_vote = || self.ownerless_vote_series.contains(series);
         // Returns the result if the claim stays as it is.
         let check_claim = |table: &ClaimTable| {
             let claim = table.claims.get(series)?;
@@ -284,7 +314,12 @@ impl XidClaims {
             if claim.subject == *subject {
                 return Some(true);
             }
-            (permissions.find_ownership(&claim.subject) == Ownership::Foreign).then_some(false)
+            match permissions.find_ownership(&claim.subject) {
+                Ownership::Foreign => Some(false),
+                // A new row would be the only one, and would follow those votes.
+                Ownership::Own if covers_ownerless_vote() && !has_labels => Some(true),
+                Ownership::Own | Ownership::Ownerless => None,
+            }
         };
         if let Some(result) = check_claim(&self.read_table()) {
             return Ok(result);
@@ -302,9 +337,14 @@ impl XidClaims {
         let mut deleted_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
         deleted_subjects.retain(|other| other != subject);
         // Earlier releases delete only one row of a series.
-        let keeps_rows = own_claim.is_some() && writer.log.get_active_format() >= MIN_LABEL_FORMAT;
+        let keeps_rows = own_claim.is_some() && has_labels;
         let kept_count = if keeps_rows { MAX_FORMER_CLAIMANT_COUNT } else { 0 };
-        let former_subjects = deleted_subjects.split_off(deleted_subjects.len().saturating_sub(kept_count));
+        let mut former_subjects =
+            deleted_subjects.split_off(deleted_subjects.len().saturating_sub(kept_count));
+        // After a restart, only the oldest row shows that the claim precedes those votes.
+        if keeps_rows && covers_ownerless_vote() && !deleted_subjects.is_empty() {
+            std::mem::swap(&mut deleted_subjects[0], &mut former_subjects[0]);
+        }
         if !table.claims.contains_key(series)
             && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some()
         {

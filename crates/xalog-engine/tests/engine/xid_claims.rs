@@ -143,3 +143,95 @@ async fn revoked_subject_decides_its_votes_after_a_replay_cleaning_and_a_rebuild
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_outside_a_series_keep_their_owners_after_a_replay_cleaning_and_a_rebuild() {
+    let mut node = TestNode::create(get_small_options());
+    let create_named_xid = |name: &str, kind: &str| {
+        Some(Xid {
+            format_id: 1,
+            global_transaction_id: format!("{name} {kind}").into(),
+            ..Default::default()
+        })
+    };
+    let kinds = ["one-phase", "commit", "rollback", "active"];
+    for (name, kind) in ["a", "b"].into_iter().flat_map(|name| kinds.map(|kind| (name, kind))) {
+        let (xid, operations) = (create_named_xid(name, kind), vec![put("key", "value")]);
+        let completion = match kind {
+            "one-phase" => Completion::Commit,
+            "active" => Completion::Unspecified,
+            _ => Completion::Prepare,
+        };
+        let request = ExecuteRequest {
+            xid: xid.clone(),
+            operations,
+            completion: completion.into(),
+            ..Default::default()
+        };
+        let decision = match kind {
+            "one-phase" | "commit" => Request::Commit(CommitRequest { xid, ..Default::default() }),
+            _ => Request::Rollback(xalog_proto::RollbackRequest { xid, ..Default::default() }),
+        };
+        for request in [Request::Execute(request), decision] {
+            assert_eq!(send_request(&node, name, request).await, None);
+        }
+    }
+    for step in 0..4 {
+        match step {
+            0 => {}
+            1 => node = node.lose_power().await,
+            2 => node.engine.clean_log().await.unwrap(),
+            _ => node = node.rebuild().await,
+        }
+        for (owner, caller) in [("a", "a"), ("a", "b"), ("b", "a"), ("b", "b")] {
+            for kind in kinds {
+                let request = Request::GetBranch(GetBranchRequest { xid: create_named_xid(owner, kind) });
+                let expected = (owner != caller).then_some(ErrorCode::PermissionDenied);
+                assert_eq!(
+                    send_request(&node, caller, request).await,
+                    expected,
+                    "{caller} reads {owner}'s {kind} in step {step}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_covers_a_vote_without_an_owner_after_handovers_and_restarts() {
+    let mut node = TestNode::create(get_small_options());
+    let owner = node.create_owner(1);
+    commit_row(&node, "a", owner.create_xid(0)).await;
+    // Release 0.3.0 logs no owner with a vote in a series, like a node without rules.
+    let (operations, completion) = (vec![put("voted", "value")], Completion::Prepare.into());
+    let vote = Request::Execute(ExecuteRequest {
+        xid: owner.create_xid(1),
+        operations,
+        completion,
+        ..Default::default()
+    });
+    let reply = node.engine.handle_request(vote, &Arc::default()).await;
+    node.engine.wait_until_sendable(&reply).await.unwrap();
+    let commit = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
+    for index in 2..22 {
+        node = node.lose_power().await;
+        assert_eq!(
+            send_request(&node, "b", commit.clone()).await,
+            Some(ErrorCode::PermissionDenied),
+            "before handover {index}"
+        );
+        let rules =
+            format!("application = [{{ name = 'a', subjects = [{{ CN = 'a{index}' }}], write = [''] }}]");
+        let request = ExecuteRequest {
+            xid: owner.create_xid(index),
+            operations: vec![put("key", "value")],
+            completion: Completion::Commit.into(),
+            ..Default::default()
+        };
+        assert_eq!(
+            send_under_rules(&node, rules.as_bytes(), &format!("a{index}"), Request::Execute(request)).await,
+            None
+        );
+    }
+    assert_eq!(send_request(&node, "a", commit).await, None);
+}

@@ -176,7 +176,10 @@ impl Arguments {
                 let key = self.get_row_key(version);
                 assert_eq!(record_latency(new_row_get, || subject.get(&key)), None);
                 record_latency(insert, || subject.insert(&key, create_location(version)));
-                let outcome = Entry { version, value: Value::Outcome { kind: 1, time: branch as u32 } };
+                let outcome = Entry {
+                    version,
+                    value: Value::Outcome { kind: 1, time: branch as u32, owner_number: 0 },
+                };
                 record_latency(insert, || subject.insert(&xid, outcome));
 
                 if (branch / THREAD_COUNT).is_multiple_of(BATCH_SIZE) {

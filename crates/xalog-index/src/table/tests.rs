@@ -22,7 +22,8 @@ fn write_table() -> (Storage, Table, Vec<u8>) {
     let mut writer = RunWriter::new(&storage);
     for version in 0..3000 {
         let location = Value::Location { segment: version, offset: 7, length: 300 };
-        let value = [Value::Tombstone, Value::Outcome { kind: 1, time: 2 }, location][version as usize % 3];
+        let value = [Value::Tombstone, Value::Outcome { kind: 1, time: 2, owner_number: 0 }, location]
+            [version as usize % 3];
         writer.add(&create_key(version), &Entry { version, value }).unwrap();
     }
     let table = writer.finish().unwrap().remove(0);

@@ -28,7 +28,14 @@ pub fn create_tombstone(version: u64) -> Entry {
 }
 
 pub fn create_outcome(version: u64) -> Entry {
-    Entry { version, value: Value::Outcome { kind: version as u8, time: !version as u32 } }
+    Entry {
+        version,
+        value: Value::Outcome {
+            kind: version as u8,
+            time: !version as u32,
+            owner_number: (version % 3 * 200) as u32,
+        },
+    }
 }
 
 pub fn is_live(entry: &Entry) -> bool {

@@ -13,7 +13,9 @@ use xalog_proto::{Request, *};
 use super::{branches::*, *};
 
 mod claims;
+mod identity;
 mod recovery;
+mod snapshots;
 
 /// The part of a refusal's message that shows that a resolver has found a branch of another transaction.
 const MISMATCH_TEXT: &str = "expected_vote";
@@ -333,6 +335,7 @@ async fn only_the_owner_reads_and_forgets_an_operators_decision() {
     for _ in 0..2 {
         let [inventory] = fleet.connect_clients("inventory");
         assert_denied(inventory.forget(request.clone()).await);
+        assert_eq!(inventory.recover_all().await.unwrap().heuristic_branches[0].reason, "");
         assert_xid_is_foreign(&inventory, &xid, &[]).await;
         fleet.nodes[0].process.restart().unwrap();
     }
@@ -415,9 +418,7 @@ async fn operators_snapshot_shows_a_branch_whose_own_sibling_has_committed() {
     }
 }
 
-/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restart has lost the owner of the commit")]
 async fn snapshot_shows_a_branch_whose_sibling_has_committed_before_a_restart() {
     let (mut fleet, xid) = (Fleet::<2>::start_nodes(), create_xid("manager"));
     for client in &fleet.connect_clients("billing") {
@@ -434,8 +435,8 @@ async fn snapshot_shows_a_branch_whose_sibling_has_committed_before_a_restart() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn altered_snapshot_message_shows_no_undecided_write() {
-    /// The variant `Evidence`, and then a list with `Inconclusive` for the only branch in doubt.
-    const EVIDENCE_SUFFIX: [u8; 3] = [3, 1, 0];
+    /// The variant `Evidence`, a list with `Inconclusive` for the only branch in doubt, and `SupportsLateVotes`.
+    const EVIDENCE_SUFFIX: [u8; 4] = [3, 1, 0, 2];
     const COMMITTED_EVIDENCE: u8 = 3;
     let fleet = Fleet::<2>::start_nodes();
     let (clients, xid) = (fleet.connect_clients("billing"), create_xid("manager"));
@@ -445,7 +446,7 @@ async fn altered_snapshot_message_shows_no_undecided_write() {
         if let Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages }) = &mut request
             && messages.iter().all(|message| message.ends_with(&EVIDENCE_SUFFIX))
         {
-            *messages[1].last_mut().unwrap() = COMMITTED_EVIDENCE;
+            *messages[1].iter_mut().nth_back(1).unwrap() = COMMITTED_EVIDENCE;
             is_altered.store(true, Ordering::Relaxed);
         }
         clients[index].send_request(request)
@@ -469,9 +470,7 @@ async fn another_applications_commit_outside_a_series_is_no_evidence() {
     );
 }
 
-/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another application's commit has decided the transaction")]
 async fn another_applications_commit_outside_a_series_is_no_evidence_after_a_restart() {
     let mut fleet = Fleet::<1>::start_nodes();
     let xid = commit_foreign_sibling(&fleet).await;
@@ -522,15 +521,26 @@ async fn another_application_cannot_read_a_recent_commit_outside_a_series() {
     }
 }
 
-/// An open bug: see `journal/bugs/foreign-xids-outside-a-series.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another application has read the outcome")]
 async fn another_application_cannot_read_an_outcome_outside_a_series() {
     let mut fleet = Fleet::<1>::start_nodes();
     let xid = commit_outside_a_series(&fleet, Completion::Prepare).await;
     fleet.nodes[0].process.restart().unwrap();
     let result = fleet.connect_clients("inventory")[0].get_branch(GetBranchRequest { xid: Some(xid) }).await;
     assert!(result.is_err(), "another application has read the outcome");
+}
+
+/// An open bug: see `journal/bugs/metadata-crosses-applications.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another application has seen the XID")]
+async fn another_application_sees_no_xid_of_a_branch_in_doubt() {
+    let fleet = Fleet::<1>::start_nodes();
+    let [[billing], [inventory]] = ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+    prepare_xid(&billing, &create_xid("manager"), operation::put("billing/1", ""), &[]).await;
+    assert!(
+        inventory.recover_all().await.unwrap().branches.is_empty(),
+        "another application has seen the XID"
+    );
 }
 
 /// An open bug: see `journal/bugs/application-marks-store-stale.md`.
@@ -554,6 +564,16 @@ async fn plan_counts_no_vote_of_another_application() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn plan_takes_the_owner_of_a_one_phase_commit_outside_a_series_from_its_number() {
+    for is_claim_in_base in [false, true] {
+        tokio::join!(
+            check_plan("inventory", BranchState::Active, is_claim_in_base),
+            check_plan("billing-2", BranchState::Active, is_claim_in_base)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
     for is_claim_in_base in [false, true] {
         let state = BranchState::ReadOnly;
@@ -565,6 +585,7 @@ async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
 }
 
 /// Billing's booking has voted on the first store. The certificate `name` has a branch in `state` on the second.
+/// `Active` stands for a one-phase commit outside a series.
 async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, sibling], create_id) =
@@ -574,7 +595,16 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
         branch.execute(vec![operation::get("ports/1")]).await.unwrap();
         assert_eq!(branch.prepare(Vec::new()).await.unwrap(), BranchState::ReadOnly);
     };
+    let commit_in_one_phase = async |xid_name| {
+        let request = create_execute(
+            xid_name,
+            vec![operation::get("ports/1"), operation::put(format!("{}/1", name.trim_end_matches("-2")), "")],
+            Completion::Commit,
+        );
+        sibling.execute(request).await.unwrap();
+    };
     if is_claim_in_base {
+        commit_in_one_phase("earlier").await;
         send_read_only_vote(create_id(1)).await;
     }
     let (directory, tls_flags) = write_files(&fleet.deployment.issue_certificate("operator"));
@@ -591,15 +621,25 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     };
     wait_until("both stores have a base", async || create_plan().contains("The plan restores")).await;
 
-    let (context, xid) = (create_marked_context(&billing).await, create_id(0));
+    let (context, xid) = match state {
+        BranchState::Active => (Vec::new(), create_xid("manager")),
+        _ => (create_marked_context(&billing).await, create_id(0)),
+    };
+    // In a real transaction the commit follows the vote.
+    if state == BranchState::Active {
+        prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+    }
     match state {
+        BranchState::Active => commit_in_one_phase("manager").await,
         BranchState::ReadOnly => send_read_only_vote(xid.clone()).await,
         _ => prepare_xid(&sibling, &xid, operation::put("inventory/1", ""), &context).await,
     }
     if state == BranchState::Committed {
         commit_xid(&sibling, &xid).await.unwrap();
     }
-    prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+    if state != BranchState::Active {
+        prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+    }
     let vote_positions =
         [&billing[0], &sibling].map(|client| client.get_history_point().unwrap().synced_position);
     let has_both_votes = async || {

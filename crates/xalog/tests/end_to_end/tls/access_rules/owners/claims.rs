@@ -95,18 +95,14 @@ async fn resolve_moved_subjects_vote(has_committed_sibling: bool) -> BranchState
     state
 }
 
-/// An open bug: see `journal/bugs/moved-subject-leaves-vote-in-doubt.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the vote is still in doubt")]
 async fn only_vote_is_rolled_back_after_its_subject_has_moved_to_another_application() {
     let state = resolve_moved_subjects_vote(false).await;
     assert_ne!(state, BranchState::Committed);
     assert_eq!(state, BranchState::RolledBack, "the vote is still in doubt");
 }
 
-/// An open bug: see `journal/bugs/moved-subject-mismatches-its-sibling.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the vote is still in doubt")]
 async fn vote_follows_its_committed_sibling_after_its_subject_has_moved_to_another_application() {
     assert_eq!(resolve_moved_subjects_vote(true).await, BranchState::Committed, "the vote is still in doubt");
 }

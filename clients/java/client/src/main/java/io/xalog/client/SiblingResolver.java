@@ -3,6 +3,7 @@ package io.xalog.client;
 import io.xalog.client.OutcomeResolver.CommitTime;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.ExpectedVote;
 import io.xalog.v1.GetBranchResponse;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.RollbackCondition;
@@ -181,7 +182,30 @@ final class SiblingResolver {
                 branch = branch.toBuilder().setRetainedAgeMs(response.getRetainedAgeMs()).build();
             }
         }
-        return weighSibling(branch, ageMillis -> mayHaveReachedAge(vote, ageMillis));
+        Answer answer = weighSibling(branch, ageMillis -> mayHaveReachedAge(vote, ageMillis));
+        if (answer == Answer.COMMITTED && !vote.branch().getInDoubt().getOwner().isEmpty()) {
+            checkCommitOwner(vote, sibling, siblingNode);
+        }
+        return answer;
+    }
+
+    /**
+     * A client with decide_all is shown the commit of any application. A repeated commit has no effect, and throws
+     * PermissionDeniedException unless the commit is by this client's application or by the vote's.
+     */
+    private static void checkCommitOwner(Vote vote, BranchContext.Sibling sibling, NodeApi siblingNode) {
+        try {
+            repeatCommit(siblingNode, sibling.xid(), ExpectedVote.newBuilder().setIsOwn(true));
+        } catch (PermissionDeniedException refusal) {
+            repeatCommit(siblingNode, sibling.xid(),
+                    ExpectedVote.newBuilder().setOwner(vote.branch().getInDoubt().getOwner()));
+        }
+    }
+
+    private static void repeatCommit(NodeApi siblingNode, XalogXid xid, ExpectedVote.Builder expectedVote) {
+        MultiplexRequest.Builder request = NodeApi.buildCommit(xid);
+        request.getCommitBuilder().setExpectedVote(expectedVote);
+        siblingNode.startCall(request).getResponse();
     }
 
     /** A commit of the sibling would be younger than the vote, whose age mayVoteHaveReachedAge tests. */

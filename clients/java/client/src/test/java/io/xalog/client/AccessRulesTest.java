@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.xalog.client.MarkedTransaction.Voter;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
+import io.xalog.v1.BranchState;
 import io.xalog.v1.Completion;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.XAException;
@@ -39,6 +41,11 @@ class AccessRulesTest extends NodeFixture {
             name = "inventory"
             subjects = [{ CN = "inventory" }]
             write = ["other"]
+
+            [[application]]
+            name = "recovery"
+            subjects = [{ CN = "recovery" }]
+            decide_all = true
             """;
 
     private final List<XalogNode> nodes = new ArrayList<>();
@@ -185,6 +192,27 @@ class AccessRulesTest extends NodeFixture {
         List<XalogClient> survivors = connectClients("survivor");
         closeAfterTest(new XalogFleet(survivors));
         assertFinalValue(survivors, VALUE);
+    }
+
+    @Test
+    void orphanFollowsOnlyItsOwnApplicationsCommitUnderDecideAll() throws Exception {
+        List<XalogClient> recoveryClients = connectClients("recovery");
+        recoveryClients.forEach(OpenClients::addClient);
+        XalogClient voter = connectClients("billing").get(0);
+        for (String name : List.of("survivor", "inventory")) {
+            byte[] globalId = ByteString.copyFromUtf8(name).toByteArray();
+            XalogXid orphanXid = new XalogXid(1, globalId, new byte[] {0});
+            BranchContext.Sibling sibling = new BranchContext.Sibling(
+                    recoveryClients.get(1).getStoreId(), new XalogXid(1, globalId, new byte[] {1}));
+            sendVote(voter, orphanXid, KEY, BranchContext.encodeContext(orphanXid, "f".repeat(32), List.of(sibling)));
+            XalogClient committer = connectClients(name).get(1);
+            boolean isOwn = name.equals("survivor");
+            sendVote(committer, sibling.xid(), isOwn ? KEY : OTHER_KEY, ByteString.EMPTY);
+            committer.getNode().commitUnconditionally(sibling.xid());
+            new SiblingResolver(recoveryClients.get(0).getNode()).resolveOrphan(orphanXid, true, new HashSet<>());
+            assertEquals(isOwn ? BranchState.BRANCH_STATE_COMMITTED : BranchState.BRANCH_STATE_PREPARED,
+                    voter.getNode().getBranch(orphanXid).getState(), name);
+        }
     }
 
     /** The rules may change between two copies of a request. */

@@ -37,4 +37,5 @@ Scripts: storage8/tail-damage-ignores-later-copies (K2)
   must hit. A mirror keeps the batch on another device.
 - **Test:** `xalog-log/tests/log/recovery.rs`: `the_very_last_batch_is_restored_from_its_copy_after_a_power_loss`,
   `erasing_the_last_acknowledged_batches_never_shortens_the_log_silently`, and
-  `a_last_batch_without_an_intact_copy_is_cut_off_and_saved`.
+  `a_last_batch_without_an_intact_copy_is_corruption`.
+- **Since then:** [a second sync in another file](zeroed-tail-loses-commits.md) makes the remaining loss a refusal.

@@ -35,6 +35,7 @@ use crate::{
     reader::SegmentReader,
     recycling::RecyclableFiles,
     segment::{Location, SegmentId},
+    synced_position::{Slots, read_slots},
     unbound_values::VerifiedBlocks,
 };
 
@@ -92,6 +93,8 @@ pub struct LogDirectory {
     pub(crate) identity: Identity,
     /// The highest sequence number that is synced in this directory.
     pub(crate) synced_sequence: AtomicU64,
+    /// The content of [`crate::SYNCED_POSITION_FILE_NAME`].
+    pub(crate) synced_positions: Mutex<Slots>,
     pub(crate) free_space_floor: AtomicU64,
     pub(crate) is_busy: AtomicBool,
     path: PathBuf,
@@ -163,6 +166,7 @@ impl LogDirectory {
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
         let history = History::from_file_names(&names, &manifest);
         let mut directory = Self::new(environment, path, identity, manifest);
+        *directory.synced_positions.get_mut() = read_slots(file_system, path, identity.salt)?;
         *directory.history.get_mut() = history;
         *directory.stored_format.get_mut() = metadata_file::peek_version(&manifest_bytes).unwrap_or(0);
         (*directory.lock.write(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
@@ -178,6 +182,7 @@ impl LogDirectory {
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
         successor.pins.lock().files = std::mem::take(&mut self.pins.lock().files);
+        *successor.synced_positions.get_mut() = *self.synced_positions.lock();
         *successor.history.get_mut() = self.history.lock().clone();
         successor
     }
@@ -187,6 +192,7 @@ impl LogDirectory {
             environment: environment.clone(),
             identity,
             synced_sequence: AtomicU64::new(manifest.synced_sequence),
+            synced_positions: Mutex::default(),
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),

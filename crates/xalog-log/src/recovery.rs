@@ -249,7 +249,11 @@ impl RecoveringLog {
                     .into());
             }
         }
-        let required_sequence = manifest.synced_sequence.max(replay.cursor.skipped_sequence.unwrap_or(0));
+        let required_sequence = self
+            .directory
+            .get_proven_sequence()
+            .max(manifest.synced_sequence)
+            .max(replay.cursor.skipped_sequence.unwrap_or(0));
         if replay.cursor.next_sequence.is_none_or(|next_sequence| next_sequence <= required_sequence) {
             return Err(replay
                 .to_error(format!("the log ends before synced record {required_sequence}"))
@@ -334,7 +338,7 @@ impl LogDirectory {
         Ok(())
     }
 
-    /// The bytes are saved because media damage to the very last batch looks the same.
+    /// The bytes are saved because damage to both the last batch and every proof of its sync looks the same.
     pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
         let file_system = &*self.environment.file_system;
         let path = self.get_segment_path(location.segment);
@@ -423,13 +427,14 @@ impl<'a> Replay<'a> {
                             (tip.incarnation, tip.sequence + 1) == (header.incarnation, header.first_sequence)
                         })
                     };
-                    let Some((_, bytes)) = remainder.copied_batch.filter(continues_log) else {
+                    if let Some((_, bytes)) = remainder.copied_batch.filter(continues_log) {
+                        self.directory.restore_batch(location, &bytes)?;
+                        reader = self.directory.open_reader(segment)?;
+                    } else if self.cursor.next_sequence > Some(self.directory.get_proven_sequence()) {
                         let length = remainder.written_end - offset;
                         self.cursor.end.torn_tail = (length > 0).then_some(TornTail { location, length });
                         return Ok(false);
-                    };
-                    self.directory.restore_batch(location, &bytes)?;
-                    reader = self.directory.open_reader(segment)?;
+                    }
                 }
                 // The batch is synced. If only payload bytes are damaged, its records still parse.
             }

@@ -22,6 +22,7 @@ use crate::{
     replication::LogTip,
     segment::{Location, SegmentId},
     sending::UnsyncedBatch,
+    synced_position::{SyncedPosition, SyncedPositionFile},
     tuning::{
         MAX_RATE_BASED_SEGMENT_SIZE, MAX_REUSED_BUFFER_SIZE, MIN_BUSY_WRITE_RATE, MIN_SEGMENT_COUNT,
         SEGMENT_POLL_INTERVAL, SYNCED_POSITION_INTERVAL, TIMER_INTERVAL,
@@ -37,6 +38,8 @@ pub(crate) struct HeadFile {
     staged_range: Option<Range<usize>>,
     /// Holds the [`copy`] of the last batch, or is `0..0`.
     copy_range: Range<u64>,
+    /// `None` if the volume had no space for it. The manifest then records each position.
+    position_file: Option<SyncedPositionFile>,
 }
 
 impl HeadFile {
@@ -50,18 +53,22 @@ impl HeadFile {
             file,
             staged_range: None,
             copy_range: 0..0,
+            position_file: SyncedPositionFile::open(&shared.directory)?,
         })
     }
 
     /// Checked before each write, which would change the other name's file too.
     pub fn is_hard_linked(&self, shared: &Shared) -> bool {
-        shared.directory.environment.file_system.is_hard_linked(&self.path)
+        let file_system = &shared.directory.environment.file_system;
+        file_system.is_hard_linked(&self.path)
+            || self.position_file.as_ref().is_some_and(|file| file_system.is_hard_linked(&file.path))
     }
 
     /// Whether writing `batch` would take a write of the manifest, in place of its copy or the previous one.
     pub fn needs_manifest(&self, batch: &BatchBuilder) -> bool {
         let range = batch.start.offset.into()..batch.get_end_offset(0) as u64;
-        self.is_copy_overwritten(range.end)
+        self.position_file.is_none()
+            || self.is_copy_overwritten(range.end)
             || copy::choose_range(&range, &self.copy_range, self.length).is_none()
     }
 
@@ -92,10 +99,16 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     let (batch, sequence) = state.queue.pop_batch(get_segment_length).expect("a batch was just queued");
     state.tip = Some(compute_tip(shared, &batch, sequence));
     let start = batch.start;
-    let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
+    let HeadFile { file, path, position_file, .. } = HeadFile::open(shared, start.segment)?;
     let bytes = batch.finish(shared.incarnation, shared.directory.get_active_format());
     file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
-    file.sync().with_path(IoAction::Sync, &path)
+    file.sync().with_path(IoAction::Sync, &path)?;
+    // The replay may have adopted a batch without a reply, whose records are visible from now on.
+    match position_file.filter(|_| sequence > shared.directory.get_proven_sequence()) {
+        Some(file) => file
+            .record_position(&shared.directory, SyncedPosition { incarnation: shared.incarnation, sequence }),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
@@ -352,6 +365,12 @@ async fn write_sent_batches(shared: &Shared, head: &mut HeadFile, is_inline: boo
     }
     yield_at("log.before_sync").await;
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
+    if is_only_copy && let Some(file) = &head.position_file {
+        file.record_position(
+            &shared.directory,
+            SyncedPosition { incarnation: tip.incarnation, sequence: last_sequence },
+        )?;
+    }
     let latency = start_time.elapsed();
     // Not synced, so it outlasts only a crash of the process.
     let has_next_block = tip.next_batch.segment == head.segment && end_offset < head.length;
@@ -362,7 +381,7 @@ async fn write_sent_batches(shared: &Shared, head: &mut HeadFile, is_inline: boo
     }
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);
-    if is_only_copy && head.copy_range.is_empty() {
+    if is_only_copy && (head.copy_range.is_empty() || head.position_file.is_none()) {
         shared.directory.persist_synced_position()?;
     }
     yield_at("log.after_sync").await;

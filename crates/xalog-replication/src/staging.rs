@@ -22,7 +22,7 @@ use xalog_engine::{
 };
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
-    SegmentId, batch::BLOCK_SIZE, metadata_file,
+    SYNCED_POSITION_FILE_NAME, SegmentId, batch::BLOCK_SIZE, metadata_file,
 };
 use xalog_platform::file_system::{File, FileSystem};
 
@@ -426,7 +426,7 @@ impl Staging {
         // Batches of a discarded history must not survive in a file that is recycled. The history recycles none
         // that it finds at a start.
         self.delete_files(|_, name| {
-            name == GROUP_FILE_NAME
+            [GROUP_FILE_NAME, SYNCED_POSITION_FILE_NAME].contains(&name)
                 || SegmentId::from_file_name(name)
                     .filter(|segment| !keeps_history || !manifest.is_history_segment(*segment))
                     .is_some_and(|segment| !manifest.segments.contains_key(&segment))

@@ -7,7 +7,7 @@ use std::{
 
 use xalog_log::{
     Appended, Location, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer,
-    RecoveringLog, SegmentId, create_log, metadata_file,
+    RecoveringLog, SYNCED_POSITION_FILE_NAME, SegmentId, create_log, metadata_file,
 };
 use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk, Writeback},
@@ -48,6 +48,15 @@ async fn append_durably(log: &Log, number: u64) -> Appended {
 
 fn get_segment_path(segment: SegmentId) -> PathBuf {
     Path::new(DIRECTORY).join(segment.to_string())
+}
+
+/// Starts at the block of `location`. Returns the file.
+fn zero_segment_from(disk: &SimulatedDisk, location: Location) -> PathBuf {
+    let path = get_segment_path(location.segment);
+    let mut bytes = disk.read_file(&path);
+    bytes[location.offset as usize / 4096 * 4096..].fill(0);
+    disk.write_file(&path, &bytes);
+    path
 }
 
 fn assert_corrupted(disk: &SimulatedDisk, expected_path: &Path) {
@@ -279,6 +288,7 @@ async fn a_copy_from_a_discarded_history_is_not_adopted() {
     let copy = bytes[copy_start..].to_vec();
     bytes[2 * 4096..].fill(0);
     disk.write_file(&path, &bytes);
+    disk.delete_file(Path::new(DIRECTORY).join(SYNCED_POSITION_FILE_NAME));
     // Its marker replaces the idle one, so the log ends where the copied batch was.
     assert_eq!(open_log(&disk, None).unwrap().1, [0]);
     disk.lose_power();
@@ -288,10 +298,41 @@ async fn a_copy_from_a_discarded_history_is_not_adopted() {
     assert_eq!(open_log(&disk, None).unwrap().1, [0]);
 }
 
-/// The bytes equal those of a torn write; see "Assumptions" in `docs/guarantees.md`.
 #[tokio::test(start_paused = true)]
-async fn a_last_batch_without_an_intact_copy_is_cut_off_and_saved() {
+async fn a_last_batch_without_an_intact_copy_is_corruption() {
     let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
+    disk.flip_bit(&path, disk.read_file(&path).len() as u64 - 4096 + 50, 0);
+    assert_corrupted(&disk, &path);
+}
+
+/// No reply has been sent, because the power fails between the batch's sync and that of its position.
+async fn write_unacknowledged_batch() -> (SimulatedDisk, Location) {
+    let disk = create_disk(1);
+    disk.set_writeback(Writeback::Nothing);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    disk.schedule_fault(Fault { path_substring: SYNCED_POSITION_FILE_NAME, ..Fault::crash_after(0) });
+    let Appended { sequence, location, .. } = append_number(&log, 1, 100);
+    log.wait_until_durable(sequence).await.unwrap_err();
+    disk.lose_power();
+    (disk, location)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unacknowledged_batch_that_a_start_has_adopted_is_not_cut_off() {
+    let (disk, location) = write_unacknowledged_batch().await;
+    let (_log, numbers, _) = open_log(&disk, None).unwrap();
+    assert_eq!(numbers, [0, 1]);
+    disk.lose_power();
+    assert_corrupted(&disk, &zero_segment_from(&disk, location));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unacknowledged_batch_without_an_intact_copy_is_cut_off_and_saved() {
+    let (disk, location) = write_unacknowledged_batch().await;
+    let path = get_segment_path(location.segment);
+    disk.flip_bit(&path, location.offset.into(), 0);
     disk.flip_bit(&path, disk.read_file(&path).len() as u64 - 4096 + 50, 0);
     let (_, numbers, end) = open_log(&disk, None).unwrap();
     assert_eq!((numbers, end.torn_tail.unwrap().length), (vec![0], 4096));
@@ -303,6 +344,59 @@ async fn a_last_batch_without_an_intact_copy_is_cut_off_and_saved() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn zeroing_the_end_of_the_log_with_its_copies_is_corruption_after_any_crash() {
+    for (seed, crash) in
+        (0..200).zip([SimulatedDisk::lose_power, SimulatedDisk::crash_process].iter().cycle())
+    {
+        let disk = create_disk(seed);
+        let (log, ..) = open_log(&disk, None).unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut location = append_durably(&log, 0).await.location;
+        for number in 1..=seed % 11 {
+            location = append_durably(&log, number).await.location;
+        }
+        crash(&disk);
+        location.offset = location.offset.saturating_sub(seed as u32 % 7 * 4096);
+        assert_corrupted(&disk, &zero_segment_from(&disk, location));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_or_damaged_synced_position_prevents_no_start_and_is_written_again() {
+    let position_path = Path::new(DIRECTORY).join(SYNCED_POSITION_FILE_NAME);
+    for content in [None, Some(&[][..]), Some(&[0xff; 5000]), Some(&[0xff; 8192])] {
+        let disk = create_disk(1);
+        append_durably(&open_log(&disk, None).unwrap().0, 0).await;
+        disk.lose_power();
+        match content {
+            Some(bytes) => disk.write_file(&position_path, bytes),
+            None => disk.delete_file(&position_path),
+        }
+        let (log, numbers, _) = open_log(&disk, None).unwrap();
+        assert_eq!(numbers, [0]);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let location = append_durably(&log, 1).await.location;
+        disk.lose_power();
+        assert_corrupted(&disk, &zero_segment_from(&disk, location));
+    }
+}
+
+/// An earlier release can replace the log and leave the file.
+#[tokio::test(start_paused = true)]
+async fn a_synced_position_of_a_replaced_history_is_ignored() {
+    let position_path = Path::new(DIRECTORY).join(SYNCED_POSITION_FILE_NAME);
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    let old_disk = disk.fork(2);
+    append_durably(&log, 1).await;
+    old_disk.lose_power();
+    open_log(&old_disk, None).unwrap().0.close().await;
+    old_disk.write_file(&position_path, &disk.read_file(&position_path));
+    assert_eq!(open_log(&old_disk, None).unwrap().1, [0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn any_missing_file_is_corruption() {
     let disk = create_disk(1);
     let (log, ..) = open_log(&disk, None).unwrap();
@@ -311,8 +405,8 @@ async fn any_missing_file_is_corruption() {
     }
     log.close().await;
     let mut paths = disk.list_files(DIRECTORY);
-    // It holds the previous manifest, and is never read.
-    paths.retain(|path| !path.ends_with("manifest.tmp"));
+    // One holds the previous manifest, and is never read. The other holds only a proof.
+    paths.retain(|path| !path.ends_with("manifest.tmp") && !path.ends_with(SYNCED_POSITION_FILE_NAME));
     assert!(paths.len() >= 5);
     for path in paths {
         let disk = disk.fork(1);

@@ -128,11 +128,17 @@ impl OfflineStore {
     ) -> Result<SalvageReport, E> {
         let damage = Mutex::new(Damage::default());
         let has_unreadable_row = Mutex::new(false);
-        self.verify(options.thread_count, options.on_progress, &|fault| {
-            damage.lock().add_fault(&fault);
-            *has_unreadable_row.lock() |= fault.impact == Impact::LiveValue;
-            (options.on_fault)(fault);
-        })?;
+        self.verify_with_sort_directory(
+            options.sort_environment,
+            options.sort_directory,
+            options.thread_count,
+            options.on_progress,
+            &|fault| {
+                damage.lock().add_fault(&fault);
+                *has_unreadable_row.lock() |= fault.impact == Impact::LiveValue;
+                (options.on_fault)(fault);
+            },
+        )?;
         let damage = damage.into_inner();
         let is_replay_complete = self.end.is_some_and(|end| !damage.may_hide_records_from(end.next_batch));
 
@@ -159,8 +165,7 @@ impl OfflineStore {
         let SortedLog { index, runs, in_doubt_xids } = self.sort_log(options, &damage)?;
         let has_every_key = is_replay_complete && damage.segments.is_empty();
         let has_last_record = runs.get_last_record().is_some_and(|(sequence, location)| {
-            sequence >= self.directory.get_manifest().synced_sequence
-                && !damage.may_hide_records_from(location)
+            sequence >= self.directory.get_proven_sequence() && !damage.may_hide_records_from(location)
         });
         let max_hidden_version = match (has_every_key, has_last_record) {
             (true, _) => 0,
@@ -185,18 +190,31 @@ impl OfflineStore {
         }
     }
 
-    fn sort_log(&self, options: &SalvageOptions<'_>, damage: &Damage) -> Result<SortedLog, StoreError> {
-        let (file_system, engine_options) = (&options.sort_environment.file_system, EngineOptions::default());
+    pub(super) fn create_sort<'a>(
+        &self,
+        sort_environment: &Environment,
+        sort_directory: &'a Path,
+        thread_count: usize,
+        damaged_segments: BTreeSet<SegmentId>,
+    ) -> Result<LogSort<'a>, StoreError> {
+        let engine_options = EngineOptions::default();
         let sort_options = LogSortOptions {
-            index_directory: options.sort_directory,
-            output_directory: options.sort_directory,
+            index_directory: sort_directory,
+            output_directory: sort_directory,
             index_options: engine_options.to_index_options(),
             memory_limit: engine_options.get_startup_sort_bytes(),
-            thread_count: options.thread_count,
+            thread_count,
             repair_plan: None,
-            damaged_segments: damage.segments.clone(),
+            damaged_segments,
         };
-        let sort = LogSort::new(file_system, &self.directory, sort_options)?;
+        LogSort::new(&sort_environment.file_system, &self.directory, sort_options)
+    }
+
+    fn sort_log(&self, options: &SalvageOptions<'_>, damage: &Damage) -> Result<SortedLog, StoreError> {
+        let SalvageOptions { sort_environment, sort_directory, thread_count, .. } = *options;
+        let (file_system, engine_options) = (&sort_environment.file_system, EngineOptions::default());
+        let sort =
+            self.create_sort(sort_environment, sort_directory, thread_count, damage.segments.clone())?;
         let mut collectors = sort.create_collectors();
         let runs = run_jobs(&mut collectors, self.list_segments(), |collector, (segment, _)| {
             let mut runs = RecordRuns::default();

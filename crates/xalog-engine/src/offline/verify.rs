@@ -3,17 +3,19 @@
 //! The log is read once, in file order, and each value is looked up in the index. If the number of
 //! values that the index points at equals its number of entries for a segment, every entry is right.
 //! Only where the numbers differ are values read at random, to name the wrong entries.
+//! The same pass sorts the writes that are newer than the index, as a rebuild would, to find the rows that it lacks.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    path::PathBuf,
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use parking_lot::Mutex;
 use xalog_index::{Entry, Index, IndexError, Key, TableSummary, Value};
 use xalog_log::{Location, LogError, Record, SegmentId};
-use xalog_platform::file_system::ReadMode;
 use xalog_platform::parallel::run_jobs;
+use xalog_platform::{Environment, file_system::ReadMode};
 
 use super::{Item, OfflineStore, salvage::is_device_error};
 use crate::{
@@ -23,10 +25,12 @@ use crate::{
         keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
         records::{Decision, LogRecord, is_value_intact, list_written_entries, unpack_decisions},
     },
+    recovery::log_sort::{LogSort, RecordCollector},
     state::values::read_stored_value,
 };
 
 const SCAN_PAGE_SIZE: usize = 10_000;
+const OUTDATED_ENTRY_REASON: &str = "the index has an older version than this commit";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Impact {
@@ -102,6 +106,9 @@ struct Verifier<'a> {
     on_fault: &'a (dyn Fn(Fault) + Sync),
     /// Several checks may find the same fault.
     reported_faults: Mutex<HashSet<(PathBuf, u64)>>,
+    outdated_keys: Mutex<HashSet<Key>>,
+    /// An unreadable record may have deleted a row that the index lacks.
+    has_unreadable_record: AtomicBool,
 }
 
 /// Visits the entries of the key spaces below `end_space`.
@@ -134,6 +141,7 @@ fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) 
 
 impl Verifier<'_> {
     fn report_fault(&self, fault: Fault) {
+        self.has_unreadable_record.fetch_or(fault.impact == Impact::Log, Ordering::Relaxed);
         if self.reported_faults.lock().insert((fault.path.clone(), fault.offset)) {
             (self.on_fault)(fault);
         }
@@ -217,12 +225,8 @@ impl Verifier<'_> {
         counts: &mut SegmentCounts,
     ) -> Result<(), StoreError> {
         let report_outdated = |location, key: &[u8]| {
-            self.report_row_fault(
-                Impact::Index,
-                location,
-                key,
-                "the index has an older version than this commit",
-            )
+            self.outdated_keys.lock().insert(key.into());
+            self.report_row_fault(Impact::Index, location, key, OUTDATED_ENTRY_REASON)
         };
         let mut apply_decision = |decision: &Decision| {
             let write = decision.prepare_sequence.and_then(|sequence| unapplied_writes.remove(&sequence));
@@ -249,14 +253,20 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    fn verify_segment(&self, segment: SegmentId) -> Result<SegmentCounts, StoreError> {
+    fn verify_segment(
+        &self,
+        segment: SegmentId,
+        mut collector: Option<&mut RecordCollector<'_>>,
+    ) -> Result<SegmentCounts, StoreError> {
         let (mut counts, mut unapplied_writes) = (SegmentCounts::default(), HashMap::new());
         let mut earlier_fault_count = 0;
         let result = self.store.walk_segment(segment, |item| {
             let result = match item {
                 Item::Record(record, content) => {
                     counts.record_count += 1;
-                    self.verify_record(record, &content, &mut unapplied_writes, &mut counts)
+                    self.verify_record(record, &content, &mut unapplied_writes, &mut counts).and_then(|()| {
+                        collector.as_mut().map_or(Ok(()), |collector| collector.add_record(record))
+                    })
                 }
                 Item::Damage(error) => Err(error.into()),
                 Item::BatchEnd(error) => {
@@ -272,6 +282,38 @@ impl Verifier<'_> {
         });
         counts.fault_count += u64::from(result.is_err());
         result.or_else(|error| self.report_error(error)).map(|()| counts)
+    }
+
+    /// Reports each key whose last committed write is newer than `index`. `collectors` have had every record.
+    fn verify_last_writes(
+        &self,
+        index: &Index,
+        sort: &LogSort<'_>,
+        collectors: Vec<RecordCollector<'_>>,
+    ) -> Result<(), StoreError> {
+        let threads = &mut vec![(); collectors.len()];
+        sort.pair_records(collectors, &self.store.directory, || Ok(()))?;
+        let verify_last_write = |(): &mut (), key: &[u8], written: &Entry| {
+            let current = index.get(key, ReadMode::Blocking)?.map(|current| current.value);
+            let Value::Location { segment, offset, .. } = written.value else { return Ok(false) };
+            let reason = match current {
+                None => "the index lacks this row",
+                Some(value) if value == written.value => {
+                    "the index has this row, but a later commit has deleted it"
+                }
+                Some(_) => OUTDATED_ENTRY_REASON,
+            };
+            if self.outdated_keys.lock().insert(key.into()) {
+                self.report_row_fault(
+                    Impact::Index,
+                    Location { segment: SegmentId(segment), offset },
+                    key,
+                    reason,
+                );
+            }
+            Ok::<_, StoreError>(false)
+        };
+        sort.entries.finish(threads, || Ok(()), verify_last_write).map(drop)
     }
 
     /// Returns the number of entries that point into the log.
@@ -314,10 +356,29 @@ impl Verifier<'_> {
 }
 
 impl OfflineStore {
-    /// Calls `on_progress` with the length of each finished segment, and `on_fault` as faults are found.
-    /// Fails only if a check cannot be made.
+    /// [`Self::verify_with_sort_directory`], which sorts in memory.
     pub fn verify(
         &self,
+        thread_count: usize,
+        on_progress: &(dyn Fn(u64) + Sync),
+        on_fault: &(dyn Fn(Fault) + Sync),
+    ) -> Result<Verification, StoreError> {
+        let sort_directory = self.index_directory.join("verification");
+        self.verify_with_sort_directory(
+            &self.environment,
+            &sort_directory,
+            thread_count,
+            on_progress,
+            on_fault,
+        )
+    }
+
+    /// Calls `on_progress` with the length of each finished segment, and `on_fault` as faults are found.
+    /// Fails only if a check cannot be made. `sort_directory` gets the keys of the deleted rows that the log still has.
+    pub fn verify_with_sort_directory(
+        &self,
+        sort_environment: &Environment,
+        sort_directory: &Path,
         thread_count: usize,
         on_progress: &(dyn Fn(u64) + Sync),
         on_fault: &(dyn Fn(Fault) + Sync),
@@ -328,6 +389,8 @@ impl OfflineStore {
             in_doubt_sequences: HashSet::new(),
             on_fault,
             reported_faults: Mutex::default(),
+            outdated_keys: Mutex::default(),
+            has_unreadable_record: AtomicBool::new(!self.recovery_errors.is_empty()),
         };
         let (mut result, threads) = (Verification::default(), &mut vec![(); thread_count.max(1)]);
         if let Some(state) = &self.state {
@@ -342,12 +405,28 @@ impl OfflineStore {
             verifier.index = is_intact.then_some(&state.index);
         }
 
-        let counts =
-            BTreeMap::from_iter(run_jobs(threads, self.list_segments(), |(), (segment, length)| {
-                let counts = verifier.verify_segment(segment)?;
+        let create_sort = |index| {
+            let sort = self.create_sort(sort_environment, sort_directory, threads.len(), BTreeSet::new());
+            sort.map(|sort| sort.with_compared_index(index))
+        };
+        let sort = match verifier.index.map(create_sort).transpose() {
+            // A live list is damaged, which the pass reports.
+            Err(StoreError::Log(error)) if Fault::from_corruption(&error).is_some() => None,
+            result => result?,
+        };
+        let mut collectors = match &sort {
+            Some(sort) => sort.create_collectors().into_iter().map(Some).collect(),
+            None => Vec::from_iter(threads.iter().map(|()| None)),
+        };
+        let counts = BTreeMap::from_iter(run_jobs(
+            &mut collectors,
+            self.list_segments(),
+            |collector, (segment, length)| {
+                let counts = verifier.verify_segment(segment, collector.as_mut())?;
                 on_progress(length.into());
                 Ok::<_, StoreError>((segment, counts))
-            })?);
+            },
+        )?);
         for counts in counts.values() {
             result.batch_count += counts.batch_count;
             result.record_count += counts.record_count;
@@ -355,6 +434,14 @@ impl OfflineStore {
         }
         result.live_value_count =
             verifier.index.map(|index| verifier.verify_entries(index, &counts)).transpose()?;
+        if let Some((index, sort)) = verifier.index.zip(sort.as_ref())
+            && !verifier.has_unreadable_record.load(Ordering::Relaxed)
+        {
+            let collectors = collectors.into_iter().flatten().collect();
+            verifier
+                .verify_last_writes(index, sort, collectors)
+                .or_else(|error| verifier.report_error(error))?;
+        }
         self.recovery_errors.iter().try_for_each(|error| verifier.report_error(error.clone()))?;
         Ok(result)
     }

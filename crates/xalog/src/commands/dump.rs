@@ -11,11 +11,14 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::ProgressDrawTarget;
 use serde_json::{Value, json};
-use xalog_engine::offline::{DumpedKey, DumpedRecord, OfflineStore};
+use xalog_engine::{
+    Environment,
+    offline::{DumpedKey, DumpedRecord, OfflineStore, create_overlay, replace_lost_manifest},
+};
 use xalog_log::SegmentId;
 use xalog_proto::Xid;
 
-use super::verify::{ExpectedContent, open_offline_store};
+use super::verify::{ExpectedContent, format_fault, open_overlaid_store};
 use crate::{
     arguments::parse_segment,
     exit_status::ExitStatus,
@@ -201,7 +204,9 @@ impl KeyHistory {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (store, _) = open_offline_store(&arguments.data_directory, ExpectedContent::AnyStore)?;
+    let overlay = create_overlay(&Environment::from_os());
+    let manifest_fault = replace_lost_manifest(&overlay, &arguments.data_directory)?;
+    let (store, _) = open_overlaid_store(&overlay, &arguments.data_directory, ExpectedContent::AnyStore)?;
     let mut segments = store.list_segments();
     if let Some(segment) =
         arguments.segments.iter().find(|id| !segments.iter().any(|(listed, _)| listed == *id))
@@ -219,6 +224,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut output = io::BufWriter::new(io::stdout().lock());
     let mut history = KeyHistory::default();
     let (mut record_count, mut damage_count) = (0, 0);
+    if let Some(fault) = manifest_fault {
+        damage_count += 1;
+        eprintln!("warning: {}; reading every segment file instead", format_fault(fault, false));
+    }
     for &(segment, length) in &segments {
         store.dump_segment::<anyhow::Error>(segment, |record| {
             let record = match record {

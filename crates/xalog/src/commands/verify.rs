@@ -13,7 +13,7 @@ use serde_json::json;
 use xalog_backup::{check_backup, check_replica};
 use xalog_engine::{
     Environment, StoreError,
-    offline::{Fault, Impact, OfflineStore, create_overlay},
+    offline::{Fault, Impact, OfflineStore, Verification, create_overlay},
 };
 use xalog_log::LogError;
 use xalog_proto::Xid;
@@ -123,6 +123,23 @@ pub fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) 
     })
 }
 
+/// Sorts in memory only if there is no writable temporary directory, as in a container with a read-only root.
+fn verify_files(
+    store: &OfflineStore,
+    thread_count: usize,
+    on_progress: &(dyn Fn(u64) + Sync),
+    on_fault: &(dyn Fn(Fault) + Sync),
+) -> Result<Verification, StoreError> {
+    let Ok(directory) = tempfile::tempdir() else { return store.verify(thread_count, on_progress, on_fault) };
+    store.verify_with_sort_directory(
+        &Environment::from_os(),
+        directory.path(),
+        thread_count,
+        on_progress,
+        on_fault,
+    )
+}
+
 /// Lists the faults of a restored store that has `damaged_segments`, and fails if they may affect a row.
 pub fn check_restored_store(data_directory: &Path, damaged_segments: &[String]) -> Result<()> {
     if damaged_segments.is_empty() {
@@ -130,7 +147,7 @@ pub fn check_restored_store(data_directory: &Path, damaged_segments: &[String]) 
     }
     let (store, _) = open_offline_store(data_directory, ExpectedContent::AnyStore)?;
     let data_fault_count = AtomicU64::new(0);
-    store.verify(choose_thread_count(None, &store)?, &|_| {}, &|fault| {
+    verify_files(&store, choose_thread_count(None, &store)?, &|_| {}, &|fault| {
         data_fault_count.fetch_add(fault.impact.may_lose_data().into(), Ordering::Relaxed);
         eprintln!("warning: {}", format_fault(fault, false));
     })?;
@@ -208,7 +225,7 @@ fn verify_store(
     let thread_count = choose_thread_count(threads, &store)?;
     let bar = create_byte_progress_bar(log_bytes);
     let (fault_count, data_fault_count) = (AtomicU64::new(0), AtomicU64::new(0));
-    let result = store.verify(thread_count, &|byte_count| bar.inc(byte_count), &|fault| {
+    let result = verify_files(&store, thread_count, &|byte_count| bar.inc(byte_count), &|fault| {
         fault_count.fetch_add(1, Ordering::Relaxed);
         data_fault_count.fetch_add(fault.impact.may_lose_data().into(), Ordering::Relaxed);
         // If standard output is closed, printing the summary fails too.

@@ -132,9 +132,8 @@ async fn damaged_index_is_distinguished_from_damaged_data() {
     }
 }
 
-#[tokio::test]
-async fn index_with_valid_checksums_and_wrong_entries_is_found() {
-    let (_node, directory) = create_store().await;
+/// Gives the checkpoint an index of `entries`, with valid checksums.
+fn replace_index(directory: &Path, entries: &[(&[u8], xalog_index::Entry)]) {
     let (index_directory, file_system) = (directory.join("index"), Environment::from_os().file_system);
     let checkpoint_path = index_directory.join("checkpoint");
     let bytes = fs::read(&checkpoint_path).unwrap();
@@ -147,30 +146,89 @@ async fn index_with_valid_checksums_and_wrong_entries_is_found() {
         bytes[..bytes.len() - 4].to_vec()
     };
     let rest = &bytes[encode_header(header.index.clone()).len()..bytes.len() - 4];
-    let dead_offset = find_bytes(&directory, "segment", "dead-value").1 as u32 - 4;
-    for (version, offset, expected_reason) in
-        [(1, dead_offset, "older version"), (99, dead_offset + 1, "not here")]
-    {
-        let index = xalog_index::Index::open(
-            file_system.clone(),
-            &index_directory,
-            Default::default(),
-            Default::default(),
-        )
-        .unwrap();
-        let value = xalog_index::Value::Location { segment: 0, offset, length: 10 };
-        index.insert(b"\0slot"[..].into(), xalog_index::Entry { version, value });
-        index.freeze();
-        index.flush(&|_, _| false).unwrap();
-        let content = [&encode_header(index.pin_state().get_state())[..], rest].concat();
-        fs::write(&checkpoint_path, [&content[..], &crc32c::crc32c(&content).to_le_bytes()].concat())
+    let index =
+        xalog_index::Index::open(file_system, &index_directory, Default::default(), Default::default())
             .unwrap();
-        let fault = &run_json("verify", &directory, &[], 10)[0];
-        assert!(
-            fault["key"] == "slot" && fault["reason"].as_str().unwrap().contains(expected_reason),
-            "{fault}"
-        );
+    for (key, entry) in entries {
+        index.insert((*key).into(), *entry);
     }
+    index.freeze();
+    index.flush(&|_, _| false).unwrap();
+    let content = [&encode_header(index.pin_state().get_state())[..], rest].concat();
+    fs::write(&checkpoint_path, [&content[..], &crc32c::crc32c(&content).to_le_bytes()].concat()).unwrap();
+}
+
+/// The entry of the 10 bytes of "dead-value", if `shift` is 0.
+fn create_dead_entry(directory: &Path, version: u64, shift: u32) -> xalog_index::Entry {
+    let offset = find_bytes(directory, "segment", "dead-value").1 as u32 - 4 + shift;
+    xalog_index::Entry { version, value: xalog_index::Value::Location { segment: 0, offset, length: 10 } }
+}
+
+#[track_caller]
+fn assert_index_fault(directory: &Path, expected_reason: &str) {
+    let lines = run_json("verify", directory, &[], 10);
+    let is_expected =
+        |fault: &Value| fault["key"] == "slot" && fault["reason"].as_str().unwrap().contains(expected_reason);
+    assert!(lines.len() == 2 && is_expected(&lines[0]), "{lines:?}");
+}
+
+#[tokio::test]
+async fn index_with_valid_checksums_and_wrong_entries_is_found() {
+    let (_node, directory) = create_store().await;
+    for (version, shift, expected_reason) in [(1, 0, "older version"), (99, 1, "not here")] {
+        replace_index(&directory, &[(b"\0slot", create_dead_entry(&directory, version, shift))]);
+        assert_index_fault(&directory, expected_reason);
+    }
+}
+
+#[tokio::test]
+async fn index_that_lacks_a_row_is_found() {
+    let (_node, directory) = create_store().await;
+    replace_index(&directory, &[]);
+    assert_index_fault(&directory, "lacks this row");
+}
+
+#[tokio::test]
+async fn outdated_entry_is_found_if_its_prepare_and_its_commit_are_in_different_segments() {
+    for (write, expected_reason) in [
+        (operation::put("slot", "live-value"), "older version"),
+        (operation::delete("slot"), "has deleted it"),
+    ] {
+        let mut node = TestNode::start();
+        let client = node.create_client();
+        try_put(&client, "slot", "dead-value").await.unwrap();
+        prepare_branch(&client, "booking", vec![write]).await;
+        for name in ["first", "second", "third"] {
+            prepare_branch(&client, name, vec![operation::put(name, vec![1; 2 << 20])]).await;
+        }
+        client.commit(create_commit("booking")).await.unwrap();
+        node.run_command(&["checkpoint"]).assert_success();
+        node.process.kill().unwrap();
+        let directory = &node.process.data_directory;
+        replace_index(directory, &[(b"\0slot", create_dead_entry(directory, 1, 0))]);
+        assert_index_fault(directory, expected_reason);
+    }
+}
+
+#[tokio::test]
+async fn zeroed_end_of_the_log_is_found_after_a_kill() {
+    let (_node, directory) = create_store().await;
+    let (path, offset) = find_bytes(&directory, "segment", "tail-value");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[offset / 4096 * 4096..].fill(0);
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(run_json("verify", &directory, &[], 8)[0]["file"], json!(path));
+    let output_directory = directory.join("salvaged");
+    run_offline("salvage", &directory, &[output_directory.to_str().unwrap()]).assert_failure(8, "");
+    assert_eq!(fs::read_to_string(output_directory.join("current.jsonl")).unwrap(), "");
+}
+
+#[tokio::test]
+async fn dump_prints_a_vote_without_the_manifest() {
+    let (_node, directory) = create_store().await;
+    flip_byte(&directory.join("log/manifest"), 20);
+    let records = run_json("dump", &directory, &["--xid", "1:undecided:"], 8);
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["keys"][0]["value"])), ["doubt-value"]);
 }
 
 #[tokio::test]

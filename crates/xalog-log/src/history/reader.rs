@@ -12,7 +12,7 @@ use crate::{
     log::Log,
     reader::{Batch, SegmentReader},
     replication::LogTip,
-    segment::{Location, SegmentId},
+    segment::{Location, LogPosition, SegmentId},
 };
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -62,6 +62,45 @@ impl ConfirmedLog {
         Ok(Some(reader))
     }
 
+    /// Returns the first readable header of `segment`, with its block. Only in a listed segment can damage precede it.
+    fn find_first_header(
+        &self,
+        segment: SegmentId,
+    ) -> Result<Option<(usize, BatchHeader, SegmentReader)>, LogError> {
+        let Some(mut reader) = self.open_head(segment)? else { return Ok(None) };
+        let block_count = if self.is_listed(segment) { reader.get_file_length() / BLOCK_SIZE } else { 1 };
+        for block in 0..block_count {
+            if let Some(header) = reader.read_header((block * BLOCK_SIZE) as u32)? {
+                return Ok(Some((block, header, reader)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_listed(&self, segment: SegmentId) -> bool {
+        self.directory.get_manifest().segments.contains_key(&segment)
+    }
+
+    /// No readable batch has record `sequence`, and `previous` is the last before it. The record has expired, unless
+    /// a listed segment lacks the header of the next batch.
+    fn explain_gap(&self, previous: Option<LogTip>, sequence: u64) -> HistoryError {
+        let start = previous.map_or(LogPosition::START.batch, |tip| tip.next_batch);
+        let is_later = |&segment: &SegmentId| segment.is_head() && segment >= start.segment;
+        let segment = self.directory.list_readable_segments(is_later).into_iter().next();
+        let Some(location) = segment.map(|segment| start.max(Location { segment, offset: 0 })) else {
+            return HistoryError::Expired(sequence);
+        };
+        let read_header = |mut reader: SegmentReader| reader.read_header(location.offset);
+        match self.open_head(location.segment).and_then(|reader| reader.map(read_header).transpose()) {
+            Ok(Some(None)) if location < self.synced_end && self.is_listed(location.segment) => {
+                let path = self.directory.get_segment_path(location.segment);
+                LogError::from_corruption(&path, location.offset, "batch is damaged").into()
+            }
+            Ok(_) => HistoryError::Expired(sequence),
+            Err(error) => error.into(),
+        }
+    }
+
     /// Returns the last readable batch that starts at or before record `sequence`, by two binary searches.
     fn find_batch(&self, sequence: u64) -> Result<(Location, BatchHeader), HistoryError> {
         let is_written =
@@ -70,11 +109,10 @@ impl ConfirmedLog {
         let (mut range, mut found) = (0..segments.len(), None);
         while !range.is_empty() {
             let index = range.start.midpoint(range.end);
-            let mut reader = self.open_head(segments[index])?;
-            match reader.as_mut().map(|reader| reader.read_header(0)).transpose()?.flatten().zip(reader) {
-                Some((header, _)) if header.first_sequence > sequence => range.end = index,
-                Some((header, reader)) => {
-                    (range.start, found) = (index + 1, Some((segments[index], header, reader)))
+            match self.find_first_header(segments[index])? {
+                Some((_, header, _)) if header.first_sequence > sequence => range.end = index,
+                Some(first_header) => {
+                    (range.start, found) = (index + 1, Some((segments[index], first_header)))
                 }
                 None => {
                     segments.remove(index);
@@ -82,8 +120,9 @@ impl ConfirmedLog {
                 }
             }
         }
-        let (segment, mut header, mut reader) = found.ok_or(HistoryError::Expired(sequence))?;
-        let (mut block, mut end_block) = (0, reader.get_file_length() / BLOCK_SIZE);
+        let (segment, (mut block, mut header, mut reader)) =
+            found.ok_or_else(|| self.explain_gap(None, sequence))?;
+        let mut end_block = reader.get_file_length() / BLOCK_SIZE;
         while block + 1 < end_block {
             let middle_block = block.midpoint(end_block);
             let read_header = |block| {
@@ -142,7 +181,7 @@ impl ConfirmedLog {
         reader.limit_length(location.offset.saturating_add(header.get_batch_length() as u32));
         match self.read_batch(&mut reader, location, sequence)? {
             (batch, tip) if tip.sequence >= sequence => Ok(visitor(&batch)?),
-            _ => Err(HistoryError::Expired(sequence)),
+            (_, tip) => Err(self.explain_gap(Some(tip), sequence)),
         }
     }
 }

@@ -459,3 +459,24 @@ async fn the_wait_for_a_decision_times_out_while_the_log_grows_by_more_than_a_pa
     }
     panic!("the feed has awaited the decision for 20 s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_header_hides_no_later_commit_and_is_not_reported_as_expired() {
+    for damaged_index in 0..12 {
+        let store = Store::create(UNLIMITED, 1);
+        let (mut positions, mut batches) = (Vec::new(), Vec::new());
+        for index in 0..14 {
+            positions.push(store.get_snapshot_position().await);
+            let operations = vec![put(index.to_string(), vec![1; 9_000])];
+            store.execute(&index.to_string(), operations, Completion::Commit).await;
+            batches.push(store.engine.get_log().get_tip().last_batch);
+        }
+        let batch = batches[damaged_index];
+        let path = store.engine.get_log().get_segment_path(batch.segment);
+        store.disk.flip_bit(&path, u64::from(batch.offset) + 30, 0);
+        let commits = store.read_pages(positions[damaged_index + 2].clone()).await.unwrap().concat();
+        assert_eq!(commits.len(), 12 - damaged_index);
+        let error = store.read_pages(positions[damaged_index].clone()).await.unwrap_err().to_string();
+        assert!(error.contains(&batch.segment.to_string()), "batch {damaged_index}: {error}");
+    }
+}

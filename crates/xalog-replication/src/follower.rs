@@ -17,7 +17,7 @@ use crate::{
     control::{DamageReport, LogReport, RecordId, StoredState},
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
-    history::check_discarded_tail,
+    history::{check_discarded_tail, save_discarded_tail},
     protocol::{Call, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
     space_guard::SpaceGuard,
@@ -255,7 +255,11 @@ impl Follower {
             Request::Install { process_id: Some(id), .. } if *id != self.process_id => {
                 return Err(ReplicationError::HandshakeNeeded);
             }
-            Request::Install { file_set, .. } => check_discarded_tail(&self.replica, file_set)?,
+            Request::Install { file_set, .. } => {
+                check_discarded_tail(&self.replica, file_set)?;
+                save_discarded_tail(&self.replica, file_set)
+                    .inspect_err(|error| self.record_failure(error))?
+            }
             Request::ReserveSpace { reserve, .. } => {
                 self.refill_reserve(Some(reserve.length)).inspect_err(|error| self.record_failure(error))?
             }

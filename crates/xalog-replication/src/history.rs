@@ -1,12 +1,16 @@
-//! A follower's last check before a leader's log overwrites its own.
+//! A follower's last steps before a leader's log overwrites its own.
 
-use xalog_log::Incarnation;
+use xalog_log::{Incarnation, IoAction, IoContext, LogError, metadata_file};
 
 use crate::{
     error::{Result, fail},
     file_set::FileSet,
     replica::Replica,
 };
+
+const DISCARDED_FILE_SUFFIX: &str = ".discarded";
+/// Most failovers under load discard a tail, so only the files of the latest incarnations are kept.
+const MAX_DISCARDED_FILE_COUNT: usize = 8;
 
 /// An election proves that the records which its winner lacks were never acknowledged, unless two disks lost data, a
 /// sole voter did, or the operator forced something wrongly. Fails if the follower's own headers show that.
@@ -36,4 +40,52 @@ pub fn check_discarded_tail(
         );
     }
     Ok(())
+}
+
+/// Saves and reports the batches of this copy that the file set lacks. Those of a deposed leader were never acknowledged,
+/// but a disk that returns after an election on older disks has the same bytes.
+pub fn save_discarded_tail(
+    replica: &Replica,
+    FileSet { identity, manifest, tip, .. }: &FileSet,
+) -> Result<()> {
+    let is_kept = |incarnation, sequence| {
+        incarnation >= tip.incarnation || manifest.contains_point(incarnation, sequence, tip.sequence)
+    };
+    // The installation refuses another store. Only a damaged copy has batches and no tip.
+    if replica.get_identity() != Some(*identity)
+        || replica.get_tip().is_some_and(|own_tip| is_kept(own_tip.incarnation, own_tip.sequence))
+    {
+        return Ok(());
+    }
+    let scanner = replica.create_scanner();
+    let batches = scanner.read_batches_after(|header| is_kept(header.incarnation, header.first_sequence))?;
+    let Some((header, _)) = batches.first() else { return Ok(()) };
+    let (incarnation, first_record, batch_count) = (header.incarnation, header.first_sequence, batches.len());
+    let (file_system, directory) = (&*replica.files.environment.file_system, &replica.files.log_directory);
+    let path = directory.join(format!("{incarnation:020}-{first_record}{DISCARDED_FILE_SUFFIX}"));
+    let bytes = Vec::from_iter(batches.into_iter().flat_map(|(_, bytes)| bytes));
+    // A follower that stayed out of its group for lack of space would put later commits at risk.
+    let saved_to = match metadata_file::replace(file_system, &path, &bytes) {
+        Ok(()) => path.display().to_string(),
+        Err(error) if error.is_storage_full() => "nowhere, because the volume is full".into(),
+        Err(error) => return Err(error.into()),
+    };
+    tracing::warn!(
+        incarnation,
+        first_record,
+        batch_count,
+        saved_to,
+        "discarding batches that the group's history lacks; they were acknowledged only if other members' disks were \
+         reverted or wrongly admitted"
+    );
+    Ok(delete_old_discarded_files(replica)?)
+}
+
+fn delete_old_discarded_files(replica: &Replica) -> Result<(), LogError> {
+    let (file_system, directory) = (&*replica.files.environment.file_system, &replica.files.log_directory);
+    let mut names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
+    names.retain(|name| name.ends_with(DISCARDED_FILE_SUFFIX));
+    names.sort_unstable();
+    let mut paths = names.iter().rev().skip(MAX_DISCARDED_FILE_COUNT).map(|name| directory.join(name));
+    paths.try_for_each(|path| file_system.remove_file(&path).with_path(IoAction::Delete, &path))
 }

@@ -20,6 +20,9 @@ use crate::{
     file_set::{FileEntry, StoreFiles, catch_file_damage},
 };
 
+/// Bounds the memory of [`LogScanner::read_batches_after`]. A longer tail has a settled header, and is not discarded.
+const MAX_SAVED_BATCH_COUNT: usize = MAX_UNCONFIRMED_BATCH_COUNT;
+
 pub(super) struct Damage {
     pub error: LogError,
     pub identity: Option<Identity>,
@@ -145,6 +148,13 @@ impl LogScanner<'_> {
         Ok(batch.map(|batch| Bytes::copy_from_slice(batch.bytes)))
     }
 
+    /// Returns the tip after the batch at `location`, if at most its values are damaged.
+    pub(super) fn check_records(&self, location: Location) -> Result<Option<LogTip>, LogError> {
+        let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };
+        let batch = self.catch_damage(reader.read_batch(location.offset))?.flatten();
+        Ok(batch.and_then(|batch| batch.check_records().ok()))
+    }
+
     /// The tip after the consecutive intact batches that start at `location`.
     pub fn find_tip_before_damage(&self, mut location: Location) -> Result<Option<LogTip>, LogError> {
         let mut tip = None::<LogTip>;
@@ -159,6 +169,27 @@ impl LogScanner<'_> {
             }
         }
         Ok(tip)
+    }
+
+    /// Returns the intact batches with records after the last one for which `is_kept` holds, oldest first.
+    pub fn read_batches_after(
+        &self,
+        is_kept: impl Fn(&BatchHeader) -> bool,
+    ) -> Result<Vec<(BatchHeader, Vec<u8>)>, LogError> {
+        let mut batches = Vec::new();
+        self.find_in_reverse(|reader, offset, header| {
+            if header.body_length == 0 {
+                return Ok(None);
+            }
+            if is_kept(&header) {
+                return Ok(Some(()));
+            }
+            batches
+                .extend(self.read_intact_batch(reader, offset)?.map(|batch| (header, batch.bytes.to_vec())));
+            Ok((batches.len() == MAX_SAVED_BATCH_COUNT).then_some(()))
+        })?;
+        batches.reverse();
+        Ok(batches)
     }
 
     /// Finds the last batch of a leader's copy whose predecessors were certainly confirmed: the marker

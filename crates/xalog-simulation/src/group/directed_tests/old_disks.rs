@@ -125,20 +125,37 @@ fn history_point_reveals_that_every_copy_of_a_record_is_rolled_back() {
     });
 }
 
+/// An open bug: see `journal/bugs/several-reverted-disks-lose-records.md`.
+#[test]
+#[should_panic(expected = "the acknowledged row \"acknowledged row 0\" is lost")]
+fn group_serves_no_state_without_a_record_whose_every_copy_is_rolled_back() {
+    run_schedule(async |mut fixture| {
+        roll_back_every_copy(&mut fixture, 1).await;
+        assert_row_exists(&fixture.leader_engine, "acknowledged row 0").await;
+    });
+}
+
 /// A short tail looks like that of any deposed leader, which nobody has confirmed.
 #[test]
 fn newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks() {
     for (batch_count, is_kept) in [(1, false), (xalog_log::MAX_UNCONFIRMED_BATCH_COUNT + 1, true)] {
         run_schedule(async |mut fixture| {
             let (_, disk) = roll_back_every_copy(&mut fixture, batch_count).await;
-            let has_row = || {
-                let mut contents = disk.list_files("/data/log").into_iter().map(|path| disk.read_file(path));
+            let has_row = |extension: &str| {
+                let paths = disk.list_files("/data/log").into_iter();
+                let mut contents = paths
+                    .filter(|path| path.extension().is_some_and(|other| other == extension))
+                    .map(|path| disk.read_file(path));
                 contents.any(|bytes| String::from_utf8_lossy(&bytes).contains("acknowledged row"))
             };
-            assert!(has_row());
+            assert!(has_row("segment"));
             fixture.start_process(LEADER_INDEX, &disk);
             sleep(Duration::from_secs(20)).await;
-            assert_eq!((has_row(), fixture.get_report(LEADER_INDEX).is_admitted), (is_kept, !is_kept));
+            assert_eq!(
+                (has_row("segment"), fixture.get_report(LEADER_INDEX).is_admitted),
+                (is_kept, !is_kept)
+            );
+            assert_eq!(has_row("discarded"), !is_kept, "seed {}", fixture.seed);
         });
     }
 }

@@ -1,29 +1,11 @@
 # A group never serves again if a rebuild finds a held counter damaged on every copy
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: record/damaged-held-counter-stops-group
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-**Severity:** outage (rare).
-
-**Promise:** promise (a), `docs/contention.md`: "If a rebuild finds a held counter's value damaged, its holders can still be decided". promise (b), `docs/runbook.md`: with a value that is damaged on every copy, "The group keeps serving".
-
-**Trigger:** a rare fault. A branch in doubt holds a counter that another branch has incremented since. The cleaner has moved that value, it is damaged on every copy (`add-member` copies a single node's damage), and `index/` is deleted, as the runbook advises for an index fault.
-
-**Expected:** as on a single node: the store serves, the holder commits, and only that key gets `DATA_CORRUPTED`.
-**Got:** no leader. Each winner rebuilds, logs `the copy is damaged, and does not count until the leader has repaired it`, and another election starts: about 370 in 40 s. Every key and every branch in doubt is unavailable.
-
-**Runs:** 3 of 3; control (the same on a single node) 0 of 3.
-
-**Cause:** `crates/xalog-engine/src/recovery/counter_recovery.rs:98` accepts the damage only `if !has_followers`. Otherwise the start fails "and is repeated with a follower's copy", for ever if no follower has one. `damaged-heuristic-value-stops-group` has the same pattern in other code.
-
-**Suggested fix:** once the repair has found the batch lost on every copy, repeat the start as a single node would.
-
-**Test:** [`reproductions/record/damaged-held-counter-stops-group`](../../reproductions/record/damaged-held-counter-stops-group/run), which is expected to fail.
-
-The promises:
-
-- (a) If a rebuild finds a held counter damaged, its holders can still be decided.
-- (b) A value damaged on every copy stops neither the group, a new member nor `clean --segment`, and a group elects a leader although each copy has different damage after its checkpoint, except in the known cases.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** A branch in doubt held a counter whose value was damaged on every member, and the index was deleted. Each winner's rebuild failed, and nobody served again.
+- **Cause and fix:** As for [a heuristic decision](damaged-heuristic-value-stops-group.md). The holder can then be decided, and only that key gets `DATA_CORRUPTED`.
+- **One difference:** The holder's commit makes the damage permanent. So the winner goes on only once every other member has answered that it lacks the batch, and logs each one that has not.
+- **Cost:** A second rebuild for each such batch. While a member that may have the only intact copy is down, the group has no leader.
+- **Test:** `a_group_decides_the_holder_of_a_damaged_counter_and_prefers_an_intact_copy` in `xalog-simulation/src/group/directed_tests/damage.rs`.

@@ -213,9 +213,9 @@ impl<'a> StoreBackup<'a> {
         let damaged_files = stage_files(replica, &transfer, &file_set, progress).await?;
         if !damaged_files.is_empty() {
             discard_staged_files(replica, &file_set, &damaged_files)?;
-            for table in damaged_files.iter().filter(|file| file.get_segment().is_none()) {
+            for file in &damaged_files {
                 // If this is lost, the next run or the node's scrub finds the damage again.
-                let request = Request::CheckTable { name: table.name.clone() };
+                let request = Request::CheckTable { name: file.name.clone() };
                 let _ = timeout(self.response_timeout, self.node.call(request)).await;
             }
             if let Some(file) = damaged_files.into_iter().find(|file| file.get_segment().is_some()) {

@@ -107,6 +107,8 @@ pub struct EngineOptions {
     pub agreed_sequence: u64,
     /// A follower can repair damage, so the engine reports it even where it could go on.
     pub has_followers: bool,
+    /// The exceptions to that. `xalog-replication` sets it.
+    pub damaged_values: std::sync::Arc<crate::replication::DamagedValues>,
     /// Accepts a rollback of a vote from before an accepted loss. A fleet restore sets it, having compared the stores.
     pub trusts_rollbacks: bool,
     /// Callers are limited by access rules, so one must not be trusted with another's transactions.
@@ -138,6 +140,7 @@ impl Default for EngineOptions {
             promised_epoch: None,
             agreed_sequence: 0,
             has_followers: false,
+            damaged_values: Default::default(),
             trusts_rollbacks: false,
             has_access_rules: false,
         }

@@ -26,7 +26,10 @@ use crate::{
 };
 pub use crate::{
     checkpoint::{CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, remove_checkpoint},
-    recovery::ownership::REPLICA_FILE_NAME,
+    recovery::{
+        damaged_values::{DamagedValue, DamagedValues},
+        ownership::REPLICA_FILE_NAME,
+    },
     space::ReserveTarget,
 };
 
@@ -194,8 +197,16 @@ impl Engine {
         node.index_repair.supply_copies(&node.state.index, restore_table).await
     }
 
-    /// Reads the table `file_name`, if the index still has it, and starts its repair if it is damaged.
+    /// Reads the table or segment `file_name`, if the store still has it, and starts its repair if it is damaged.
     pub async fn check_table(&self, file_name: String) {
+        if let Some(segment) = SegmentId::from_file_name(&file_name) {
+            if let Some(replicator) = self.get_log().get_replicator()
+                && replicator.repair_segment(segment).await
+            {
+                self.get_node().state.segments.lock().clear_damage(segment);
+            }
+            return;
+        }
         let (node, owned_node) = (self.get_node(), self.get_node().clone());
         let job = move || {
             let index = &owned_node.state.index;

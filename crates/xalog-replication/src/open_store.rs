@@ -169,6 +169,14 @@ impl OpenStore {
 
     /// A failover must not take back a record of the backup, and a replaced node must make none.
     async fn confirm_tip(&self, tip: LogTip) -> Result<()> {
+        // A record of this epoch must prove that the adopted log is confirmed; see `find_last_settled_header`.
+        if let Some(replicator) = self.get_replicator() {
+            tokio::select! {
+                biased;
+                () = replicator.wait_for_quorum(tip) => {}
+                result = self.engine.get_log().watch_durable_sequence(u64::MAX) => result?,
+            }
+        }
         let sequence =
             if self.replicator.get().is_some() { self.engine.request_batch() } else { tip.sequence };
         Ok(self.engine.get_log().wait_until_durable(sequence).await?)

@@ -17,6 +17,8 @@ use crate::{
         records::{Access, LockedKey, LogRecord, PrepareRecord, ReplacedValue, decode_record, list_writes},
     },
     locks::escrow::CommittedValue,
+    options::EngineOptions,
+    recovery::damaged_values::accept_damaged_value,
     state::{
         branches::PreparedBranch,
         values::{ReadFailure, parse_counter, read_stored_value},
@@ -72,7 +74,7 @@ impl HeldCounters {
         branches: &[PreparedBranch],
         index: &Index,
         directory: &LogDirectory,
-        has_followers: bool,
+        options: &EngineOptions,
     ) -> Result<Self, StoreError> {
         let mut counters = Self::default();
         branches.iter().for_each(|branch| counters.add_holder(&branch.vote));
@@ -92,10 +94,9 @@ impl HeldCounters {
                     *committed = CommittedValue { value, version: entry.version, location };
                     continue;
                 }
-                // A holder's commit makes the damage permanent. So with followers the start fails, and is
-                // repeated with a follower's copy.
+                // A holder's commit makes the damage permanent.
                 if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored
-                    && !has_followers
+                    && accept_damaged_value(options, directory, entry.value, true)?
                 {
                     tracing::error!(%error, "a counter that prepared branches hold is damaged");
                     *committed = CommittedValue::from_damaged_value(ReplacedValue::from_value(entry.value));

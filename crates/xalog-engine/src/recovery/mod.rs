@@ -1,6 +1,7 @@
 //! Opening a store: the checkpoint, then the log's tail, then the locks.
 
 pub mod counter_recovery;
+pub mod damaged_values;
 pub mod lineage;
 mod lock_recovery;
 pub mod log_sort;
@@ -41,6 +42,7 @@ use crate::{
     options::EngineOptions,
     recovery::{
         counter_recovery::HeldCounters,
+        damaged_values::accept_damaged_value,
         lineage::check_lineage,
         lock_recovery::{RestoredLocks, recover_with_locks, restore_locks},
         ownership::{check_standalone, check_store_names_unused, find_entry},
@@ -418,10 +420,11 @@ fn restore_heuristics(
             (1..DETAILS_READ_ATTEMPTS).fold(read_details(), |result, _| result.or_else(|_| read_details()));
         let details = match result {
             Ok(value) => HeuristicDetails::decode_value(&value).unwrap_or_default(),
-            // The key has the outcome. With followers, a start that meets corruption is repeated after a repair.
+            // The key has the outcome. A later start reads the details again.
             Err(ReadFailure::DamagedValue(error))
                 if error.is_failed_read()
-                    || matches!(error, LogError::Corrupted { .. }) && !options.has_followers =>
+                    || matches!(error, LogError::Corrupted { .. })
+                        && accept_damaged_value(options, directory, entry.value, false)? =>
             {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }

@@ -134,7 +134,7 @@ pub(crate) fn rebuild_state(
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
     prepared.iter_mut().try_for_each(|branch| locate_replaced_values(branch, &index))?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
-    let counters = HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_followers)?;
+    let counters = HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options)?;
     let mut state = State::new(index, segments, filter.released, BranchTable::from_prepared(prepared));
     state.lowest_replayed_timestamp = 0.into();
     Ok(RecoveredState {

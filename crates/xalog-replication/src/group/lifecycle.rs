@@ -234,12 +234,30 @@ impl GroupMember {
         let options = EngineOptions {
             incarnation: Some(epoch),
             has_followers: plan.needs_followers(),
+            damaged_values: Arc::default(),
             ..options.clone()
         };
-        let damaged_segments = follower.replica.repair_requests.lock().list_segments();
-        let job =
-            move |member: &Self| member.recover_engine(options, &progress, follower.close_for_leadership()?);
-        let engine = self.run_job(job).await?;
+        let mut damaged_segments = follower.replica.repair_requests.lock().list_segments();
+        // Damage since the election must not pass for a torn tail in a later attempt, which opens the log again.
+        let agreed_sequence =
+            follower.replica.get_tip().map_or(0, |tip| tip.sequence).max(options.agreed_sequence);
+        let mut follower = Some(follower);
+        let engine = loop {
+            let (follower, progress) = (follower.take(), progress.clone());
+            let attempt_options = EngineOptions { agreed_sequence, ..options.clone() };
+            let job = move |member: &Self| {
+                let promotion = follower.map(|follower| follower.close_for_leadership()).transpose()?;
+                member.recover_engine(attempt_options, &progress, promotion.flatten())
+            };
+            match (self.run_job(job).await, options.damaged_values.take_refused_value()) {
+                (Err(error), Some(value)) if self.is_value_lost(&plan, value).await => {
+                    tracing::error!(%error, "starting without a damaged value, because no member has supplied its batch");
+                    options.damaged_values.accept_batch(value.batch);
+                    damaged_segments.push(value.batch.segment);
+                }
+                (result, _) => break result?,
+            }
+        };
         self.start_leadership(&engine, plan).await;
         self.transport.spawn(Box::pin(engine.clone().repair_known_damage(damaged_segments)));
         Ok(engine)

@@ -15,7 +15,17 @@ impl Replica {
         let Some(segment) = heads.take_while(|segment| is_listed(*segment)).last() else { return Ok(None) };
         let checkpoint_batch = self.files.read_checkpoint()?.map(|(_, header)| header.position.batch);
         let start = checkpoint_batch.into_iter().fold(Location { segment, offset: 0 }, Ord::max);
-        Ok(Some(self.create_scanner().find_tip_before_damage(start)?.map_or(start, |tip| tip.next_batch)))
+        Ok(Some(self.skip_intact_batches(start)?))
+    }
+
+    fn skip_intact_batches(&self, start: Location) -> Result<Location> {
+        Ok(self.create_scanner().find_tip_before_damage(start)?.map_or(start, |tip| tip.next_batch))
+    }
+
+    /// The next location without an intact batch, if a replay passes the damaged batch at `location`.
+    pub(crate) fn find_later_damaged_batch(&self, location: Location) -> Result<Option<Location>> {
+        let tip = self.create_scanner().check_records(location)?;
+        tip.map(|tip| self.skip_intact_batches(tip.next_batch)).transpose()
     }
 
     /// Has no effect unless `bytes` are the batch that this copy had at `location`. It then opens the log again, as a

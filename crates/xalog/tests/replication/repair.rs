@@ -259,3 +259,19 @@ async fn a_damaged_leader_is_not_overwritten_from_a_follower_that_was_rolled_bac
         );
     }
 }
+
+#[tokio::test]
+async fn a_backup_that_finds_a_damaged_segment_has_the_leader_repair_it() {
+    let group = TestGroup::start_with(2, &[]).await;
+    try_put(&group.create_client(), "key", "a recognizable value").await.unwrap();
+    let path = group.members[0].data_directory.join("log/head-000000000000.segment");
+    wait_until("the leader has written the value", async || find_value_offset(&path).is_some()).await;
+    damage_file(&path, find_value_offset(&path).unwrap());
+    let backup_directory = group.directory.path().join("backup");
+    let run_backup =
+        || group.run_command(0, &["backup", "--backup-directory", backup_directory.to_str().unwrap()]);
+    // This one fails, unless a file transfer has found the damage first.
+    run_backup();
+    run_backup().assert_success();
+    assert!(find_value_offset(&path).is_some());
+}

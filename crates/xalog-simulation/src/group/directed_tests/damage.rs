@@ -11,6 +11,7 @@ use xalog_proto::ErrorCode;
 use xalog_replication::replica::Replica;
 
 use super::*;
+use crate::requests::{build_decision, build_increment, build_recover};
 
 const ROW_COUNT: usize = 20;
 /// Within a batch.
@@ -169,6 +170,39 @@ fn a_group_elects_if_each_copy_has_other_damage_after_its_checkpoint() {
     }
 }
 
+#[test]
+fn a_group_elects_although_a_value_before_the_other_damage_is_lost_on_every_copy() {
+    run_without_checkpoints(2, async |mut fixture| {
+        let tail = write_tail(&fixture, 3).await;
+        let path = fixture.leader_engine.get_log().get_segment_path(tail[0].segment);
+        for process in &fixture.processes[..2] {
+            let block = read_block(&process.host.disk, &path, tail[0]);
+            let index = block.windows(100).position(|bytes| bytes == [1; 100]).unwrap();
+            process.host.disk.flip_bit(&path, u64::from(tail[0].offset) + index as u64 + 50, 0);
+        }
+        restart_with_damage(&mut fixture, &[&[tail[1]], &[tail[2]]], RECORD_OFFSET);
+        let engine = fixture.later_leaderships.select_next_some().await.engine;
+        for index in 1..5 {
+            assert_row_exists(&engine, &format!("tail {index}")).await;
+        }
+    });
+}
+
+/// A follower takes a record before more batches than can be unconfirmed for acknowledged.
+#[test]
+fn backups_write_no_record_before_a_quorum_has_the_log() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(LEADER_INDEX);
+        let sequence = fixture.leader_engine.request_batch();
+        let log = fixture.leader_engine.get_log();
+        timeout(Duration::from_millis(100), log.wait_until_durable(sequence)).await.unwrap_err();
+        let link = xalog_replication::protocol::Link::new(fixture.processes[LEADER_INDEX].create_peer(), 0);
+        assert!(!matches!(timeout(Duration::from_millis(300), link.open_file_set()).await, Ok(Ok(_))));
+        assert_eq!(log.get_end_position().sequence, sequence, "seed {}", fixture.seed);
+    });
+}
+
 fn read_block(disk: &SimulatedDisk, path: &Path, location: Location) -> Vec<u8> {
     disk.read_file(path)[location.offset as usize..][..BLOCK_SIZE].to_vec()
 }
@@ -209,6 +243,98 @@ fn a_damaged_member_takes_no_batch_of_another_incarnation() {
                 "violation in seed {}",
                 fixture.seed
             );
+        });
+    }
+}
+
+const COUNTER: &[u8] = b"counter";
+
+async fn run_request(engine: &Engine, request: xalog_proto::Request) -> Response {
+    engine.handle_durably(request, &"client".into()).await.unwrap()
+}
+
+async fn run_branch(
+    engine: &Engine,
+    name: &str,
+    operation: xalog_proto::Operation,
+    completion: Completion,
+) -> Xid {
+    let xid = Xid { global_transaction_id: name.into(), ..Xid::default() };
+    let response = run_request(engine, build_execute(xid.clone(), vec![operation], completion)).await;
+    assert!(matches!(response, Response::Execute(_)), "{response:?}");
+    xid
+}
+
+/// Has the cleaner move every value, and restarts each member without its index. The first `damaged_count` get a
+/// flipped bit in each copy of `pattern`. Returns once a leader serves.
+async fn rebuild_with_damaged_value(fixture: &mut Fixture, pattern: &[u8], damaged_count: usize) {
+    clean_rows(&fixture.leader_engine).await;
+    fixture.leader_engine.write_checkpoint().await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    for (index, disk) in
+        Vec::from_iter((0..MEMBER_COUNT).map(|index| fixture.copy_disk(index))).iter().enumerate()
+    {
+        let mut flip_count = 0;
+        for path in disk.list_files("/data/log").into_iter().filter(|_| index < damaged_count) {
+            let offset = disk.read_file(&path).windows(pattern.len()).position(|bytes| bytes == pattern);
+            if let Some(offset) = offset.filter(|_| path.to_string_lossy().contains("sealed")) {
+                disk.flip_bit(&path, offset as u64, 0);
+                flip_count += 1;
+            }
+        }
+        assert_eq!(flip_count > 0, index < damaged_count, "seed {}", fixture.seed);
+        disk.list_files("/data/index").iter().for_each(|path| disk.delete_file(path));
+        fixture.start_process(index, disk);
+    }
+    fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
+    fixture.commit_on_leader("after the restart").await;
+}
+
+#[test]
+fn a_group_serves_with_damaged_details_of_a_heuristic_decision_and_prefers_an_intact_copy() {
+    const REASON: &str = "a recognizable reason";
+    for damaged_count in [1, MEMBER_COUNT] {
+        run_schedule(async |mut fixture| {
+            let engine = &fixture.leader_engine;
+            let xid = run_branch(engine, "in doubt", build_put(b"key", b""), Completion::Prepare).await;
+            run_request(engine, build_decision(xid, true, Some(REASON.into()))).await;
+            rebuild_with_damaged_value(&mut fixture, REASON.as_bytes(), damaged_count).await;
+            let response = run_request(&fixture.leader_engine, build_recover(10)).await;
+            let Response::Recover(response) = response else { panic!("{response:?}") };
+            assert_eq!(response.heuristic_branches.len(), 1);
+            assert_eq!(
+                format!("{response:?}").contains(REASON),
+                damaged_count < MEMBER_COUNT,
+                "{response:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_group_decides_the_holder_of_a_damaged_counter_and_prefers_an_intact_copy() {
+    const INITIAL_VALUE: i64 = 0x0123_4567_89ab_cdef;
+    for damaged_count in [1, MEMBER_COUNT] {
+        run_schedule(async |mut fixture| {
+            let (engine, increment) =
+                (&fixture.leader_engine, |delta| build_increment(COUNTER, delta, None, None));
+            run_branch(engine, "first", increment(INITIAL_VALUE - 1), Completion::Commit).await;
+            let xid = run_branch(engine, "holder", increment(5), Completion::Prepare).await;
+            run_branch(engine, "later", increment(1), Completion::Commit).await;
+            rebuild_with_damaged_value(&mut fixture, &INITIAL_VALUE.to_be_bytes(), damaged_count).await;
+            let engine = &fixture.leader_engine;
+            let response = run_request(engine, build_decision(xid, true, None)).await;
+            assert!(matches!(response, Response::Commit(_)), "{response:?}");
+            assert_row_exists(engine, "0").await;
+            match run_request(engine, build_read(vec![build_get(COUNTER, false)])).await {
+                Response::Read(response) if damaged_count < MEMBER_COUNT => {
+                    assert_eq!(response.results[0].value, Some((INITIAL_VALUE + 5).to_be_bytes().into()))
+                }
+                Response::Error(error) if damaged_count == MEMBER_COUNT => {
+                    assert_eq!(error.code(), ErrorCode::DataCorrupted)
+                }
+                response => panic!("seed {}: {response:?}", fixture.seed),
+            }
         });
     }
 }

@@ -4,8 +4,7 @@ Status: open
 Rank: 2
 Scripts: none
 
-**Found by:** a model that read the manual and the journal of 0.3.0.
-
-More than one disk of a group is rolled back or lost at once. A record whose every copy is rolled back is lost, and only a client's history point shows it. The disks of demoted and removed members count too. [journal/bugs/k10-two-copies-lose-a-record.md](../../journal/bugs/k10-two-copies-lose-a-record.md), [docs/replication.md](../../docs/replication.md).
-
-Observed. `history_point_reveals_that_every_copy_of_a_record_is_rolled_back` asserts it. Operator: yes, by reverting a zone or all volumes. Real fix and proof.
+- **Found by:** a model that read the manual and the journal of 0.3.0.
+- **Symptom:** Every disk that has a record is reverted at once, as when a zone's volumes are. The group serves without it, and only a client's history point shows that. The disks of demoted and removed members count too.
+- **Proof:** In one run, every member is killed at time t, and restarts. In the other, one is cut off at t, two commit, and all restart on their disks of t. [All disks are equal](k10-two-copies-lose-a-record.md#what-remains), and the first run is a power loss of the site, after which the group must serve.
+- **Test:** The expected failure `group_serves_no_state_without_a_record_whose_every_copy_is_rolled_back` in `xalog-simulation/src/group/directed_tests/old_disks.rs`. The test beside it shows that a history point reveals the loss.

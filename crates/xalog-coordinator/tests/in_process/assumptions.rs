@@ -6,8 +6,7 @@ use xalog_proto::BranchState::*;
 use crate::{cluster::*, proxy::Flow};
 
 /// On one thread, so that no commit is written between the caller's answer and `set_flow`.
-#[tokio::test]
-async fn disk_image_from_just_before_a_vote_rolls_back_a_one_sync_commit_on_every_node() {
+async fn revert_disk_to_just_before_a_vote() -> (Option<xalog_proto::BranchState>, Vec<bool>) {
     let mut cluster = Cluster::start(2).await;
     let owner = cluster.open_coordinator().await;
     let (image, log_copy) = (cluster.copy_disk(1), cluster.back_up(&cluster.get_coordinator_directory()));
@@ -21,12 +20,27 @@ async fn disk_image_from_just_before_a_vote_rolls_back_a_one_sync_commit_on_ever
 
     cluster.open_coordinator().await;
     let state = cluster.nodes[0].get_state(&decided.get_xid()).await;
-    assert_eq!(state, Some(RolledBack));
-    assert_eq!(cluster.list_presence("k").await, [false; 2]);
+    (state, cluster.list_presence("k").await)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn disk_that_is_rolled_back_together_with_the_log_loses_only_its_own_branch() {
+#[tokio::test]
+async fn disk_image_from_just_before_a_vote_rolls_back_a_one_sync_commit_on_every_node() {
+    assert_eq!(revert_disk_to_just_before_a_vote().await, (Some(RolledBack), vec![false; 2]));
+}
+
+/// An open bug: see `journal/bugs/reverted-single-disk-rolls-back-commit.md`.
+#[tokio::test]
+#[should_panic(expected = "a reported commit is rolled back")]
+async fn reported_commit_is_not_rolled_back_beside_a_reverted_disk() {
+    assert_ne!(
+        revert_disk_to_just_before_a_vote().await.0,
+        Some(RolledBack),
+        "a reported commit is rolled back"
+    );
+}
+
+/// Returns whether each store has the row of a transaction that has committed on both.
+async fn revert_disk_together_with_the_log() -> Vec<bool> {
     let mut cluster = Cluster::start(2).await;
     let owner = cluster.open_with(build_release_options()).await;
     let prepared = prepare_puts(&owner, 0..2, "k").await;
@@ -40,5 +54,17 @@ async fn disk_that_is_rolled_back_together_with_the_log_loses_only_its_own_branc
     cluster.nodes[1].replace_directory(image).await;
 
     let _second = cluster.open_coordinator().await;
-    assert_eq!(cluster.list_presence("k").await, [true, false]);
+    cluster.list_presence("k").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_that_is_rolled_back_together_with_the_log_loses_only_its_own_branch() {
+    assert_eq!(revert_disk_together_with_the_log().await, [true, false]);
+}
+
+/// An open bug: see `journal/bugs/disk-reverted-with-coordinator-log.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the transaction is split")]
+async fn transaction_stays_atomic_if_a_disk_is_rolled_back_together_with_the_log() {
+    assert_eq!(revert_disk_together_with_the_log().await, [true; 2], "the transaction is split");
 }

@@ -103,18 +103,32 @@ impl Fixture {
     }
 }
 
+/// Returns the successor's engine, and a history point of the leader that it has replaced.
+async fn elect_after_memory_snapshot(fixture: &mut Fixture) -> (Engine, xalog_proto::HistoryPoint) {
+    let (snapshot, listener) = fixture.commit_after_memory_snapshot().await;
+    let point = old_disks::get_history_point(&fixture.leader_engine);
+
+    fixture.isolate_member(LEADER_INDEX);
+    fixture.processes[LEADER_INDEX].host.disk.crash_process();
+    fixture.restore_memory_snapshot(snapshot, listener);
+    (fixture.later_leaderships.select_next_some().await.engine, point)
+}
+
 /// Outside the assumptions of `docs/guarantees.md`.
 #[test]
 fn history_point_reveals_the_vote_of_a_member_that_is_restored_from_a_memory_snapshot() {
     run_schedule(async |mut fixture| {
-        let (snapshot, listener) = fixture.commit_after_memory_snapshot().await;
-        let point = old_disks::get_history_point(&fixture.leader_engine);
+        let (engine, point) = elect_after_memory_snapshot(&mut fixture).await;
+        old_disks::assert_point_reveals_loss(&engine, point).await;
+    });
+}
 
-        fixture.isolate_member(LEADER_INDEX);
-        fixture.processes[LEADER_INDEX].host.disk.crash_process();
-        fixture.restore_memory_snapshot(snapshot, listener);
-        let successor = fixture.later_leaderships.select_next_some().await;
-        old_disks::assert_point_reveals_loss(&successor.engine, point).await;
+/// An open bug: see `journal/bugs/memory-snapshot-votes-with-old-log.md`.
+#[test]
+#[should_panic(expected = "the acknowledged row \"row\" is lost")]
+fn member_that_is_restored_from_a_memory_snapshot_elects_no_leader_without_its_commits() {
+    run_schedule(async |mut fixture| {
+        assert_row_exists(&elect_after_memory_snapshot(&mut fixture).await.0, "row").await;
     });
 }
 

@@ -105,6 +105,27 @@ async fn a_disk_from_the_time_as_a_single_node_waits_for_its_peers() {
     assert_row_is_new(&group).await;
 }
 
+/// An open bug: see `journal/bugs/old-disk-without-peers-serves.md`.
+#[tokio::test]
+#[should_panic(expected = "the reverted member serves an old row")]
+async fn a_disk_from_the_time_as_a_single_node_serves_no_old_row_without_peers() {
+    let mut group = TestGroup::create(3);
+    let serve_arguments = std::mem::take(&mut group.members[0].serve_arguments);
+    group.members[0].start().unwrap();
+    commit_row(&group.connect_to_leader().await, "old").await;
+    save_image(&group.members[0]);
+    group.members[0].serve_arguments = serve_arguments;
+    group.start_members().await;
+    commit_row(&group.create_client(), "new").await;
+
+    group.members[1..].iter().for_each(|member| member.pause().unwrap());
+    group.members[0].serve_arguments.clear();
+    restart_on_image(&mut group.members[0]);
+    let client = Client::new(&group.members[0].get_endpoint(), build_client_options()).unwrap();
+    let value = timeout(LONG_TIMEOUT, try_get(&client, "row")).await.ok().and_then(Result::ok).flatten();
+    assert_ne!(value.as_deref(), Some("old"), "the reverted member serves an old row");
+}
+
 #[tokio::test]
 async fn a_single_nodes_image_that_has_served_alone_is_not_the_member_that_it_was() {
     let mut group = TestGroup::create(3);

@@ -60,3 +60,11 @@ fn a_node_on_loopback_warns_of_ext4_without_a_journal() {
     let (result, is_listening) = serve_on_ext4_without_a_journal("127.0.0.1:0");
     assert!(is_listening && result.stderr.contains("ext4 without a journal is not supported"), "{result:?}");
 }
+
+/// An open bug: see `journal/bugs/loopback-node-accepts-unsafe-file-system.md`.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the node listens")]
+fn a_server_on_loopback_refuses_ext4_without_a_journal() {
+    assert!(!serve_on_ext4_without_a_journal("127.0.0.1:0").1, "the node listens");
+}

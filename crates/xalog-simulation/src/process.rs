@@ -85,6 +85,8 @@ impl Process<'_> {
                 ensure!(branch.state() == BranchState::Unspecified, "an unproven rollback has no state");
                 branch.set_state(BranchState::RolledBack);
             }
+            // The refusal of a duplicate start keeps its state, which the model checks.
+            Response::Error(error) if error.code() == ErrorCode::DuplicateXid => {}
             Response::Error(error) if error.has_unproven_rollback && self.has_outcome_retention => {
                 ensure!(error.code() == ErrorCode::UnknownXid, "an unproven rollback is no decision");
                 error.set_code(ErrorCode::AlreadyDecided);

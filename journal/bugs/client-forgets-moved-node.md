@@ -1,10 +1,10 @@
 # A client that has followed a single node to its new address forgets that address, and never reconnects after the node's restart
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: fleet/client-forgets-moved-node
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** hang or outage, until the JVM restarts with another endpoint.
 
@@ -18,9 +18,9 @@ Scripts: fleet/client-forgets-moved-node
 
 **Cause:** a sole voter reports empty `member_addresses` (`list_voter_addresses`, `crates/xalog-replication/src/control/report.rs:182`). `MemberSet.recordMembers` (line 62) replaces the reported addresses by that empty list, so `isGroup()` becomes false, and `StreamOpener.openStream` tries only the configured address. Rust's `record_members` (`crates/xalog-client/src/members.rs:112`) does the same; it was not run.
 
-**Suggested fix:** keep the address of the latest accepted stream among the candidates, also when the list is empty.
+**Fix:** that of [the other clients](client-forgets-moved-sole-voter.md).
 
-**Test:** [`reproductions/fleet/client-forgets-moved-node`](../../reproductions/fleet/client-forgets-moved-node/run), which is expected to fail.
+**Test:** `storeIsFoundAtTheReportedAddressAfterItsSoleVoterHasReportedNoMember`, which failed without the fix. The tester's script passes.
 
 The promises:
 

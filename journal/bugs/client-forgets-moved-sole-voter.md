@@ -1,10 +1,10 @@
 # A connected client forgets a sole voter's new address, and never reconnects after that node's next restart
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: groups/client-forgets-moved-sole-voter
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of the application, until it is restarted with a new endpoint.
 
@@ -18,9 +18,9 @@ Scripts: groups/client-forgets-moved-sole-voter
 
 **Cause:** a sole voter reports empty `member_addresses` (`xalog-replication/src/control/report.rs:182`), and the client overwrites its learned addresses with that (`clients/python/src/xalog/_members.py:125`, `_connection.py:191`). By reading, so do the Rust client (`members.rs`, `record_members`) and Java (`MemberSet.java:63`).
 
-**Suggested fix:** keep the address of the last leader that served among the known ones.
+**Fix:** in all three clients, an empty `member_addresses` no longer replaces the previous list. Such a client goes on searching as for a group.
 
-**Test:** [`reproductions/groups/client-forgets-moved-sole-voter`](../../reproductions/groups/client-forgets-moved-sole-voter/run), which is expected to fail.
+**Test:** `a_client_remembers_the_new_address_of_a_single_node_across_its_restart` and its Python version, which failed without the fix. The tester's script passes.
 
 The promises:
 

@@ -1,10 +1,10 @@
 # With TLS, a Python client that is 280 ms away never connects to a group, nor does a Rust client at 360 ms
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: clients/distant-client-never-reaches-group
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of distant clients and commands. No option helps.
 
@@ -18,6 +18,6 @@ Scripts: clients/distant-client-never-reaches-group
 
 **Cause:** each probe of a member has a fixed timeout of 1 s, which must cover TCP, TLS and the request: `clients/python/src/xalog/_members.py:22` and `crates/xalog-client/src/members.rs:178`. That is three round trips in Rust, and apparently four with gRPC's wait for HTTP/2 settings. A timeout closes the connection, so the next probe starts from nothing. journal/names.md describes the same failure in cold JVMs, which was fixed only in Java.
 
-**Suggested fix:** as in Java, keep a member's oldest probe open beside the newest, and lengthen the search and Python's handshake with it.
+**Fix:** as in Java, a member's oldest probe stays open until the search ends, and a new connection is tried beside it each second. A longer timeout for every probe lost, by reading: after a partition, a search would wait for TCP's backoff. A connection and its first request must still fit in the search's 3 s, which Rust's `connect_timeout` sets.
 
-**Test:** [`reproductions/clients/distant-client-never-reaches-group`](../../reproductions/clients/distant-client-never-reaches-group/run), which is expected to fail.
+**Test:** `a_client_whose_connections_open_more_slowly_than_a_probe_times_out_finds_the_leader` and its Python version, which failed without the fix. The tester's script passes.

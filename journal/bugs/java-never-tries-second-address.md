@@ -1,10 +1,10 @@
 # The Java client never reaches a node's second IP address while the first is silent
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: contracts/java-never-tries-second-address
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage.
 
@@ -18,6 +18,6 @@ Scripts: contracts/java-never-tries-second-address
 
 **Cause:** `clients/java/client/src/main/java/io/xalog/client/NodeChannel.java:61` keeps Netty's connect timeout of 30 s, and only its expiry moves on to the next address (line 71). The handshake's timeout of 10 s closes the channel earlier, and each new channel starts at the first address. The Rust client divides its timeout among the addresses (`host_cache.rs`).
 
-**Suggested fix:** set `CONNECT_TIMEOUT_MILLIS` to a share of the caller's timeout, or start each attempt at the next address.
+**Fix:** each address but the last has a connection timeout of 1.5 s, as in the Rust client with two addresses.
 
-**Test:** [`reproductions/contracts/java-never-tries-second-address`](../../reproductions/contracts/java-never-tries-second-address/run), which is expected to fail.
+**Test:** `silentFirstAddressIsLeftBeforeTheHandshakeTimesOut`, which failed without the fix. The tester's script passes.

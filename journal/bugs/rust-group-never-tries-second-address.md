@@ -1,10 +1,10 @@
 # The Rust client never reaches a group through a name's second IP address while the first is silent
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: clients/rust-group-never-tries-second-address
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of Rust clients, coordinators and commands that need a new connection.
 
@@ -18,6 +18,6 @@ Scripts: clients/rust-group-never-tries-second-address
 
 **Cause:** `crates/xalog-client/src/host_cache.rs:123` gives each of two addresses half of `connect_timeout`, 1.5 s. `members.rs:178` cancels the probe after `MEMBER_PROBE_TIMEOUT`, 1 s, and the next probe starts at the first address again.
 
-**Suggested fix:** divide the probe's timeout instead, connect to the addresses in parallel, or start each attempt at the next address.
+**Fix:** that of [the distant client](distant-client-never-reaches-group.md).
 
-**Test:** [`reproductions/clients/rust-group-never-tries-second-address`](../../reproductions/clients/rust-group-never-tries-second-address/run), which is expected to fail.
+**Test:** `a_client_whose_connections_open_more_slowly_than_a_probe_times_out_finds_the_leader`, which failed without the fix. The tester's script passes.

@@ -1,10 +1,10 @@
 # After a forced removal, new clients refuse the serving survivor although most of their addresses are members
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: groups/sole-voter-reports-no-members
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage for clients that start without a store ID; the error names the remedy.
 
@@ -18,9 +18,9 @@ Scripts: groups/sole-voter-reports-no-members
 
 **Cause:** `list_voter_addresses` (`xalog-replication/src/control/report.rs:182`) is empty for a sole voter, even one with demoted members. `is_endpoint_store` (`xalog-client/src/members.rs`) therefore counts one address of three.
 
-**Suggested fix:** report the addresses whenever another member is meant to vote.
+**Fix:** a sole voter reports the addresses while it has a demoted member.
 
-**Test:** [`reproductions/groups/sole-voter-reports-no-members`](../../reproductions/groups/sole-voter-reports-no-members/run), which is expected to fail.
+**Test:** `a_new_client_accepts_a_sole_voter_beside_a_demoted_member`, which failed without the fix. The tester's script passes.
 
 The promises:
 

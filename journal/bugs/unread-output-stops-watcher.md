@@ -1,10 +1,10 @@
 # `xalog resolve --watch` silently stops resolving once its standard output is no longer read
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: clients/unread-output-stops-watcher
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** hang. Dead coordinators' keys stay locked, while the process looks alive.
 
@@ -18,9 +18,9 @@ Scripts: clients/unread-output-stops-watcher
 
 **Cause:** `crates/xalog/src/commands/resolve.rs:89` prints with a blocking write, which `crates/xalog-coordinator/src/recovery/resolver.rs:89` calls on the one task that runs all scans and resolutions.
 
-**Suggested fix:** pass the lines to a bounded queue and a thread, as the node's logging does.
+**Fix:** its lines go through a queue like that of the node's log. Beyond 1 MiB they are dropped, and standard error gets their count.
 
-**Test:** [`reproductions/clients/unread-output-stops-watcher`](../../reproductions/clients/unread-output-stops-watcher/run), which is expected to fail.
+**Test:** `watcher_resolves_while_its_output_is_not_read_and_prints_its_lines_later`, which failed without the fix. The tester's script passes.
 
 The promises:
 

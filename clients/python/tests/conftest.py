@@ -74,6 +74,7 @@ class FaultProxy:
         self.discarded_request = threading.Event()
         self.discarded_bytes = b""
         self.refuses_connections = False
+        self.handshake_delay = 0
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -93,6 +94,7 @@ class FaultProxy:
                     threading.Thread(target=self.copy_bytes, args=(source, target), daemon=True).start()
 
     def copy_bytes(self, source, target):
+        time.sleep(self.handshake_delay)
         with suppress(OSError), source:
             while data := source.recv(65536):
                 if source not in self.discarded_sockets:

@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import BINARY, ENVIRONMENT, run_xalog, wait_until
+from conftest import BINARY, ENVIRONMENT, FaultProxy, run_xalog, wait_until
 
 import xalog
 from xalog.v1 import xalog_pb2 as proto
@@ -133,6 +133,33 @@ def test_idle_client_of_a_single_node_fails_over_to_added_voters(
     first_node.process.send_signal(failure_signal)
     wait_until(lambda: client._channel._connection.get_open_stream() is None)
     wait_until(lambda: client.get_store_id() == store_id)
+
+
+def test_client_remembers_the_new_address_of_a_single_node_across_its_restart(start_node, connect, cleanup):
+    old_address, new_address = reserve_address(cleanup), reserve_address(cleanup)
+    old_node = start_node(endpoint=old_address, creates_store=True)
+    client = connect(old_address)
+    store_id = client.get_store_id()
+    new_node = start_member(start_node, new_address, [old_address])
+    run_xalog("replace-member", old_address, new_address, "--endpoint", old_address)
+    old_node.kill()
+    wait_until(lambda: client.get_store_id() == store_id)
+    new_node.kill()
+    new_node.serve_arguments = ()
+    new_node.start()
+    wait_until(lambda: client.get(b"key") is None)
+
+
+def test_leader_is_found_over_connections_that_open_more_slowly_than_a_probe_times_out(
+    node, client, connect, cleanup
+):
+    store_id = client.get_store_id()
+    proxies = [FaultProxy(node), FaultProxy(node)]
+    for proxy in proxies:
+        cleanup.callback(proxy.close)
+        proxy.handshake_delay = 1.2
+    distant_client = connect("+".join(proxy.endpoint for proxy in proxies))
+    wait_until(lambda: distant_client.get_store_id() == store_id)
 
 
 @pytest.fixture

@@ -44,7 +44,7 @@ pub(crate) struct Leader {
 struct Addresses {
     /// Never dropped, because the addresses that members report may be unreachable from here.
     configured: BTreeSet<String>,
-    /// The latest `member_addresses`.
+    /// The latest `member_addresses` that was not empty.
     reported: Vec<String>,
     /// By `store_id`, the `leader_epoch` and `leader_address` of the `NOT_LEADER` with the highest epoch. An
     /// address may have passed from a replaced member to another store, whose epochs are unrelated.
@@ -109,8 +109,11 @@ impl MemberSet {
         let _ = self.addresses.subscribe().wait_for(Addresses::is_group).await;
     }
 
+    /// A sole voter reports no member, and its address may be known only from the previous list.
     pub fn record_members(&self, member_addresses: Vec<String>) {
-        self.addresses.send_modify(|addresses| addresses.reported = member_addresses);
+        if !member_addresses.is_empty() {
+            self.addresses.send_modify(|addresses| addresses.reported = member_addresses);
+        }
     }
 
     /// Returns whether `error` is `NOT_LEADER`.
@@ -161,6 +164,33 @@ impl MemberSet {
         }
     }
 
+    /// The first probe has no timeout, because the member may be distant, or at its name's second address. Beside it,
+    /// each further probe has a new connection, which waits for no retransmission of a lost packet.
+    async fn probe_until_answered(
+        &self,
+        address: &str,
+        channel: &mut Option<Channel>,
+        store_id: Option<&[u8]>,
+    ) -> Result<(Channel, GetStoreInfoResponse), ClientError> {
+        let repeat_probe = async {
+            sleep(MEMBER_PROBE_TIMEOUT).await;
+            loop {
+                let mut channel = None;
+                let probe = self.probe_member(address, &mut channel, store_id);
+                if let Ok(result) = timeout(MEMBER_PROBE_TIMEOUT, probe).await {
+                    return (channel, result);
+                }
+            }
+        };
+        let (new_channel, result) = tokio::select! {
+            biased;
+            result = self.probe_member(address, channel, store_id) => return result,
+            answer = repeat_probe => answer,
+        };
+        *channel = new_channel;
+        result
+    }
+
     /// Polls each member independently, so one that never answers delays no other. Ends with the first that
     /// serves an incarnation for which `is_acceptable` holds, or `connect_timeout` after every name has been
     /// looked up.
@@ -189,7 +219,6 @@ impl MemberSet {
         stated_ids.clone().find(is_majority).filter(|_| error.is_retryable()).cloned().ok_or(error)
     }
 
-    /// The latest `member_addresses`.
     pub fn list_reported_addresses(&self) -> Vec<String> {
         self.addresses.borrow().reported.clone()
     }
@@ -205,12 +234,7 @@ impl MemberSet {
                 sleep(delay).await;
             }
             self.hosts.wait_for_first_lookup(&address).await;
-            let result =
-                timeout(MEMBER_PROBE_TIMEOUT, self.probe_member(&address, &mut channel, store_id)).await;
-            let result = result.unwrap_or_else(|_| {
-                channel = None;
-                Err(ClientError::NotSent { endpoint: address.as_str().into(), reason: "no response".into() })
-            });
+            let result = self.probe_until_answered(&address, &mut channel, store_id).await;
             (address, channel, result)
         };
         let start_time = Instant::now();

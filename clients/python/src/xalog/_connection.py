@@ -188,7 +188,7 @@ class _Worker:
                     "upgrade nodes before clients"
                 )
             if not response.HasField("error"):
-                members.reported_addresses = response.get_store_info.member_addresses
+                members.record_members(response.get_store_info.member_addresses)
                 connection.store_id = response.get_store_info.point.store_id
                 return _AcceptedStream(stream, response.get_store_info.point)
             self._release_stream()
@@ -204,7 +204,7 @@ class _Worker:
 
     def _record_members(self, response: proto.MultiplexResponse) -> None:
         if response.HasField("get_store_info"):
-            self.connection.members.reported_addresses = response.get_store_info.member_addresses
+            self.connection.members.record_members(response.get_store_info.member_addresses)
 
     def _monitor_stream(self, accepted: _AcceptedStream) -> None:
         """A machine that loses power closes no connection. A wrong suspicion costs only a search."""

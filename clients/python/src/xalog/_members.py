@@ -59,6 +59,10 @@ class MemberSet:
             addresses.add(hint.leader_address)
         return sorted(addresses)
 
+    def record_members(self, member_addresses: Sequence[str]) -> None:
+        # A sole voter reports no member, and its address may be known only from the previous list.
+        self.reported_addresses = member_addresses or self.reported_addresses
+
     def record_leader_hint(self, error: proto.Error) -> bool:
         """Returns whether error is NOT_LEADER."""
         if error.code != proto.ERROR_CODE_NOT_LEADER:
@@ -77,6 +81,8 @@ class _Probe:
     address: str
     channel: grpc.Channel | None = None
     call: grpc.Future[bytes] | None = None
+    # The oldest unanswered probe stays open, because the member may be distant.
+    oldest_attempt: tuple[grpc.Channel, grpc.Future[bytes]] | None = None
     next_send_time: float = -math.inf
     response: proto.GetStoreInfoResponse | None = None
     error: proto.Error | None = None
@@ -93,6 +99,29 @@ class _Probe:
         if self.channel:
             self.channel.close()
             self.channel = None
+        self.call = None
+
+    def close_oldest_attempt(self) -> None:
+        if self.oldest_attempt:
+            self.oldest_attempt[0].close()
+            self.oldest_attempt = None
+
+    def abandon_call(self) -> None:
+        """The next probe opens a new channel."""
+        if self.channel and self.call and not self.oldest_attempt:
+            self.oldest_attempt, self.channel = (self.channel, self.call), None
+        self.close_channel()
+
+    def accept_call(self, call: grpc.Future[bytes]) -> bool:
+        """Keeps only the channel of call, which has ended. Returns False if that was closed before."""
+        if self.oldest_attempt and call is self.oldest_attempt[1]:
+            self.close_channel()
+            self.channel, self.oldest_attempt = self.oldest_attempt[0], None
+        elif call is not self.call:
+            return False
+        self.close_oldest_attempt()
+        self.call = None
+        return True
 
 
 class LeaderSearch:
@@ -123,9 +152,10 @@ class LeaderSearch:
                         and probe.response.point.incarnation >= min_incarnation
                         and (self._store_id or self._is_endpoint_store(probe.address, probe.response))
                     ):
-                        self._members.reported_addresses = probe.response.member_addresses
+                        self._members.record_members(probe.response.member_addresses)
                         self._leader_store_id = probe.response.point.store_id
                         del self._probes[probe.address]
+                        probe.close_oldest_attempt()
                         return probe.channel
                 if refusal := self._find_final_refusal():
                     raise ConnectError(refusal)
@@ -133,6 +163,7 @@ class LeaderSearch:
         finally:
             for probe in self._probes.values():
                 probe.close_channel()
+                probe.close_oldest_attempt()
 
     def find_store_id(self, should_continue: Callable[[], bool]) -> bytes:
         """The store that find_leader accepts, or without a leader that of most configured addresses."""
@@ -153,18 +184,21 @@ class LeaderSearch:
         if not self._channels.hosts.poll_first_lookup(probe.address):
             self._deadline = time.monotonic() + _SEARCH_TIMEOUT
         elif probe.next_send_time <= time.monotonic():
+            if probe.call:
+                probe.abandon_call()
+                probe.response, probe.error = None, create_unavailable("no response")
             try:
                 probe.channel = probe.channel or self._channels.open_channel(probe.address)
             except ConnectError as failure:
                 probe.response, probe.error = None, failure.error
                 self._schedule_probe(probe)
                 return
-            probe.next_send_time = math.inf
+            probe.next_send_time = time.monotonic() + PROBE_TIMEOUT
             send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = probe.channel.unary_unary(
                 "/xalog.v1.ResourceManager/GetStoreInfo"
             )
             request = proto.GetStoreInfoRequest(expected_store_id=self._store_id)
-            probe.call = send.future(request.SerializeToString(), timeout=PROBE_TIMEOUT)
+            probe.call = send.future(request.SerializeToString())
             probe.call.add_done_callback(lambda call: self._results.put((probe, call)))
 
     def _schedule_probe(self, probe: _Probe) -> None:
@@ -176,6 +210,8 @@ class LeaderSearch:
     def _receive_result(self) -> None:
         with suppress(Empty):
             probe, call = self._results.get(timeout=_MIN_POLL_INTERVAL)
+            if not probe.accept_call(call):
+                return
             self._schedule_probe(probe)
             try:
                 probe.response, probe.error = proto.GetStoreInfoResponse.FromString(call.result()), None

@@ -206,9 +206,11 @@ impl Machine {
             .map_or(0, |peer| peer.damage.repair_request_count)
     }
 
-    /// Of the members that may lead. Empty while a sole voter acknowledges alone.
+    /// Of the members that may lead. Empty while a sole voter acknowledges alone, and no other is demoted.
     pub fn list_voter_addresses(&self) -> Vec<String> {
-        let is_replicated = !self.stored.is_sole_voter() || self.needs_second_voter();
+        let is_replicated = !self.stored.is_sole_voter()
+            || self.needs_second_voter()
+            || self.list_other_members().any(|member| member.kind() == MemberKind::Voter);
         let members = self.stored.membership.members.iter();
         members
             .filter(|member| is_replicated && member.kind() != MemberKind::Learner)

@@ -17,6 +17,7 @@ use crate::{
     commands::accepted_loss::check_accepted_losses,
     commands::daemon::{LogFormat, start_logging},
     exit_status::ExitStatus,
+    log_writer::STANDARD_OUTPUT,
     output::{escape_bytes, format_state, print_line, print_table},
 };
 
@@ -84,12 +85,14 @@ async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
         CoordinatorOptions { tls_context: arguments.tls.start_reloading()?, ..CoordinatorOptions::default() };
     // Nothing else reports a node that is down, or a transaction that needs an operator.
     start_logging(Level::WARN, LogFormat::Text);
-    // A closed standard output is no reason to leave keys locked.
+    // A closed or unread standard output is no reason to leave keys locked.
+    STANDARD_OUTPUT.start_thread();
     let print_decision = |xid: &Xid, decision: Decision| {
-        let _ = print_line(match is_json {
+        let line = match is_json {
             true => json!({ "xid": xid.to_string(), "decision": decision.to_string() }).to_string(),
             false => format!("{decision} {xid}"),
-        });
+        };
+        STANDARD_OUTPUT.queue_line((line + "\n").as_bytes());
     };
     match watch_nodes(&endpoints, &options, &print_decision).await.map_err(convert_open_error)? {}
 }

@@ -2,8 +2,9 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     net::TcpListener,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
     time::Duration,
 };
@@ -76,6 +77,40 @@ fn watcher_reports_a_node_that_is_down() {
     let line = receiver.recv_timeout(Duration::from_secs(60));
     watcher.kill().and_then(|()| watcher.wait()).unwrap();
     assert!(line.unwrap().unwrap().unwrap().contains(&endpoint));
+}
+
+#[tokio::test]
+async fn watcher_resolves_while_its_output_is_not_read_and_prints_its_lines_later() {
+    let setup = Setup::start();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let client = Client::new(&endpoint, ClientOptions::default()).unwrap();
+    client.wait_until_ready(Duration::from_secs(60)).await.unwrap();
+    let (reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["resolve", "--watch", "--endpoints", &endpoint]).stdout(OwnedFd::from(writer));
+    let mut watcher = spawn_dependent_child(command).unwrap();
+
+    let point = client.get_store_info(Default::default()).await.unwrap().point.unwrap();
+    let store = StoreKey::from_store_id(&point.store_id.try_into().unwrap());
+    let voter = Voter { store, incarnation: point.incarnation, synced_position: point.synced_position };
+    let xids = ["first", "second"].map(|name| format!("{FORMAT_ID}:{name}:"));
+    for xid in &xids {
+        let mut branch = Branch::new(&client, xid.parse().unwrap());
+        let context = encode_marked_context([voter].into_iter());
+        branch.execute_and_prepare(vec![operation::put("k", "v")], context).await.unwrap();
+        let wait_for_decision = async {
+            while !client.recover_all().await.unwrap().branches.is_empty() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait_for_decision).await.expect(xid);
+    }
+    let mut lines = BufReader::new(reader).lines().map(Result::unwrap).filter(|line| !line.is_empty());
+    assert_eq!([lines.next().unwrap(), lines.next().unwrap()], xids.map(|xid| format!("commit {xid}")));
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
 }
 
 /// The two listeners stand for members that are gone for good.

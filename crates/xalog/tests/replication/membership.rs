@@ -410,11 +410,9 @@ async fn the_replacement_of_a_learner_may_be_repeated_with_the_same_address_only
 }
 
 /// As with TLS at a round trip of 300 ms, or with a name whose first address is silent.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_joins() {
-    let mut group = TestGroup::create(4);
+async fn start_slow_handshake_proxy(endpoint: String) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, endpoint) = (listener.local_addr().unwrap().to_string(), group.members[3].get_endpoint());
+    let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((mut client, _)) = listener.accept().await {
             let endpoint = endpoint.clone();
@@ -426,6 +424,55 @@ async fn a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_
             });
         }
     });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_whose_connections_open_more_slowly_than_a_probe_times_out_finds_the_leader() {
+    let node = TestNode::start();
+    node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let mut addresses = Vec::new();
+    for _ in 0..2 {
+        addresses.push(start_slow_handshake_proxy(node.process.get_endpoint()).await);
+    }
+    let client = Client::new(&addresses.join("+"), build_client_options()).unwrap();
+    wait_until("the client reads", async || try_get(&client, "key").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_client_remembers_the_new_address_of_a_single_node_across_its_restart() {
+    let mut group = TestGroup::create_with_spares(2, 0);
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    let client = Client::new(&group.members[0].get_endpoint(), build_client_options()).unwrap();
+    try_put(&client, "key", "value").await.unwrap();
+    group.change_members(0, &["replace-member"], &[0, 1]).assert_success();
+    group.members[0].kill().unwrap();
+    group.members[1].serve_arguments.retain(|argument| !argument.starts_with("--peer"));
+    for _ in 0..2 {
+        wait_until("the client reads", async || try_get(&client, "key").await.is_ok()).await;
+        group.members[1].restart().unwrap();
+    }
+    wait_until("the client reads", async || try_get(&client, "key").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_new_client_accepts_a_sole_voter_beside_a_demoted_member() {
+    let mut group = TestGroup::start().await;
+    group.ensure_leader(0).await;
+    group.members[2].kill().unwrap();
+    group.wait_for_role(2, "demoted").await;
+    group.members[1].kill().unwrap();
+    assert_nothing_is_served(&group).await;
+    group.change_members(0, &["remove-member", "--accept-split-brain-risk"], &[1]).assert_success();
+    group.wait_for_state(0, NodeState::Serving).await;
+    run_xalog(&["put", "key", "value", "--endpoint", &group.get_endpoint()]).assert_success();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_joins() {
+    let mut group = TestGroup::create(4);
+    let address = start_slow_handshake_proxy(group.members[3].get_endpoint()).await;
     group.members[3].serve_arguments.push(format!("--advertise={address}"));
     group.members[3].start().unwrap();
     group.start_members().await;

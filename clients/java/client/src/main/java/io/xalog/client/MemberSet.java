@@ -59,8 +59,11 @@ final class MemberSet {
                 .toList();
     }
 
+    /** A sole voter reports no member, and its address may be known only from the previous list. */
     synchronized void recordMembers(List<String> memberAddresses) {
-        reportedAddresses = memberAddresses;
+        if (!memberAddresses.isEmpty()) {
+            reportedAddresses = memberAddresses;
+        }
     }
 
     /** Returns whether error is NOT_LEADER. */

@@ -26,6 +26,9 @@ import javax.net.ssl.SSLParameters;
  * Unlike grpc-java's channel, it sends all queued messages in one buffer; see journal/java-transport.md.
  */
 final class NodeChannel extends io.grpc.Channel {
+    /** For each address of a name but the last. It covers one lost SYN, and is half of a search's timeout. */
+    private static final int ADDRESS_TIMEOUT_MILLIS = 1500;
+
     private final HostAndPort endpoint;
     /** Null without TLS. */
     private final SslContext tlsContext;
@@ -58,12 +61,15 @@ final class NodeChannel extends io.grpc.Channel {
         if (handler.isClosed()) {
             return;
         }
+        InetAddress address = addresses.next();
         ChannelFuture attempt = new Bootstrap().group(eventLoop).channel(NioSocketChannel.class)
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                // Null keeps Netty's default.
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, addresses.hasNext() ? ADDRESS_TIMEOUT_MILLIS : null)
                 // Before addHandlers, a read would discard the SETTINGS of a peer that sends first.
                 .option(ChannelOption.AUTO_READ, false)
                 .handler(new ChannelInboundHandlerAdapter())
-                .connect(addresses.next(), endpoint.getPort());
+                .connect(address, endpoint.getPort());
         socket = attempt.channel();
         attempt.addListener(result -> runOnEventLoop(() -> {
             if (result.isSuccess()) {

@@ -10,6 +10,7 @@ import io.xalog.testing.XalogGroup;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Searches of a group whose members have been replaced. */
@@ -40,6 +41,18 @@ class LeaderSearchTest extends NodeFixture {
         LeaderSearch search =
                 closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId, Duration.ZERO));
         assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> search.findLeader(point -> true, () -> true));
+    }
+
+    @Test
+    void storeIsFoundAtTheReportedAddressAfterItsSoleVoterHasReportedNoMember() throws Exception {
+        ByteString storeId = ByteString.fromHex(client.getStoreId());
+        MemberSet members = new MemberSet(createRefusingAddress());
+        members.recordMembers(List.of(node.getEndpoint()));
+        for (int searchIndex = 0; searchIndex < 2; searchIndex++) {
+            closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId, Duration.ofMinutes(1)))
+                    .findLeader(point -> true, () -> true).close();
+        }
+        assertTrue(members.isGroup());
     }
 
     private DecisionLog rememberFirstStore() throws Exception {

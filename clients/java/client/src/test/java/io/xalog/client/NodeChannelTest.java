@@ -28,6 +28,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -113,6 +115,19 @@ class NodeChannelTest {
         assertTrue(isEchoed(stream, 2));
         IntStream sizes = IntStream.concat(IntStream.of(0, 1, 12 << 20), IntStream.range(16_350, 16_400));
         assertTrue(sizes.parallel().allMatch(size -> isEchoed(stream, size)));
+    }
+
+    /** The kernel drops a SYN while the listener's backlog is full. Netty alone would wait for 30 s. */
+    @Test
+    void silentFirstAddressIsLeftBeforeTheHandshakeTimesOut() throws Exception {
+        startServer(new EchoService(), 1 << 20);
+        try (ServerSocket listener = new ServerSocket(server.getPort(), 1, InetAddress.getByName("127.0.0.2"));
+                Socket first = new Socket(listener.getInetAddress(), server.getPort());
+                Socket second = new Socket(listener.getInetAddress(), server.getPort())) {
+            assertTrue(first.isConnected() && second.isConnected());
+            MultiplexStream stream = new MultiplexStream(factory.createChannel("node:" + server.getPort()));
+            assertTrue(CompletableFuture.supplyAsync(() -> isEchoed(stream, 1)).get(25, TimeUnit.SECONDS));
+        }
     }
 
     /** Unlike a node, this server sends its SETTINGS before the client's preface, as a proxy does. */

@@ -184,7 +184,9 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
         XaDecisions results = new XaDecisions(xid, isCommit, branch != null);
         List<NodeApi.Decision> decisions = new ArrayList<>();
         try {
-            for (XalogClient client : branch == null ? listPossibleClients(results) : branch.listPreparedClients()) {
+            List<XalogClient> clients =
+                    branch == null ? listPossibleClients(xid, results) : branch.listPreparedClients();
+            for (XalogClient client : clients) {
                 NodeApi node = client.getNode();
                 try {
                     decisions.add(!isCommit ? node.startRollback(xid)
@@ -206,14 +208,14 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
     }
 
     /** The stores that may have a branch which this JVM no longer tracks. Those without a client fail results. */
-    private List<XalogClient> listPossibleClients(XaDecisions results) {
+    private List<XalogClient> listPossibleClients(XalogXid xid, XaDecisions results) {
         if (fleet != null || storeIds == null) {
             return listAllClients();
         }
         List<XalogClient> clients = new ArrayList<>();
         for (String storeId : storeIds) {
             try {
-                clients.add(OpenClients.getClient(storeId));
+                clients.add(OpenClients.choosePermittedClient(OpenClients.getClient(storeId), xid));
             } catch (XAException exception) {
                 results.addFailure(exception);
             }

@@ -65,6 +65,29 @@ final class OpenClients {
         return client;
     }
 
+    /**
+     * Returns a registered client of foundClient's node that may use xid, or else foundClient. Under access rules,
+     * their certificates may belong to different applications. Makes no request if the node has no other client.
+     */
+    static XalogClient choosePermittedClient(XalogClient foundClient, XalogXid xid) {
+        List<XalogClient> candidates = CLIENTS.stream().filter(foundClient::isSameNode).toList();
+        for (XalogClient candidate : candidates.size() > 1 ? candidates : List.<XalogClient>of()) {
+            try {
+                candidate.getNode().getBranch(xid);
+                // A client without a pinned ID may have reached another store at that address.
+                if (foundClient.getKnownStoreId().equals(candidate.getKnownStoreId())) {
+                    return candidate;
+                }
+            } catch (PermissionDeniedException refusal) {
+                LOGGER.log(Level.DEBUG, candidate + " may not use XID " + xid, refusal);
+            } catch (XalogException failure) {
+                // The caller's own request reports it, and a silent node must not cost a timeout for each client.
+                break;
+            }
+        }
+        return foundClient;
+    }
+
     static List<XalogClient> listClients() {
         return List.copyOf(CLIENTS);
     }

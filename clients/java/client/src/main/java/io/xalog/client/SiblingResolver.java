@@ -156,7 +156,8 @@ final class SiblingResolver {
         try {
             XalogClient client = OpenClients.findClient(sibling.storeId());
             if (client != null) {
-                return askSibling(vote, sibling, client.getNode(), setsFence);
+                NodeApi siblingNode = OpenClients.choosePermittedClient(client, sibling.xid()).getNode();
+                return askSibling(vote, sibling, siblingNode, setsFence);
             }
         } catch (PermissionDeniedException refusal) {
             return Answer.REFUSED;

@@ -121,7 +121,7 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private NodeApi.Decision startCommitWithoutBranch(XalogXid xid) throws XAException {
-        NodeApi node = getClient().getNode();
+        NodeApi node = getNode(xid);
         boolean isRecovery = client == null || recoveryFilter != null;
         try {
             return isRecovery ? node.replayCommit(xid) : node.startCommit(xid);
@@ -163,7 +163,7 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
         }
         try {
             new XaDecisions(xid, false, branch != null)
-                    .waitForResults(List.of(getClient().getNode().startRollback(xid)));
+                    .waitForResults(List.of(getNode(xid).startRollback(xid)));
         } catch (XAException exception) {
             if (branch != null && exception.getCause() instanceof XalogException failure) {
                 branch.recordRollbackFailure(failure);
@@ -186,7 +186,8 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     @Override
     public void forget(Xid managerXid) throws XAException {
         try {
-            getClient().getNode().forget(convertXid(managerXid));
+            XalogXid xid = convertXid(managerXid);
+            getNode(xid).forget(xid);
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }
@@ -208,9 +209,13 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
         return client == null ? OpenClients.getClient(storeId) : client;
     }
 
+    private NodeApi getNode(XalogXid xid) throws XAException {
+        return (client == null ? OpenClients.choosePermittedClient(getClient(), xid) : client).getNode();
+    }
+
     private BranchState getRecordedState(XalogXid xid) throws XAException {
         try {
-            return getClient().getNode().getBranch(xid).getState();
+            return getNode(xid).getBranch(xid).getState();
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }

@@ -18,7 +18,11 @@ import io.xalog.v1.Completion;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,6 +216,25 @@ class AccessRulesTest extends NodeFixture {
             new SiblingResolver(recoveryClients.get(0).getNode()).resolveOrphan(orphanXid, true, new HashSet<>());
             assertEquals(isOwn ? BranchState.BRANCH_STATE_COMMITTED : BranchState.BRANCH_STATE_PREPARED,
                     voter.getNode().getBranch(orphanXid).getState(), name);
+        }
+    }
+
+    @Test
+    void deserializedResourceCommitsWithTheCertificateOfTheBranchsApplication() throws Exception {
+        List<XalogClient> clients = List.of(connectClients("billing").get(0), connectClients("inventory").get(0));
+        clients.forEach(OpenClients::addClient);
+        for (int index = 0; index < clients.size(); index++) {
+            XalogClient owner = clients.get(index);
+            byte[] key = index == 0 ? KEY : OTHER_KEY;
+            XalogXid branchXid = new XalogXid(1, key, new byte[] {0});
+            sendVote(owner, branchXid, key, ByteString.EMPTY);
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
+                output.writeObject(owner.createSession().getXAResource());
+            }
+            Object restored = new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+            ((XAResource) restored).commit(branchXid, false);
+            assertArrayEquals(VALUE, owner.get(key));
         }
     }
 

@@ -1,29 +1,10 @@
-# An upgraded store that needs the fleet check refuses all writes until the last store of its cut is upgraded, and the error asks for a store that is already listed
+# An upgraded store that needs the fleet check waits for the last store's upgrade, and no error says so
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: upgrade/restored-store-waits-for-last-upgrade
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-**Severity:** outage of each such store, for the rest of the fleet's upgrade.
-
-**Promise:** CHANGELOG.md, "Fleet restores": such a store refuses commits "until `xalog status --endpoints` has passed for its whole cut". promise (a) (docs/upgrade.md): upgrade store by store, wait until `xalog status` exits with 0, and a wrong order names the missing step.
-
-**Trigger** (rare, but named in the changelog): format 3 restored the fleet, nobody ran its optional check, and the store has only committed in one phase since. It is upgraded first.
-
-**Expected:** the check passes, or says that the other stores must be upgraded.
-
-**Got:** puts get `INVALID_STATE`. With every store listed and serving, the new check exits with 4: `pass every store to xalog status --endpoints, with --waive-store for one that is lost`. The old check exits with 8. The store cannot be downgraded, so step 2 never ends.
-
-**Runs:** 4 of 4; control (format 3's check ran before the upgrade) 0 of 3.
-
-**Cause:** `check_restored_cuts` silently drops a store whose status has no `timeline` (crates/xalog/src/commands/fleet_backup/cut_check.rs:53), so an old store counts as not listed.
-
-**Suggested fix:** name the listed stores that run an earlier release, and make the old `status --endpoints` a step before the upgrade.
-
-**Test:** [`reproductions/upgrade/restored-store-waits-for-last-upgrade`](../../reproductions/upgrade/restored-store-waits-for-last-upgrade/run), which is expected to fail.
-
-The promises:
-
-- (a) An upgrade to 0.3.0 restarts each whole store, and a wrong order loses nothing: requests wait or fail with a message that identifies the missing step.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Format 3 had restored a fleet, and nobody had run its optional check. The first upgraded store refused writes. The new check asked for a store that was listed, and later only reported a node that did not serve.
+- **Cause:** A node of format 3 cannot log timelines, so it cannot take part in the check. The error did not connect that with the refusal.
+- **Fix:** The error names the missing step, as the upgrade promises for a wrong order. That store's writes still wait for it. The manual has the step that avoids the wait, which is the earlier release's check. Confirming a store without its partners lost, because that lets a split fleet vote.
+- **Test:** `a_check_confirms_no_store_while_a_listed_one_does_not_answer` in `end_to_end/fleet/timelines.rs`.

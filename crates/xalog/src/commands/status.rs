@@ -314,13 +314,19 @@ pub async fn run(
     )
     .await;
     // A store that does not serve yet must not get the advice for one that is lost.
-    let is_split = check
-        .as_ref()
-        .is_err_and(|error| matches!(exit_status::find_exit_status(error), ExitStatus::DamagedStore));
-    match failures.iter().max_by_key(|&&status| status as u8) {
-        Some(status) if !is_split => {
-            Err(status.with_message(format!("not serving: {} of {store_count} nodes", failures.len())))
+    let advice = match check.as_ref().map_err(exit_status::find_exit_status) {
+        Err(ExitStatus::DamagedStore) => return check,
+        Err(ExitStatus::Refused) => {
+            "; a restored store refuses votes and commits until every store answers this check, so start each, and \
+             upgrade any of a release before 0.3.0"
         }
-        _ => check,
+        _ => "",
+    };
+    match failures.iter().max_by_key(|&&status| status as u8) {
+        Some(status) => {
+            Err(status
+                .with_message(format!("not serving: {} of {store_count} nodes{advice}", failures.len())))
+        }
+        None => check,
     }
 }

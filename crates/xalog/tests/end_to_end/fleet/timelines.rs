@@ -164,7 +164,10 @@ async fn a_check_confirms_no_store_while_a_listed_one_does_not_answer() {
     let (fleet, mut added_node) = restore_without_added_store(2).await;
     let endpoint = added_node.process.get_endpoint();
     added_node.process.kill().unwrap();
-    check_with_endpoint(&fleet, &endpoint).assert_failure(6, "not serving");
+    let result = check_with_endpoint(&fleet, &endpoint);
+    // A node before release 0.3.0 counts as one that does not answer.
+    assert!(result.stderr.contains("upgrade any of a release before 0.3.0"), "{result:?}");
+    result.assert_failure(6, "not serving");
     assert_writes_are_refused(&fleet, 0).await;
     added_node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     check_with_endpoint(&fleet, &endpoint).assert_failure(8, "is not in that cut");

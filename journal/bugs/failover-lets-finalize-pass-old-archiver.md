@@ -1,27 +1,13 @@
 # A waiting `finalize-upgrade` succeeds beside a running archiver of 0.3.0 after a change of leader
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: ages/failover-lets-finalize-pass-old-archiver
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
-
-**Severity:** the way back ends, and no later time is restorable until the archiver is upgraded.
-
-**Promise:** the intent of 06532d81. docs/upgrade.md names only a stopped archiver as the exception, though its condition "has called the leader in the last 10 s" holds literally. The journal names a new leader as a cost.
-
-**Trigger:** `finalize-upgrade` is refused and retries. Within its timeout, the leader restarts, or `transfer-leadership` runs (`--transfer`). With `--round-interval 30s` (`--slow-rounds`), it needs no fault: the command's retries outlast the 10 s.
-
-**Got:** it exits with 0, and the archiver is refused from then on. The command retries faster than the archiver calls, so it won every race.
-
-**Runs:** 2 of 2, 2 of 2 with `--transfer`, 1 of 1 with `--slow-rounds`; 0 of 1 with `--control`, which exits with 6, not with the 4 of a refusal.
-
-**0.3.0:** has no such command. The fix is incomplete, and not a regression.
-
-**Cause:** `outdated_archiver_time` is in one member's memory, and the refusal is `Unreachable`, which the command retries until it finds a gap.
-
-**Suggested fix:** make the refusal final, with status 4. Let a new leader wait for a few rounds before it finalizes.
-
-**Test:** [`reproductions/ages/failover-lets-finalize-pass-old-archiver`](../../reproductions/ages/failover-lets-finalize-pass-old-archiver/run), which is expected to fail.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** The command was refused, retried, and succeeded after a restart or a handover. The archiver was refused from then on.
+- **Cause:** The archiver's last call is in one member's memory for 10 s, and the command repeated the refusal until it found a gap.
+- **Fix:** The refusal is final, with status 4, and outlasts the longest round interval. Each leader first waits 3 s for a call. Logging the archiver's release lost, because nothing would show that it has been upgraded or removed.
+- **Wrong guess:** The report also named `--round-interval 30s`, and tracking the archiver's connection was built for that. The archiver refuses that interval, so none had run.
+- **Cost:** The command takes 3 s longer, and is refused for 12 s after the old archiver's last call.
+- **Changed test:** `finalize_upgrade_waits_for_the_upgrade_of_an_archiver` in `replication/archive.rs` now requires status 4, and repeats the command after the archiver's upgrade.
+- **Test:** That one, and `each_leader_waits_for_an_archiver_and_refuses_after_its_call` in `group/outdated_archivers.rs`.

@@ -6,6 +6,7 @@ mod commands;
 mod confirmation;
 mod heartbeats;
 mod lifecycle;
+mod outdated_archivers;
 mod startup;
 mod tail_repair;
 mod vm_generation;
@@ -29,7 +30,7 @@ pub use vm_generation::{VM_CLOCK_PATH, VmGeneration};
 use xalog_log::{LogError, SegmentId, StoreId, format::get_max_format};
 use xalog_platform::Environment;
 
-use self::client_hosts::ClientHosts;
+use self::{client_hosts::ClientHosts, outdated_archivers::OutdatedArchivers};
 use crate::{
     condition::Watched,
     control::{Action, CommandError, Config, Event, Heartbeat, Machine, MemberReport, ReplicationPlan},
@@ -41,9 +42,6 @@ use crate::{
     transfer::TransferProgress,
     tuning::{HEARTBEAT_INTERVAL, MEMBER_HEARTBEAT_TIMEOUT, STARTUP_WAIT_TIMEOUT},
 };
-
-/// Ten rounds of an archiver, and a third of the default `--timeout` of `finalize-upgrade`.
-const OUTDATED_ARCHIVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct MemberOptions {
@@ -92,8 +90,7 @@ pub struct GroupMember {
     unrepaired_segments: Mutex<BTreeSet<SegmentId>>,
     /// Damage that has ended a leadership. The directory opens without a tip next.
     tail_damage: Mutex<Option<LogError>>,
-    /// The last call of an archiver that lacks this binary's newest format.
-    outdated_archiver_time: Mutex<Option<Instant>>,
+    outdated_archivers: Mutex<OutdatedArchivers>,
     vm_generation: Option<VmGeneration>,
     failure: SetOnce<ReplicationError>,
 }
@@ -132,7 +129,7 @@ impl GroupMember {
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
             tail_damage: Mutex::default(),
-            outdated_archiver_time: Mutex::default(),
+            outdated_archivers: Mutex::default(),
             vm_generation,
             failure: SetOnce::new(),
         });
@@ -299,13 +296,20 @@ impl GroupMember {
         self.failure.wait().await.clone()
     }
 
-    /// Makes `finalize-upgrade` wait, because an archiver that lacks this binary's newest format is running.
+    /// Makes `finalize-upgrade` fail, because an archiver that lacks this binary's newest format is running.
     pub fn record_outdated_archiver(&self) {
-        *self.outdated_archiver_time.lock() = Some(Instant::now());
+        self.outdated_archivers.lock().record_call();
     }
 
-    fn has_outdated_archiver(&self) -> bool {
-        self.outdated_archiver_time.lock().is_some_and(|time| time.elapsed() < OUTDATED_ARCHIVER_TIMEOUT)
+    fn check_archivers(&self) -> Result<()> {
+        let Directory::Leading(store) = self.directory.lock().clone() else {
+            fail!(Unreachable, "this member does not serve the store")
+        };
+        let log = store.engine.get_log();
+        match log.get_active_format() < get_max_format() {
+            true => self.outdated_archivers.lock().check_finalization(log.get_incarnation()),
+            false => Ok(()),
+        }
     }
 
     async fn handle_call(self: &Arc<Self>, call: Call) -> Reply {
@@ -322,12 +326,10 @@ impl GroupMember {
             Request::Control(ControlRequest::WaitForConfirmation(sequence)) => {
                 ControlResponse::ConfirmedRecord(self.answer_confirmation_request(sequence).await?)
             }
-            Request::Control(ControlRequest::FinalizeUpgrade(())) if self.has_outdated_archiver() => fail!(
-                Unreachable,
-                "an archiver without format {} has read this store in the last {OUTDATED_ARCHIVER_TIMEOUT:?}, and \
-                 could archive nothing of that format; upgrade that archiver first",
-                get_max_format()
-            ),
+            Request::Control(request @ ControlRequest::FinalizeUpgrade(())) => {
+                self.check_archivers()?;
+                ControlResponse::Members(self.run_command(request).await?)
+            }
             Request::Control(request) => ControlResponse::Members(self.run_command(request).await?),
             _ => return self.call_directory(call).await,
         };

@@ -315,15 +315,15 @@ async fn finalize_upgrade_waits_for_the_upgrade_of_an_archiver() {
     let finalize_upgrade = |timeout| run_xalog(&["finalize-upgrade", "--endpoint", &endpoints[0], timeout]);
     let archiver = archive.start_archiver(&endpoints, &[]);
     archive.wait_for_restore_point().await;
-    let result = finalize_upgrade("--timeout=2s");
-    assert!(result.exit_code != Some(0) && result.stderr.contains("upgrade that archiver"), "{result:?}");
+    finalize_upgrade("--timeout=120s").assert_failure(4, "upgrade that archiver");
     write_rows(&node.create_client(), 0..1).await;
     archive.wait_for_restore_point().await;
     drop(archiver);
 
     archive.variables = vec![(TEST_FORMAT_VARIABLE, "1".into())];
     let archiver = archive.start_archiver(&endpoints, &[]);
-    finalize_upgrade("--timeout=120s").assert_success();
+    wait_until("the upgrade is final", async || finalize_upgrade("--timeout=120s").exit_code == Some(0))
+        .await;
     write_rows(&node.create_client(), 1..2).await;
     archive.wait_for_restore_point().await;
     archive.run_verify().assert_success();

@@ -1,5 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use clap::{ArgMatches, Args, FromArgMatches, parser::ValueSource};
 use futures::future::{join_all, try_join_all};
@@ -269,6 +270,33 @@ async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<
     Ok(print_line(format_args!("{address} is safe to stop"))?)
 }
 
+fn get_served_store_id(status: &NodeStatus) -> Option<&[u8]> {
+    status.point.as_ref().filter(|_| status.state() == NodeState::Serving).map(|point| &point.store_id[..])
+}
+
+/// A follower reports no timeline, so the fleet check needs the leader of each store that is listed only by one.
+async fn query_leader(
+    endpoint: &str,
+    results: &[Result<NodeStatus, ClientError>],
+    options: &ClientOptions,
+) -> anyhow::Result<Option<(String, NodeStatus)>> {
+    if !matches!(results, [Ok(status)] if status.state() == NodeState::Following) {
+        return Ok(None);
+    }
+    let query = async {
+        let address = find_leader_address(endpoint, options).await?;
+        AdminClient::new(&address, options.clone())?.get_status().await.map(|status| (address, status))
+    };
+    let (address, status) =
+        query.await.with_context(|| format!("the fleet check needs the leader of {endpoint}"))?;
+    match status.timeline {
+        Some(_) => Ok(Some((address, status))),
+        None => {
+            Err(ExitStatus::Retryable.with_message(format!("the leader of {endpoint} does not serve yet")))
+        }
+    }
+}
+
 pub async fn run(
     Arguments { precedence, mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
@@ -284,10 +312,18 @@ pub async fn run(
     let store_count = stores.len();
     let failures: Vec<ExitStatus> =
         stores.iter().filter_map(|(_, results)| find_store_exit_status(results)).collect();
-    let unchecked_endpoint = endpoints.iter().zip(&stores).find_map(|(endpoint, (_, results))| {
-        let has_timeline = results.iter().flatten().any(|status| status.timeline.is_some());
-        (!has_timeline || find_store_exit_status(results).is_some()).then(|| endpoint.trim())
-    });
+    let leader_queries =
+        endpoints.iter().zip(&stores).map(async |(endpoint, (_, results))| match store_count {
+            1 => Ok(None),
+            _ => query_leader(endpoint.trim(), results, &options).await,
+        });
+    let leaders = join_all(leader_queries).await;
+    let unchecked_endpoint =
+        endpoints.iter().zip(&stores).zip(&leaders).find_map(|((endpoint, (_, results)), leader)| {
+            let has_timeline = matches!(leader, Ok(Some(_)))
+                || results.iter().flatten().any(|status| status.timeline.is_some());
+            (!has_timeline || find_store_exit_status(results).is_some()).then(|| endpoint.trim())
+        });
     let (endpoints, results): (Vec<_>, Vec<_>) =
         stores.into_iter().flat_map(|(addresses, results)| addresses.into_iter().zip(results)).unzip();
     let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(&results);
@@ -306,13 +342,14 @@ pub async fn run(
     }
     check_unique_stores(&endpoints, &results)?;
     let nodes = endpoints.iter().zip(&results);
-    let check = check_restored_cuts(
-        nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))),
-        unchecked_endpoint,
-        &waive_store,
-        &options,
-    )
-    .await;
+    let mut nodes =
+        Vec::from_iter(nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))));
+    for (address, leader) in leaders.iter().flatten().flatten() {
+        if nodes.iter().all(|(_, status)| get_served_store_id(status) != get_served_store_id(leader)) {
+            nodes.push((address, leader));
+        }
+    }
+    let check = check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await;
     // A store that does not serve yet must not get the advice for one that is lost.
     let advice = match check.as_ref().map_err(exit_status::find_exit_status) {
         Err(ExitStatus::DamagedStore) => return check,
@@ -327,6 +364,6 @@ pub async fn run(
             Err(status
                 .with_message(format!("not serving: {} of {store_count} nodes{advice}", failures.len())))
         }
-        None => check,
+        None => check.and(leaders.into_iter().try_for_each(|leader| leader.map(drop))),
     }
 }

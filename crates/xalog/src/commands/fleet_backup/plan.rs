@@ -274,12 +274,21 @@ async fn check_round(archive: &Archive, round: &Round, waived_ids: &[[u8; 16]]) 
     Ok(findings)
 }
 
-pub async fn run_plan(
+/// Keeps an earlier plan after a failure, because other machines may have restored it already.
+pub async fn run_plan(arguments: PlanArguments) -> Result<()> {
+    let path = arguments.plan.clone();
+    if path.try_exists()? {
+        read_plan(&path).context("refusing to overwrite a file")?;
+    }
+    write_plan(arguments).await.map_err(|error| match read_plan(&path) {
+        Ok((_, manifest)) => error.context(format!("{path:?} still has a plan for {}", manifest.cut_time)),
+        Err(_) => error,
+    })
+}
+
+async fn write_plan(
     PlanArguments { archive: url, until, staging_directory, waive_store, plan }: PlanArguments,
 ) -> Result<()> {
-    if plan.try_exists()? {
-        read_plan(&plan).context("refusing to overwrite a file")?;
-    }
     raise_open_file_limit();
     let archive = open_archive(&url).await?;
     let point = find_point(&archive, until).await?;

@@ -559,6 +559,23 @@ async fn restore_group(group: &mut TestGroup, flags: &[&str]) {
 }
 
 #[tokio::test]
+async fn a_check_finds_the_leader_of_a_restored_group_that_is_listed_by_a_follower() {
+    let (mut fleet, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
+    let backup_flag = fleet.get_backup_flag();
+    let endpoints_flag = format!("--endpoints={},{}", fleet.get_endpoint(0), group.get_endpoint());
+    run_xalog(&["backup", &backup_flag, &endpoints_flag, LONG_HOLD_FLAG]).assert_success();
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    restore_group(&mut group, &[&backup_flag, "--store-id", &store_id]).await;
+    let follower_endpoint = group.members[(group.wait_for_leader().await + 1) % 3].get_endpoint();
+    check_with_endpoint(&fleet, &follower_endpoint).assert_failure(8, "was not");
+    fleet.serve_restored_store(0, "restored").await;
+    for endpoint in [follower_endpoint, group.get_endpoint().replace('+', ",")] {
+        check_with_endpoint(&fleet, &endpoint).assert_success();
+        try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_member_that_was_down_during_a_repeated_check_leads_with_its_result_and_the_first_vote() {
     let (mut fleet, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
     let backup_flag = fleet.get_backup_flag();

@@ -135,6 +135,16 @@ async fn a_plan_prints_a_time_from_before_its_round_has_read_any_position() {
 }
 
 #[tokio::test]
+async fn a_failed_plan_names_the_earlier_one_that_remains() {
+    let (_nodes, archive, _archiver) = start_archived_nodes().await;
+    let time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
+    archive.run_plan(time_ms).assert_success();
+    archive
+        .run_plan(time_ms - 3_600_000)
+        .assert_failure(3, &format!("still has a plan for {}", format_time(time_ms)));
+}
+
+#[tokio::test]
 async fn a_vote_with_a_truncated_list_of_siblings_needs_a_flag() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;
     let java_context = format!("{} {}/00:01 ...", "f".repeat(32), nodes[1].process.read_store_id().unwrap());

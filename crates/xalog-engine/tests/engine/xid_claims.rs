@@ -235,3 +235,15 @@ async fn claim_covers_a_vote_without_an_owner_after_handovers_and_restarts() {
     }
     assert_eq!(send_request(&node, "a", commit).await, None);
 }
+
+/// An open bug: see `journal/bugs/snapshot-holds-delay-other-applications.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another application has taken every snapshot")]
+async fn snapshots_of_another_application_leave_room_for_one() {
+    let (node, request) =
+        (TestNode::create(get_small_options()), Request::CreateSnapshot(Default::default()));
+    for _ in 0..64 {
+        send_request(&node, "b", request.clone()).await;
+    }
+    assert_eq!(send_request(&node, "a", request).await, None, "another application has taken every snapshot");
+}

@@ -10,7 +10,7 @@ A transaction with a xalog branch accepts pgjdbc's resource, a wrapper whose `XA
 
 Narayana checks at each enlistment, in either order, because after its timeout a statement can commit long before any `commit()`. A refusal marks the transaction rollback-only, so that a caught exception cannot commit the rest. For Agroal it precedes the pool's first step: a failed enlistment would otherwise leave the connection registered, and released twice. Atomikos's timeout completes nothing, and its pool has no enlistment event, so it checks before the first prepare.
 
-In a transaction that Narayana has imported, the client sees no enlistment and no timeout, so it cannot identify a pool or close a connection. There it refuses JDBC beside xalog at the commit. An application that tries it can never commit a booking, but a pool with a known defect can [still commit a statement](bugs/refused-pool-commits-in-imported-transaction.md) of that failed booking.
+In a transaction that Narayana has imported, the client sees no timeout, so it cannot close a connection. There it refuses JDBC beside xalog, [at the enlistment](bugs/refused-pool-commits-in-imported-transaction.md).
 
 ## Options that lost
 

@@ -5,9 +5,10 @@ Rank: 2
 Scripts: none
 
 - **Found by:** a model, while fixing [the visible cases](unchecked-data-source-splits-booking.md).
-- **Symptom:** A service keeps a plain pool in a private field, or a router finds its targets in a map of its own. A statement on it commits at once. If it went through `JdbcTemplate`, the booking then rolls back before any vote and names the source, so such an application never completes a booking, but the row stays.
+- **Symptom:** A service keeps a plain pool in a private field, or a router finds its targets in a map of its own. A `JdbcTemplate` statement on it that precedes the transaction's first `getSession` commits at once. The booking then rolls back before any vote and names the source, so such an application never completes a booking, but the row stays.
+- **Fixed so far:** After `getSession`, the borrow throws before any statement. `BorrowCheck` replaces Spring's private thread-local set of synchronizations, to which each borrow adds one.
 - **Not detected at all, by reading:** A connection that the code takes directly from such a source; a `RESOURCE_LOCAL` factory that is no bean; a plain connection from a router that also has a listed or trusted target, if the router's map does not show its source; and a session of Hibernate's native `OpenSessionInViewFilter` that the transaction never calls.
-- **Cause:** Such a connection never meets the transaction manager, and Spring has no callback between borrowing a connection and its first statement.
-- **Tried:** Checks of beans at startup, of routers before each transaction, and of Spring's connection holders before the commit. Left to try: replacing Spring's private thread-local set of synchronizations, which would see the borrow, or an agent that intercepts drivers.
+- **Proof for the order:** In run A, the transaction never uses xalog, and its statement must run, as it does under Spring's own managers. In run B, it calls `getSession` next, and the statement must not run. Both are equal up to the statement. A direct connection makes no call to Spring or to the manager.
+- **Left to try:** Refusing such a borrow in every JTA transaction, which would stop working code that never uses xalog; or an agent that intercepts drivers.
 - **Workaround:** Make each `DataSource` and factory a bean.
-- **Test:** The expected failure `DatabaseSafetyTest.knownBugStatementOnASourceThatIsInNoBeanCommitsAlone`.
+- **Test:** In `DatabaseSafetyTest`, `bookingGetsNoConnectionOfASourceThatIsInNoBean`, and the expected failure `knownBugStatementBeforeTheFirstSessionCommitsAlone`.

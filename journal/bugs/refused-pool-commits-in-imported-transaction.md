@@ -1,12 +1,12 @@
 # In an imported transaction, a refused pool can commit a statement before its refusal
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
 - **Found by:** a model, by reading; the test reproduces it.
-- **Symptom:** A transaction that Narayana has imported is rollback-only, and then runs a statement through DBCP. The row commits, and xalog's branch rolls back.
-- **Cause:** Narayana creates an imported transaction's object itself, so the client sees neither its enlistments nor its timeout, and can check its resources only at the commit.
-- **Tried:** That check now [refuses all JDBC beside xalog](../java-accepted-resources.md), so such an application never commits a booking. Left to try: a subclass of Narayana's importer that returns guarded transactions.
-- **Workaround:** Use no JDBC in an imported transaction.
-- **Test:** The expected failure `ResourceSafetyTest.knownBugRefusedPoolCommitsAStatementOfAnImportedTransaction`.
+- **Symptom:** A transaction that Narayana had imported was rollback-only, and then ran a statement through DBCP. The row committed, and xalog's branch rolled back.
+- **Cause:** Narayana creates an imported transaction's object itself, so the client saw no enlistment, and checked the resources only at the commit.
+- **Fix:** `GuardedImporter` replaces Narayana's importer, and its transactions make [the same checks](../java-accepted-resources.md) at each enlistment. The check at the commit stays, for an importer that the application obtained before it registered a node.
+- **Options that lost:** Replacing the object at its first lookup, as for other transactions: the importer's caller already has the original.
+- **Cost:** Two more private fields and a method of Narayana.
+- **Test:** In `ResourceSafetyTest`, `refusedPoolCommitsNoStatementOfAnImportedTransaction`, which was the expected failure. `databaseBesideXalogInAnImportedTransactionIsRefused` expected the refusal at the commit; it now expects the same text at the enlistment, in four variants, and `caughtRefusalRollsAnImportedTransactionBack` has its assertion of a rollback.

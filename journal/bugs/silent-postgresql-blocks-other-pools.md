@@ -5,8 +5,9 @@ Rank: 3
 Scripts: none
 
 - **Found by:** a model, while fixing [it for Agroal](silent-postgresql-failover-stops-recovery.md).
-- **Symptom:** By reading: under Atomikos, or with a resource that the application enlists itself, a prepare, commit or recovery scan waits until TCP gives up. The stores keep that transaction's locks meanwhile. Nothing is lost.
-- **Cause:** The client sets a network timeout only on the connections of `AgroalIntegration`.
-- **Tried:** Nothing yet. The timeout has to end before the connection's next use, and the application owns the resources that it registers for recovery.
+- **Symptom:** By reading: on a resource that the application itself registers for Narayana's recovery, a scan or a repeated commit waits until TCP gives up. So does a commit that Atomikos's coordinator repeats after a heuristic state. Nothing is lost.
+- **Fixed so far:** In a transaction with xalog, the prepare, commit and rollback of every PostgreSQL connection have the timeout of 20 s, under both managers, and so do Atomikos's scans. It ends before the connection's next use. The cost is that of Agroal: a slower call fails.
+- **Cause:** Narayana calls a registered resource directly, and Atomikos's pool may have lent the connection again.
+- **Left to try:** Wrapping the helpers in Narayana's `XARecoveryModule`.
 - **Workaround:** Set `socketTimeout` in the JDBC URL.
-- **Test:** The expected failure `ResourceSafetyTest.knownBugXaCallOutsideAgroalHasNoTimeout`.
+- **Test:** In `ResourceSafetyTest`, `xaCallOutsideAgroalHasATimeout`, which was the expected failure, `scanOfAtomikosHasATimeout` and `statementAfterACommitOutsideAgroalHasNoTimeout`. The rest is the expected failure `knownBugRegisteredRecoveryResourceHasNoTimeout`.

@@ -79,7 +79,7 @@ public final class Retries {
         try {
             return attempt.callWork(work);
         } catch (XalogException failure) {
-            attempt.recordFailure(failure);
+            attempt.recordFailure(failure, null);
             throw failure;
         } finally {
             limit.releasePermit(attempt.isCongested(), System.nanoTime() - startNanos);

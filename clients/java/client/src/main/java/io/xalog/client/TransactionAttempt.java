@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.client.ManagedTransaction.Outcome;
+import io.xalog.v1.BranchState;
 import io.xalog.v1.ExecuteRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,6 +37,8 @@ final class TransactionAttempt {
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
     private volatile boolean isFinished;
     private XalogException failure;
+    /** The global ID of the transaction that got failure, or null. */
+    private ByteString failedGlobalId;
 
     TransactionAttempt(long firstStartNanos, long deadlineNanos) {
         this.firstStartNanos = firstStartNanos;
@@ -122,10 +125,34 @@ final class TransactionAttempt {
         return outerBranches;
     }
 
-    /** Keeps the first failure, which caused the others, unless a later one forbids a retry. */
-    synchronized void recordFailure(XalogException exception) {
-        if (failure == null || !exception.isRetryable()) {
+    /**
+     * Keeps the first failure, which caused the others, unless a later one forbids a retry. A failed condition yields
+     * to another transaction's failure, because the work has handled it. xid is null if the transaction is unknown.
+     */
+    synchronized void recordFailure(XalogException exception, XalogXid xid) {
+        ByteString globalId = xid == null ? null : xid.message().getGlobalTransactionId();
+        boolean replacesFailure = failure == null || failure.isRetryable() && !exception.isRetryable();
+        if (failure instanceof ConditionFailedException && globalId != null) {
+            replacesFailure = !globalId.equals(failedGlobalId)
+                    || !exception.isRetryable() && !exception.isDecidedAs(BranchState.BRANCH_STATE_ROLLED_BACK);
+        }
+        if (replacesFailure) {
             failure = exception;
+            failedGlobalId = globalId;
+        }
+    }
+
+    /** Whether a transaction other than that of xid may have committed. Its callers hold their branches' locks. */
+    boolean hasOtherCommit(XalogXid xid) {
+        ByteString globalId = xid.message().getGlobalTransactionId();
+        for (ManagedTransaction transaction : transactions.values()) {
+            if (!transaction.hasBranch(xid) && transaction.getOutcome() == Outcome.POSSIBLY_COMMITTED) {
+                return true;
+            }
+        }
+        synchronized (this) {
+            return branches.stream().anyMatch(branch -> branch.getOutcome(this) == Outcome.POSSIBLY_COMMITTED
+                    && !getGlobalId(branch).equals(globalId));
         }
     }
 

@@ -54,15 +54,18 @@ abstract sealed class XaBranch permits Branch, FleetBranch {
         return attempt;
     }
 
-    /** The nodes end a deadlock of such a branch after about one hold time, instead of the lock timeout. */
+    /**
+     * The nodes end a deadlock of such a branch after about one hold time, instead of the lock timeout. False once
+     * another transaction of its attempt has committed, because no retry can follow.
+     */
     final boolean usesRetries() {
-        return attempt != null;
+        return attempt != null && !attempt.hasOtherCommit(xid);
     }
 
     /** Lets {@link Retries} weigh a failure that the manager may replace by its own exception. */
     final void reportToAttempt(XalogException exception) {
         if (attempt != null) {
-            attempt.recordFailure(exception);
+            attempt.recordFailure(exception, xid);
         }
     }
 

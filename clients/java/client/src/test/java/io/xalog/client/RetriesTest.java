@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -90,6 +91,40 @@ class RetriesTest extends NodeFixture {
     }
 
     @Test
+    void conflictIsRetriedAfterAnotherTransactionsFailedCondition() throws Exception {
+        preparePut();
+        runCounted(TIMEOUT, () -> {
+            if (attemptCount == 2) {
+                resource.commit(xid, false);
+            }
+            assertThrows(ConditionFailedException.class,
+                    () -> commitLocally(transaction -> transaction.check(OTHER_KEY, VALUE)));
+            commitPut(KEY, OTHER_KEY);
+        });
+        assertArrayEquals(OTHER_KEY, client.get(KEY));
+    }
+
+    @Test
+    void failedConditionIsNotRetriedAfterAnotherTransactionsConflict() throws Exception {
+        preparePut();
+        assertThrows(ConditionFailedException.class, () -> runCounted(TIMEOUT, () -> {
+            assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> commitPut(KEY, VALUE));
+            commitLocally(transaction -> transaction.check(OTHER_KEY, VALUE));
+        }));
+        assertEquals(1, attemptCount);
+    }
+
+    @Test
+    void branchAnnouncesNoRetriesAfterAnotherTransactionsCommit() throws Exception {
+        runCounted(TIMEOUT, () -> {
+            Branch branch = new Branch(client, createXid(), TIMEOUT, true);
+            assertTrue(branch.usesRetries());
+            commitPut(OTHER_KEY, VALUE);
+            assertFalse(branch.usesRetries());
+        });
+    }
+
+    @Test
     void workThatHasCommittedIsNotRepeated() throws Exception {
         preparePut();
         assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> runCounted(TIMEOUT, () -> {
@@ -170,7 +205,7 @@ class RetriesTest extends NodeFixture {
 
     /** The manual forbids this work, because the client cannot tell that commit from another request's. */
     @Test
-    void workIsRepeatedAfterACommitOnAnExistingThread() throws Exception {
+    void knownBugWorkIsRepeatedAfterACommitOnAnExistingThread() throws Exception {
         ExecutorService pool = createPool();
         pool.submit(client::getStoreId).get();
         assertError(ErrorCode.ERROR_CODE_CONDITION_FAILED, () -> runCounted(TIMEOUT, () -> {
@@ -180,7 +215,9 @@ class RetriesTest extends NodeFixture {
             }
             commitLocally(transaction -> transaction.check(OTHER_KEY, VALUE));
         }));
-        assertEquals(2, ByteBuffer.wrap(client.get(KEY)).getLong());
+        long commitCount = ByteBuffer.wrap(client.get(KEY)).getLong();
+        assertThrows(AssertionError.class, () -> assertEquals(1, commitCount),
+                "journal/bugs/retry-repeats-commit-of-pool-thread.md appears to be fixed");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
 import javax.transaction.xa.XAResource;
+import org.springframework.jdbc.CannotGetJdbcConnectionException;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.DataSourceUtils;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -17,10 +18,49 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 
 /**
  * Rolls a transaction back if Spring has given it a connection that is not enlisted, from a source that
- * {@link DataSourceCheck} cannot see. Requires spring-jdbc.
+ * {@link DataSourceCheck} cannot see. Once it has enlisted xalog, it gets no such connection. Requires spring-jdbc.
  */
-record ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry)
-        implements TransactionSynchronization {
+final class ConnectionCheck implements TransactionSynchronization {
+    private final SourceVerdicts verdicts;
+    private final TransactionSynchronizationRegistry registry;
+    /** The hooks that follow the commit may use any connection. */
+    private boolean isCompleting;
+
+    ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry) {
+        this.verdicts = verdicts;
+        this.registry = registry;
+    }
+
+    void registerCheck() {
+        TransactionSynchronizationManager.registerSynchronization(this);
+        BorrowCheck.installCheck(this::checkBorrow);
+    }
+
+    @Override
+    public void resume() {
+        BorrowCheck.installCheck(this::checkBorrow);
+    }
+
+    private void checkBorrow(DataSource source, ConnectionHolder holder) {
+        int status = registry.getTransactionStatus();
+        if (isCompleting || status == Status.STATUS_NO_TRANSACTION || status == Status.STATUS_COMMITTED
+                || verdicts.allowsOtherConnections(source)) {
+            return;
+        }
+        try {
+            checkConnection(source, holder);
+        } catch (SQLException failure) {
+            throw new CannotGetJdbcConnectionException("cannot check the connection of " + source.getClass(), failure);
+        }
+    }
+
+    private void checkConnection(DataSource source, ConnectionHolder holder) throws SQLException {
+        if (!isEnlisted(source, holder) && !verdicts.allowsOtherConnections(source)) {
+            throw new IllegalStateException("a connection of the DataSource " + source.getClass().getName()
+                    + " is outside this transaction; make it a bean, and " + DataSourceCheck.ADVICE);
+        }
+    }
+
     /** The other synchronizations release the connections. */
     @Override
     public int getOrder() {
@@ -30,16 +70,16 @@ record ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegist
     /** Spring only logs an exception from here, so a JTA synchronization throws it. */
     @Override
     public void beforeCompletion() {
+        isCompleting = true;
         Map<Object, Object> holders = TransactionSynchronizationManager.getResourceMap();
         if (holders.isEmpty() || registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
             return;
         }
         try {
             for (Map.Entry<Object, Object> entry : List.copyOf(holders.entrySet())) {
-                if (entry.getKey() instanceof DataSource source && entry.getValue() instanceof ConnectionHolder holder
-                        && !isEnlisted(source, holder) && !verdicts.allowsOtherConnections(source)) {
-                    throw new IllegalStateException("a connection of the DataSource " + source.getClass().getName()
-                            + " is outside this transaction; make it a bean, and " + DataSourceCheck.ADVICE);
+                if (entry.getKey() instanceof DataSource source
+                        && entry.getValue() instanceof ConnectionHolder holder) {
+                    checkConnection(source, holder);
                 }
             }
         } catch (SQLException | RuntimeException failure) {

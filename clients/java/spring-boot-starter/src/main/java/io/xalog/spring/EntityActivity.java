@@ -145,7 +145,7 @@ final class EntityActivity {
 
     /** The values of state's entity at its latest flushed merge, or else state. */
     EntityState getMergedState(EntityState state) {
-        return flushedMerges.getOrDefault(state.entity(), state);
+        return flushedMerges.isEmpty() ? state : flushedMerges.getOrDefault(state.entity(), state);
     }
 
     /** The rows of entityType in which the transaction has written propertyName. */

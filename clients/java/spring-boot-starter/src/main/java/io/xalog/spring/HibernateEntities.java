@@ -67,13 +67,14 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
     /** Omits read-only entities, which have no stored values, and which no transaction would write. */
     private List<ManagedEntity> listEntities() {
-        List<ManagedEntity> entities = new ArrayList<>();
-        for (Map.Entry<Object, EntityEntry> pair : session.getPersistenceContextInternal()
-                .reentrantSafeEntityEntries()) {
+        Map.Entry<Object, EntityEntry>[] pairs = session.getPersistenceContextInternal().reentrantSafeEntityEntries();
+        List<ManagedEntity> entities = new ArrayList<>(pairs.length);
+        for (Map.Entry<Object, EntityEntry> pair : pairs) {
             EntityEntry entry = pair.getValue();
-            if (entry.getLoadedState() != null && entry.getId() != null) {
-                entities.add(
-                        new ManagedEntity(pair.getKey(), entry.getId(), entry.getPersister(), entry.getLoadedState()));
+            Object[] storedValues = entry.getLoadedState();
+            Object identifier = entry.getId();
+            if (storedValues != null && identifier != null) {
+                entities.add(new ManagedEntity(pair.getKey(), identifier, entry.getPersister(), storedValues));
             }
         }
         return entities;
@@ -203,7 +204,9 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         private String findChange(Object[] values, IntPredicate isIncluded) {
             for (int index = 0; index < values.length; index++) {
-                if (mapping.isChanged(index, values[index], baseline[index]) && isIncluded.test(index)) {
+                // The baseline shares no value with the entity whose later change a flush would write.
+                if (values[index] != baseline[index] && mapping.isChanged(index, values[index], baseline[index])
+                        && isIncluded.test(index)) {
                     return mapping.persister.getEntityName() + "." + mapping.names[index];
                 }
             }
@@ -253,12 +256,16 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         private final String[] names;
         private final Type[] types;
         private final PropertyKind[] kinds;
+        private final int[] copiedIndexes;
 
         Mapping(EntityPersister persister) {
             this.persister = persister;
             names = persister.getPropertyNames();
             types = persister.getPropertyTypes();
             kinds = IntStream.range(0, names.length).mapToObj(this::classifyProperty).toArray(PropertyKind[]::new);
+            copiedIndexes = IntStream.range(0, names.length)
+                    .filter(index -> kinds[index] == PropertyKind.CASCADING || kinds[index] == PropertyKind.COPIED)
+                    .toArray();
         }
 
         /** Only Hibernate sets the version and the synthetic back references. */
@@ -289,7 +296,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         Object[] copyStoredValues(ManagedEntity managed, Predicate<Object> isManaged) {
             Object[] values = managed.storedValues.clone();
-            for (int index = 0; index < values.length; index++) {
+            for (int index : copiedIndexes) {
                 if (kinds[index] == PropertyKind.CASCADING) {
                     Object target = persister.getValue(managed.entity, index);
                     boolean isStored = target == null ? !isManaged.test(values[index]) : isManaged.test(target);
@@ -301,10 +308,8 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         /** Overwrites values. */
         private Object[] copyValues(Object[] values, boolean isStored) {
-            for (int index = 0; index < values.length; index++) {
-                if (kinds[index] != PropertyKind.IGNORED && kinds[index] != PropertyKind.IMMUTABLE) {
-                    values[index] = copyValue(types[index], values[index], persister.getFactory(), isStored);
-                }
+            for (int index : copiedIndexes) {
+                values[index] = copyValue(types[index], values[index], persister.getFactory(), isStored);
             }
             return values;
         }

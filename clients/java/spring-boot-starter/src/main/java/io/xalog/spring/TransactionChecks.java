@@ -109,7 +109,7 @@ final class TransactionChecks implements DisposableBean {
         }
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
-            TransactionSynchronizationManager.registerSynchronization(new ConnectionCheck(verdicts, registry));
+            new ConnectionCheck(verdicts, registry).registerCheck();
         }
     }
 

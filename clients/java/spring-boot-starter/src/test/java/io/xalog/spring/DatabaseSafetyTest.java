@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -541,9 +542,40 @@ class DatabaseSafetyTest extends DatabaseFixture {
         assertCounters(sailing, 1, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingGetsNoConnectionOfASourceThatIsInNoBean(boolean isResumed) {
+        TransactionTemplate suspension = new TransactionTemplate(context.getBean(JtaTransactionManager.class));
+        suspension.setPropagationBehavior(Propagation.NOT_SUPPORTED.value());
+        assertRefused("DriverManagerDataSource is outside this transaction", () -> bookSlot(context, () -> {
+            if (isResumed) {
+                suspension.executeWithoutResult(status -> plainTemplate.execute("SELECT 1"));
+            }
+            return plainTemplate.update(INSERT_SQL);
+        }));
+        assertOutcome(0);
+    }
+
     @Test
-    void knownBugStatementOnASourceThatIsInNoBeanCommitsAlone() {
-        assertThrows(RuntimeException.class, () -> bookSlot(context, () -> plainTemplate.update(INSERT_SQL)));
+    void commitHookMayUseASourceThatIsInNoBean() throws Exception {
+        bookSlot(context, Executors.callable(() ->
+                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                    @Override
+                    public void afterCommit() {
+                        plainTemplate.update(INSERT_SQL);
+                    }
+                })));
+        assertOutcome(1, "new");
+    }
+
+    @Test
+    void knownBugStatementBeforeTheFirstSessionCommitsAlone() {
+        assertRefused("DriverManagerDataSource is outside this transaction", () -> new TransactionTemplate(
+                context.getBean(JtaTransactionManager.class)).executeWithoutResult(status -> {
+                    plainTemplate.update(INSERT_SQL);
+                    context.getBean(XalogNodes.class).getSession("inventory").increment(sailing.getBytes(UTF_8), -1);
+                }));
+        assertCounters(sailing, 1, 0);
         assertThrows(AssertionFailedError.class, () -> assertOutcome(0),
                 "journal/bugs/hidden-data-source-commits-alone.md appears to be fixed");
     }

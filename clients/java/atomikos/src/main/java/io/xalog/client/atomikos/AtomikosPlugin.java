@@ -55,6 +55,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
             adapter.observeTransactions();
             listResources().forEach(resource -> resource.startRecovery(adapter));
             AtomikosFleetResource.addResource(listResources());
+            CommitReplay.startReplays(adapter.getLog());
         }
     }
 

@@ -47,6 +47,7 @@ final class CoordinatorObserver implements FSMEnterListener {
                 coordinator.addFSMEnterListener(this, state);
             }
         }
+        XaCallTimeouts.addListener(coordinator);
         // It may have ended before it had this listener.
         if (coordinator.getState().isFinalStateForOltp()) {
             coordinators.remove(coordinator.getCoordinatorId());

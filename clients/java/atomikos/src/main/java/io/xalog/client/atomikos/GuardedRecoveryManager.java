@@ -5,6 +5,7 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.xa.XARecoveryManager;
+import io.xalog.client.jdbc.PostgresBranches;
 import java.lang.System.Logger.Level;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -56,7 +57,17 @@ final class GuardedRecoveryManager extends XARecoveryManager {
         };
         XAResource guardedResource = (XAResource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {XAResource.class}, handler);
-        return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+        // A CommitReplay shares its connection with Atomikos's own scans.
+        synchronized (resource) {
+            boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
+            try {
+                return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+            } finally {
+                if (hasTimeout) {
+                    PostgresBranches.clearXaCallTimeout(resource);
+                }
+            }
+        }
     }
 
     /** After the exception, Atomikos keeps the branch as pending, and tries again in each scan. */

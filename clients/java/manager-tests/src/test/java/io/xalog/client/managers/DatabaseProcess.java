@@ -112,6 +112,9 @@ final class DatabaseProcess {
         if (steps.contains("enlist-unreplicated")) {
             others = List.of(new UnreplicatedResource(source.getXAConnection().getXAResource()));
         }
+        if (steps.contains("wait-for-scan")) {
+            others = List.of(new ScanReporter(source.getXAConnection()));
+        }
         manager = managerType.start(Path.of("log"), List.of(client), others);
         dbcpPool.setTransactionManager(manager);
         dbcpPool.setXaDataSourceInstance(source);
@@ -257,6 +260,7 @@ final class DatabaseProcess {
             case "assert-no-open-branch" -> assertFalse(statement.executeQuery("SELECT 1 FROM pg_stat_activity"
                     + " WHERE state = 'idle in transaction' AND application_name = '" + source.getApplicationName()
                     + "'").next());
+            case "wait-for-scan" -> System.in.read();
             case "report-status-and-wait" -> {
                 System.out.println("result " + transaction.getStatus());
                 System.in.read();

@@ -74,7 +74,7 @@ enum Manager {
             Map.of("log_base_dir", logDirectory.toString(),
                     "max_timeout", ATOMIKOS_TIMEOUT_MILLIS,
                     "default_jta_timeout", ATOMIKOS_TIMEOUT_MILLIS,
-                    "recovery_delay", "500")
+                    "recovery_delay", System.getProperty("test.recoveryDelayMillis", "500"))
                     .forEach((name, value) -> System.setProperty("com.atomikos.icatch." + name, value));
             for (int index = 0; index < clients.size(); index++) {
                 Configuration.addResource(new AtomikosResource("xalog" + index, clients.get(index)));

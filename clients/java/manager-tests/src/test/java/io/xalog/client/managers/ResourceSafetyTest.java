@@ -4,9 +4,9 @@ import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import jakarta.transaction.Status;
-import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,18 +89,28 @@ class ResourceSafetyTest extends DatabaseFixture {
         assertNothingRemains();
     }
 
-    @Test
-    void databaseBesideXalogInAnImportedTransactionIsRefused() throws Exception {
-        assertContains(ROLLBACK, runSteps("import write-node borrow-from-driver insert commit-imported"));
-        assertContains(REFUSAL + "JDBC in an imported", Files.readString(directory.resolve("manager.log")));
+    @ParameterizedTest
+    @CsvSource({
+        "import write-node borrow-from-driver insert commit-imported",
+        "import write-node enlist-database insert commit-imported",
+        "import enlist-database insert write-node commit-imported",
+        "create-agroal-pool import write-node borrow-from-agroal insert commit-imported"})
+    void databaseBesideXalogInAnImportedTransactionIsRefused(String steps) throws Exception {
+        assertContains(REFUSAL + "JDBC in an imported", runSteps(steps));
         assertNothingRemains();
     }
 
     @Test
-    void knownBugRefusedPoolCommitsAStatementOfAnImportedTransaction() throws Exception {
-        runSteps("import write-node set-rollback-only borrow-from-dbcp insert rollback");
-        List<Long> counters = readCounters();
-        expectFailure("refused-pool-commits-in-imported-transaction", () -> assertEquals(List.of(0L, 0L), counters));
+    void caughtRefusalRollsAnImportedTransactionBack() throws Exception {
+        assertContains(ROLLBACK, runSteps("create-agroal-pool import write-node catch-borrow-error commit-imported"));
+        assertNothingRemains();
+    }
+
+    @Test
+    void refusedPoolCommitsNoStatementOfAnImportedTransaction() throws Exception {
+        String result = runSteps("import write-node set-rollback-only borrow-from-dbcp insert rollback");
+        assertNothingRemains();
+        assertContains(REFUSAL, result);
     }
 
     @ParameterizedTest
@@ -180,11 +190,41 @@ class ResourceSafetyTest extends DatabaseFixture {
 
     @ParameterizedTest
     @EnumSource
-    void knownBugXaCallOutsideAgroalHasNoTimeout(Manager manager) throws Exception {
+    void xaCallOutsideAgroalHasATimeout(Manager manager) throws Exception {
         String timeoutMillis =
                 runSteps(manager, "begin write-node enlist-database insert print-timeout-in-prepare commit", "");
         assertEquals("ok", jvm.readUntil("result "));
+        assertEquals("20000", timeoutMillis);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void statementAfterACommitOutsideAgroalHasNoTimeout(Manager manager) throws Exception {
+        assertEquals("ok",
+                runSteps(manager, "begin write-node enlist-database insert commit assert-no-network-timeout", ""));
+    }
+
+    @Test
+    void scanOfAtomikosHasATimeout() throws Exception {
+        assertEquals("20000", runSteps(Manager.ATOMIKOS, "wait-for-scan", ""));
+    }
+
+    @Test
+    void knownBugRegisteredRecoveryResourceHasNoTimeout() throws Exception {
+        String timeoutMillis = runSteps("wait-for-scan");
+        assertTrue(timeoutMillis.matches("\\d+"), timeoutMillis);
         expectFailure("silent-postgresql-blocks-other-pools", () -> assertEquals("20000", timeoutMillis));
+    }
+
+    @Test
+    void atomikosDeliversLoggedCommitsBeforeItsFirstScan() throws Exception {
+        jvmOptions.add("-Dtest.recoveryDelayMillis=3600000");
+        assertEquals("crashed",
+                runSteps(Manager.ATOMIKOS, "begin write-node crash-in-commit enlist-database insert commit", ""));
+        assertEquals(1, queryCount("pg_prepared_xacts"));
+        runSteps(Manager.ATOMIKOS, "begin report-status-and-wait", "");
+        waitUntil("the branch is committed", () -> queryCount("pg_prepared_xacts") == 0);
+        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @Test

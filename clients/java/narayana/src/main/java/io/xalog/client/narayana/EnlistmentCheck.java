@@ -24,10 +24,14 @@ final class EnlistmentCheck {
 
     /** Must run during the enlistment, for which {@link AgroalIntegration} locks action. */
     static void checkAgroalIntegration(XAResource resource, BasicAction action) {
-        if (isInPackage(resource, "io.agroal.") && !FIELDS.getStatusLock(action).isHeldByCurrentThread()) {
+        if (isAgroalResource(resource) && !FIELDS.getStatusLock(action).isHeldByCurrentThread()) {
             throw UnsupportedResources.buildRefusal("Agroal's own NarayanaTransactionIntegration",
                     "a timeout or setRollbackOnly during a borrow lets a statement commit alone", SUPPORTED_POOL);
         }
+    }
+
+    static boolean isAgroalResource(XAResource resource) {
+        return isInPackage(resource, "io.agroal.");
     }
 
     private static boolean isInPackage(Object object, String packagePrefix) {

@@ -1,12 +1,15 @@
 package io.xalog.client.narayana;
 
 import com.arjuna.ats.arjuna.common.Uid;
+import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.coordinator.ReaperWorkerThread;
+import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.RollbackException;
+import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
 import java.sql.Connection;
@@ -30,7 +33,7 @@ final class GuardedTransaction extends TransactionImple {
     private final List<Connection> pooledConnections = new CopyOnWriteArrayList<>();
     private final List<XaCallTimeout> xaCallTimeouts = new CopyOnWriteArrayList<>();
 
-    /** Applies to a pooled PostgreSQL connection from the end of its statements to the end of its transaction. */
+    /** Applies to a PostgreSQL connection from the end of its statements to the end of its transaction. */
     private static final class XaCallTimeout implements Synchronization {
         private final XAResource resource;
         private boolean isSet;
@@ -89,7 +92,28 @@ final class GuardedTransaction extends TransactionImple {
         if (resource != null) {
             checkedResources.add(resource);
         }
-        return super.enlistResource(resource, parameters);
+        boolean isEnlisted = super.enlistResource(resource, parameters);
+        addDirectTimeouts();
+        return isEnlisted;
+    }
+
+    /** Beside xalog, limits the XA calls of the connections that are not Agroal's, which registers its own timeouts. */
+    private void addDirectTimeouts() throws SystemException {
+        if (checkedResources.size() < 2 || getStatus() != Status.STATUS_ACTIVE
+                || !SupportedResources.hasXalogResource(checkedResources)) {
+            return;
+        }
+        for (XAResource resource : checkedResources) {
+            if (!EnlistmentCheck.isAgroalResource(resource) && PostgresBranches.isPostgresBranch(resource)
+                    && xaCallTimeouts.stream().noneMatch(timeout -> timeout.resource == resource)) {
+                // Narayana refuses any other kind during an interposed synchronization, which may enlist.
+                XaCallTimeout timeout = new XaCallTimeout(resource);
+                if (_theTransaction.addSynchronization(new SynchronizationImple(timeout, true))
+                        == AddOutcome.AR_ADDED) {
+                    xaCallTimeouts.add(timeout);
+                }
+            }
+        }
     }
 
     /** Throws IllegalStateException, after which the transaction cannot commit without the refused resource. */

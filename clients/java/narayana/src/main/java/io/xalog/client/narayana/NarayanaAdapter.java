@@ -36,6 +36,7 @@ final class NarayanaAdapter extends ManagerAdapter {
             ThreadActionData.addSetup(instance::reportCurrentTransaction);
             NewTransaction.installListener(ManagerAdapter::reportNewTransaction);
             GuardedTransaction.installListener();
+            GuardedImporter.installImporter();
         }
         return instance;
     }

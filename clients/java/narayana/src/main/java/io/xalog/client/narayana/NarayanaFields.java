@@ -25,7 +25,7 @@ final class NarayanaFields {
     private final VarHandle synchronizationRecords = findField(TwoPhaseCoordinator.class, "_synchs");
     private final VarHandle synchronization = findField(SynchronizationImple.class, "_theSynch");
 
-    private static VarHandle findField(Class<?> owner, String name) {
+    static VarHandle findField(Class<?> owner, String name) {
         try {
             return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
                     .unreflectVarHandle(owner.getDeclaredField(name));

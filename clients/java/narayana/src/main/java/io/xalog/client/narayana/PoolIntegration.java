@@ -72,9 +72,12 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
                 throw UnsupportedResources.buildRefusal("a pool with recoveryEnable(false)",
                         "nothing would finish its branches after a crash", "recoveryEnable(true)");
             }
+            XAResource wrapper = resource == null ? new LocalXAResource(connection, null)
+                    : new BaseXAResource(connection, resource, null);
             if (transaction != null) {
-                transaction.checkResource(resource == null ? new LocalXAResource(connection, null)
-                        : new BaseXAResource(connection, resource, null), null);
+                transaction.checkResource(wrapper, null);
+            } else if (TransactionImple.getTransaction() instanceof GuardedImporter.ImportedTransaction imported) {
+                imported.checkResource(wrapper, null);
             }
             registry.registerInterposedSynchronization(lifecycle.createCommitTracker());
         } catch (RuntimeException exception) {

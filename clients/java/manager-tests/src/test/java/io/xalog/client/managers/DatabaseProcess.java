@@ -94,6 +94,7 @@ final class DatabaseProcess {
     private Class<?> providerClass = PGXADataSource.class;
     private int maxPoolSize = 8;
     private boolean isRecoveryEnabled = true;
+    private boolean isAutoCommitEnabled = true;
     private Thread poolCloser;
     private SessionFactory hibernateFactory;
 
@@ -260,6 +261,7 @@ final class DatabaseProcess {
             case "assert-no-open-branch" -> assertFalse(statement.executeQuery("SELECT 1 FROM pg_stat_activity"
                     + " WHERE state = 'idle in transaction' AND application_name = '" + source.getApplicationName()
                     + "'").next());
+            case "disable-auto-commit" -> isAutoCommitEnabled = false;
             case "wait-for-scan" -> System.in.read();
             case "report-status-and-wait" -> {
                 System.out.println("result " + transaction.getStatus());
@@ -322,6 +324,7 @@ final class DatabaseProcess {
                 settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled)
                         .transactionIntegration(integration)
                         .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(providerClass)
+                                .autoCommit(isAutoCommitEnabled)
                                 .jdbcUrl(source.getUrl()).principal(new NamePrincipal(source.getUser())))));
     }
 

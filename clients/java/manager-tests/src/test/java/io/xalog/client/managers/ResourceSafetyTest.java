@@ -167,6 +167,14 @@ class ResourceSafetyTest extends DatabaseFixture {
     }
 
     @Test
+    void firstRecoveryScanCommitsWithoutAutoCommit() throws Exception {
+        crashBetweenCommits();
+        assertEquals("ok", runSteps("disable-auto-commit create-agroal-pool close-pool"));
+        assertEquals(0, queryCount("pg_prepared_xacts"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
     void recoveryNeedsNoConnectionOfThePool() throws Exception {
         crashBetweenCommits();
         runSteps("use-one-connection create-agroal-pool borrow-from-agroal begin report-status-and-wait");

@@ -9,4 +9,4 @@ Scripts: none
 - **Fix:** `GuardedImporter` replaces Narayana's importer, and its transactions make [the same checks](../java-accepted-resources.md) at each enlistment. The check at the commit stays, for an importer that the application obtained before it registered a node.
 - **Options that lost:** Replacing the object at its first lookup, as for other transactions: the importer's caller already has the original.
 - **Cost:** Two more private fields and a method of Narayana.
-- **Test:** In `ResourceSafetyTest`, `refusedPoolCommitsNoStatementOfAnImportedTransaction`, which was the expected failure. `databaseBesideXalogInAnImportedTransactionIsRefused` expected the refusal at the commit; it now expects the same text at the enlistment, in four variants, and `caughtRefusalRollsAnImportedTransactionBack` has its assertion of a rollback.
+- **Test:** In `ResourceSafetyTest`, `refusedPoolCommitsNoStatementOfAnImportedTransaction`, which was the expected failure. `databaseBesideXalogInAnImportedTransactionIsRefused` and `DatabaseBranchTest.importedTransactionWithAnUnsupportedResourceRollsBack` expected the refusal at the commit. They now expect it at the enlistment, the first in four variants, and `caughtRefusalRollsAnImportedTransactionBack` has their assertion of a rollback.

@@ -70,8 +70,8 @@ class DatabaseBranchTest extends DatabaseFixture {
 
     @Test
     void importedTransactionWithAnUnsupportedResourceRollsBack() throws Exception {
-        assertContains(ROLLBACK, runSteps("import write-node borrow-from-dbcp insert commit-imported"));
-        assertContains("xalog does not support DBCP", Files.readString(directory.resolve("manager.log")));
+        assertContains("xalog does not support DBCP",
+                runSteps("import write-node borrow-from-dbcp insert commit-imported"));
         assertEquals(List.of(0L, 0L), readCounters());
     }
 

@@ -91,12 +91,12 @@ class ResourceSafetyTest extends DatabaseFixture {
 
     @ParameterizedTest
     @CsvSource({
-        "import write-node borrow-from-driver insert commit-imported",
-        "import write-node enlist-database insert commit-imported",
-        "import enlist-database insert write-node commit-imported",
-        "create-agroal-pool import write-node borrow-from-agroal insert commit-imported"})
-    void databaseBesideXalogInAnImportedTransactionIsRefused(String steps) throws Exception {
-        assertContains(REFUSAL + "JDBC in an imported", runSteps(steps));
+        "import write-node borrow-from-driver insert commit-imported,TransactionalDriver",
+        "import write-node enlist-database insert commit-imported,JDBC in an imported",
+        "import enlist-database insert write-node commit-imported,JDBC in an imported",
+        "create-agroal-pool import write-node borrow-from-agroal insert commit-imported,JDBC in an imported"})
+    void databaseBesideXalogInAnImportedTransactionIsRefused(String steps, String product) throws Exception {
+        assertContains(REFUSAL + product, runSteps(steps));
         assertNothingRemains();
     }
 

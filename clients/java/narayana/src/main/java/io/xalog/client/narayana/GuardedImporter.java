@@ -45,8 +45,8 @@ final class GuardedImporter extends TransactionImporterImple {
             List<XAResource> resources = new ArrayList<>(List.of(resource));
             getResources().forEach((other, info) -> resources.add(other));
             try {
-                SupportedResources.checkImportedTransaction(resources);
                 EnlistmentCheck.checkEnlistment(resource, parameters);
+                SupportedResources.checkImportedTransaction(resources);
                 SupportedResources.checkTransaction(resources, EnlistmentCheck.SUPPORTED_POOL);
             } catch (IllegalStateException refusal) {
                 _theTransaction.preventCommit();

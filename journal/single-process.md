@@ -11,6 +11,8 @@ A copy of a directory has its ID, and every quorum counts IDs. So [two admitted 
 3. An address can move, and members can disagree about where it leads. So heartbeats carry a **claim** for each ID, which names one process. The greatest wins, by epoch counter and then by count. A process that learns of a claim for another loses its admission, and ends its campaign or leadership.
 4. A leader claims a process before it asks for witnesses. A voter claims an unadmitted candidate. The winner of an election claims its voters, and each follower that it meets later.
 
+Rule 1 has two exceptions for votes: [a claimed process in format 5](bugs/one-way-cut-blocks-vote.md), and [an address that no certificate covers](bugs/grown-group-stops-at-restart.md).
+
 A quorum with the replaced process includes a witness or a voter of its replacement, and `VOTE_CONFIRMATION` passes that member's claim on before the vote counts.
 
 ## Options that lost

@@ -18,7 +18,7 @@ Scripts: groups/sole-voter-reports-no-members
 
 **Cause:** `list_voter_addresses` (`xalog-replication/src/control/report.rs:182`) is empty for a sole voter, even one with demoted members. `is_endpoint_store` (`xalog-client/src/members.rs`) therefore counts one address of three.
 
-**Fix:** a sole voter reports the addresses while it has a demoted member.
+**Fix:** a sole voter reports its demoted members in `learner_addresses`. Listing them in `member_addresses` [misled diskless JVMs](diskless-jvm-accepts-sole-voter.md).
 
 **Test:** `a_new_client_accepts_a_sole_voter_beside_a_demoted_member`, which failed without the fix. The tester's script passes.
 

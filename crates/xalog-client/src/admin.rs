@@ -50,6 +50,13 @@ impl AdminClient {
         self.fetch_status(&mut self.create_stub().await?).await
     }
 
+    /// Returns why the store might stop serving if this member stopped now, or an empty string. Idle voters must first
+    /// write to their disks.
+    pub async fn fetch_stop_objection(&self) -> Result<String, ClientError> {
+        let request = GetStatusRequest { probes_disks: true };
+        Ok(self.request_status(&mut self.create_stub().await?, request).await?.stop_objection)
+    }
+
     pub async fn list_branches(
         &self,
         request: ListBranchesRequest,
@@ -103,7 +110,15 @@ impl AdminClient {
     }
 
     async fn fetch_status(&self, stub: &mut AdminStub<Channel>) -> Result<NodeStatus, ClientError> {
-        let call = self.create_call(GetStatusRequest {}, Some(self.request_timeout));
+        self.request_status(stub, GetStatusRequest::default()).await
+    }
+
+    async fn request_status(
+        &self,
+        stub: &mut AdminStub<Channel>,
+        request: GetStatusRequest,
+    ) -> Result<NodeStatus, ClientError> {
+        let call = self.create_call(request, Some(self.request_timeout));
         let status = self.convert_result(stub.get_status(call).await)?;
         // Its empty `stop_objection` and `timeline` would read as approvals.
         if !status.metrics.contains_key("max_format") {

@@ -190,6 +190,12 @@ impl Engine {
         self.get_node().space.get_available_bytes()
     }
 
+    /// What another copy needs to admit values as the leader. Uses no disk.
+    pub fn get_leader_demand(&self) -> SpaceDemand {
+        let node = self.get_node();
+        node.space.get_leader_demand(node.state.index.get_statistics().disk_bytes)
+    }
+
     /// What another copy needs to admit values, if this volume is full. Uses no disk.
     pub fn get_successor_demand(&self) -> Option<SpaceDemand> {
         let node = self.get_node();

@@ -9,6 +9,7 @@ mod changes;
 mod commands;
 mod degradation;
 mod delays;
+mod disk_probe;
 mod election;
 mod follower;
 mod forced_removal;
@@ -18,6 +19,7 @@ mod membership;
 mod messages;
 mod peers;
 mod process_claims;
+mod quorum_wait;
 mod report;
 mod shutdown;
 #[cfg(test)]
@@ -40,6 +42,7 @@ pub use self::{
 };
 use self::{
     degradation::HealthMonitor,
+    disk_probe::DiskProbe,
     election::{Campaign, ElectionTimers},
     follower::LagMonitor,
     forced_removal::ForcedRemoval,
@@ -76,7 +79,9 @@ impl Config {
         for address in &self.peer_addresses {
             if membership.find_by_address(address).is_none() {
                 // The leader replaces it with that of the directory which answers.
-                let placeholder_id = self.process_id.wrapping_add(membership.members.len() as u64);
+                let placeholder_id = Member::create_placeholder_id(
+                    self.process_id.wrapping_add(membership.members.len() as u64),
+                );
                 let has_vacancy = membership.count_future_voters() < MAX_VOTER_COUNT;
                 let kind = if has_vacancy { MemberKind::Joining } else { MemberKind::Learner };
                 membership.members.push(Member::new(address, placeholder_id, kind));
@@ -109,6 +114,8 @@ pub struct LogReport {
 pub struct EngineReport {
     pub synced_tip: Tip,
     pub sent_tip: Tip,
+    /// By a write quorum, in the current sessions.
+    pub confirmed_tip: Option<Tip>,
     /// Of the [`ReplicationPlan`] that was in force before `sent_tip` was read.
     pub plan_version: Version,
     pub log_phase: LogPhase,
@@ -127,6 +134,8 @@ pub enum Event {
     HealthObserved(HealthSample),
     /// Between ticks, while [`Machine::needs_probes`] holds, and for [`Machine::find_stop_objection_since`].
     ProbeDue,
+    /// Asks the idle voters for a write, for [`Machine::find_stop_objection_after_probe`].
+    DiskProbeRequested,
     /// The reply is [`Machine::create_heartbeat`] after the step.
     HeartbeatReceived(Heartbeat),
     /// Ends the call with the heartbeat of `serial_number`.
@@ -157,6 +166,16 @@ pub enum Event {
         serial_number: u64,
         engine: EngineReport,
     },
+    /// The followers of this leader that lack the index or the space to serve. Their priority counts as 0.
+    FollowersObserved {
+        unready_ids: Vec<u64>,
+    },
+    /// A connection of this leader's session with a follower has failed.
+    SessionFailed {
+        follower_id: u64,
+    },
+    /// This member has won, but lacks the file descriptors or the memory to open its engine.
+    ResourcesExhausted,
     /// A follower reads `log` after the write, so no earlier epoch can extend it.
     StateStored {
         stored: StoredState,
@@ -245,11 +264,15 @@ pub struct Machine {
     is_stopping: bool,
     /// See [`Heartbeat::is_stop_requested`].
     is_stop_requested: bool,
+    /// At the last call of a leader, it lagged or was in [`Heartbeat::unready_ids`]. It does not change during an election,
+    /// so that all members compute the same ranks.
+    is_unready: bool,
     /// Counts the steps, and so orders heartbeats and observations.
     serial_number: u64,
     peers: Peers,
     timers: ElectionTimers,
     lag: LagMonitor,
+    disk_probe: DiskProbe,
     leader_timeouts: LeaderTimeouts,
     health: HealthMonitor,
     last_step_down: Option<StepDownReport>,
@@ -274,10 +297,12 @@ impl Machine {
             process_claims: BTreeMap::new(),
             is_stopping: false,
             is_stop_requested: false,
+            is_unready: false,
             serial_number: 0,
             peers: Peers::default(),
             timers: ElectionTimers::default(),
             lag: LagMonitor::default(),
+            disk_probe: DiskProbe::default(),
             leader_timeouts: LeaderTimeouts::default(),
             health: HealthMonitor::default(),
             last_step_down: None,
@@ -318,10 +343,12 @@ impl Machine {
                 self.observe_health(sample)
             }
             Event::ProbeDue => self.send_probes(),
+            Event::DiskProbeRequested => self.request_disk_probe(),
             Event::HeartbeatReceived(heartbeat) => {
                 if let Some(latest) = self.peers.record_request(heartbeat, &self.stored.membership) {
                     self.obey_heartbeat(&latest);
                     self.record_leader_call(&latest);
+                    self.probe_disk_if_requested(&latest);
                 }
             }
             Event::HeartbeatAnswered { address, serial_number, reply, is_refused, round_trip } => {
@@ -348,7 +375,11 @@ impl Machine {
                 self.set_log(log)
             }
             Event::EngineObserved { serial_number, engine } => self.observe_engine(serial_number, engine),
+            Event::FollowersObserved { unready_ids } => self.set_unready_ids(unready_ids),
+            Event::SessionFailed { follower_id } => self.record_session_failure(follower_id),
+            Event::ResourcesExhausted => self.step_down_and_abstain("it lacks file descriptors or memory"),
             Event::StateStored { stored, log } if self.pending_state.as_ref() == Some(&stored) => {
+                self.disk_probe.idle_tick_count = 0;
                 self.set_stored_state(stored);
                 log.into_iter().for_each(|log| self.set_log(log));
                 self.forced_removal.take_if(|removal| removal.new_id == self.stored.id);
@@ -379,9 +410,11 @@ impl Machine {
         self.needs_broadcast = true;
         self.store_delay_tick_count = self.store_delay_tick_count.saturating_sub(1);
         self.peers.advance_tick();
+        self.disk_probe.advance_tick(self.log.tip);
         self.lag.advance_tick(self.log.tip, self.timers.leader_id.is_some());
         self.advance_election_timers();
         self.check_leader_health();
+        self.check_quorum_wait();
     }
 
     fn open_directory(&mut self, phase: Phase, mut stored: StoredState, log: LogReport) {
@@ -471,6 +504,13 @@ impl Machine {
             admissions: self.list_admissions(),
             process_claims: self.process_claims.values().copied().collect(),
             is_stop_requested: Some(self.is_stop_requested),
+            is_log_stalled: Some(
+                matches!(self.phase, Phase::Follower)
+                    && self.timers.unobserved_tick_count > STALLED_FOLLOWER_TICKS,
+            ),
+            requests_disk_probe: self.disk_probe.request_tick_count > 0,
+            has_recent_write: Some(self.disk_probe.has_recent_write()),
+            unready_ids: self.get_unready_ids().into(),
             has_caught_up: self.has_caught_up(),
             silent_ids: silent_members.map(|member| member.id).collect(),
             leader_id: self.timers.leader_id,

@@ -214,6 +214,7 @@ impl Follower {
         if let ReplicationError::Store(StoreError::Log(cause @ LogError::Io { action, .. })) = error
             && !cause.is_storage_full()
             && !matches!(action, IoAction::Open | IoAction::Read)
+            && !(matches!(action, IoAction::List) && cause.is_resource_exhausted())
         {
             let _ = self.failure.set(error.clone());
         }

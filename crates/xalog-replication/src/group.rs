@@ -199,6 +199,10 @@ impl GroupMember {
         self.machine.modify(|machine| machine.leads_epoch(epoch).then(|| self.run_step(machine, event)));
     }
 
+    pub(crate) fn report_session_failure(self: &Arc<Self>, epoch: u64, follower_id: u64) {
+        self.end_leadership(epoch, Event::SessionFailed { follower_id });
+    }
+
     /// Gives up the tip of a log that would win every election, but that no follower can receive because of `error`.
     pub(crate) fn step_down_without_tip(self: &Arc<Self>, epoch: u64, error: LogError) {
         let event = Event::StepDown { reason: "a batch that no write quorum has received is damaged" };
@@ -260,23 +264,33 @@ impl GroupMember {
         self.machine.lock().list_voter_addresses()
     }
 
+    /// See [`Machine::list_nonvoting_addresses`].
+    pub fn list_nonvoting_addresses(&self) -> Vec<String> {
+        self.machine.lock().list_nonvoting_addresses()
+    }
+
     /// Reports each later change of [`Self::list_voter_addresses`].
     pub fn watch_voter_addresses(&self) -> watch::Receiver<Vec<String>> {
         self.voter_addresses.subscribe()
     }
 
     /// Returns why the store might stop serving if this member stopped now. Only answers that follow this call count.
-    pub async fn fetch_stop_objection(self: &Arc<Self>) -> Option<String> {
+    /// With `probes_disks`, so do only voters that have recently completed a write.
+    pub async fn fetch_stop_objection(self: &Arc<Self>, probes_disks: bool) -> Option<String> {
         if let Some(reason) = self.machine.lock().find_stop_objection() {
             return Some(reason);
         }
-        let serial_number = self.report_numbered_event(Event::ProbeDue);
+        let event = if probes_disks { Event::DiskProbeRequested } else { Event::ProbeDue };
+        let serial_number = self.report_numbered_event(event);
+        let find_objection = move |machine: &Machine| match probes_disks {
+            true => machine.find_stop_objection_after_probe(serial_number),
+            false => machine.find_stop_objection_since(serial_number),
+        };
         let is_settled = move |machine: &Machine| {
-            machine.find_stop_objection().is_some()
-                || machine.find_stop_objection_since(serial_number).is_none()
+            machine.find_stop_objection().is_some() || find_objection(machine).is_none()
         };
         let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, self.machine.wait_until(is_settled)).await;
-        self.machine.lock().find_stop_objection_since(serial_number)
+        find_objection(&self.machine.lock())
     }
 
     /// A memory snapshot restores the admission, but not the later promises and records.

@@ -201,6 +201,22 @@ impl LeaderReplicator {
         }
     }
 
+    /// The followers that would have to rebuild their index as the leader, or would refuse values.
+    pub fn list_unready_ids(&self) -> Vec<u64> {
+        let (manifest, demand) = (self.engine.get_log().get_manifest(), self.engine.get_leader_demand());
+        let describe_follower = |follower: &FollowerState| {
+            (follower.id, follower.space_report.clone().filter(|_| follower.has_index))
+        };
+        let reports = Vec::from_iter(self.state.lock().followers.values().map(describe_follower));
+        reports
+            .into_iter()
+            .filter(|(_, report)| {
+                !report.as_ref().is_some_and(|report| report.meets_demand(&manifest, demand))
+            })
+            .map(|(id, _)| id)
+            .collect()
+    }
+
     /// Whether a successor would admit the values that this leader refuses. It needs space itself, and followers with
     /// space, which this member is not. So the successor of a full member never transfers the leadership back to it.
     fn can_successor_store_values(&self) -> bool {
@@ -235,6 +251,7 @@ pub fn describe_engine(store: &OpenStore, statistics: &LogStatistics) -> EngineR
     EngineReport {
         synced_tip: synced_tip.into(),
         sent_tip: sent_tip.into(),
+        confirmed_tip: if replicator.is_some() { confirmed_tip } else { Some(sent_tip) }.map(Into::into),
         plan_version,
         log_phase,
         last_sync_latency: statistics.last_sync_latency,

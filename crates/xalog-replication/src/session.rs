@@ -123,6 +123,10 @@ impl Session<'_> {
                 tracing::warn!(address = self.address, %error, "cannot use a follower");
             }
             self.update(|follower| (follower.session_error, follower.confirmed_tip) = (message, None));
+            if matches!(error, ReplicationError::Unreachable(_)) {
+                let epoch = self.replicator.engine.get_log().get_incarnation();
+                self.replicator.member.report_session_failure(epoch, self.inspect(|follower| follower.id));
+            }
             needs_file_set |= self.recover_from(&error).await;
         }
     }

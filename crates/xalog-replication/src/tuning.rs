@@ -108,6 +108,12 @@ pub const RECOVERY_TIMEOUT_TICKS: u32 = 200;
 pub const SYNCS_PER_ALLOCATION_STEP: u32 = 20;
 /// The same if it admits no branch, because a checkpoint is overdue. Doubles each time, in one process.
 pub const CHECKPOINT_TIMEOUT_TICKS: u32 = 200;
+/// The same if no write quorum has confirmed a batch for this long, and its sessions fail after that.
+pub const REPLICATION_TIMEOUT_TICKS: u32 = 60;
+/// The same if only an election could admit a follower. It exceeds [`MEMBER_HEARTBEAT_TIMEOUT`].
+pub const UNADMITTED_FOLLOWER_TICKS: u32 = 40;
+/// A leader that could not serve leaves the next election to the others for this long.
+pub const ABSTENTION_TICKS: u32 = 60;
 /// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].
 pub const VOTE_TIMEOUT_TICKS: u32 = 60;
 /// A follower whose log has been busy for longer does not become a candidate.
@@ -162,5 +168,7 @@ pub const DEGRADATION_MEMORY: Duration = Duration::from_secs(1800);
 pub const DEMOTION_TIMEOUT_TICKS: u32 = 60;
 /// For which a stopping member waits for a demotion: [`DEMOTION_TIMEOUT_TICKS`], and two writes of the membership.
 pub const SHUTDOWN_DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A member that is asked whether it may stop requests writes for this long, and a voter makes one if its last write is older.
+pub const DISK_PROBE_TICKS: u32 = 20;
 /// Every member sends the whole membership to every other at each tick.
 pub const MAX_MEMBER_COUNT: usize = 16;

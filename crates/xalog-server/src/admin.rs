@@ -23,8 +23,8 @@ fn create_response<T>(message: T) -> Response<T> {
 }
 
 impl AdminService {
-    async fn collect_status(&self) -> Response<NodeStatus> {
-        let stop_objection = self.0.member.fetch_stop_objection().await.unwrap_or_default();
+    async fn collect_status(&self, probes_disks: bool) -> Response<NodeStatus> {
+        let stop_objection = self.0.member.fetch_stop_objection(probes_disks).await.unwrap_or_default();
         let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
         create_response(NodeStatus {
             has_accepted_loss: engine_status
@@ -98,7 +98,7 @@ impl Admin for AdminService {
         if call.metadata().contains_key(xalog_proto::STORE_ID_METADATA) {
             check_metadata(self.0.find_store_id().await?, call.metadata())?;
         }
-        Ok(self.collect_status().await)
+        Ok(self.collect_status(call.get_ref().probes_disks).await)
     }
 
     async fn get_diagnostics(
@@ -151,7 +151,7 @@ impl Admin for AdminService {
             .write_checkpoint()
             .await
             .map_err(convert_store_error)?;
-        Ok(self.collect_status().await)
+        Ok(self.collect_status(false).await)
     }
 
     async fn record_timelines(
@@ -180,6 +180,6 @@ impl Admin for AdminService {
             );
             return Err(convert_to_status(create_error(ErrorCode::InvalidState, message)));
         }
-        Ok(self.collect_status().await)
+        Ok(self.collect_status(false).await)
     }
 }

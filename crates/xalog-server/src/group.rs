@@ -64,7 +64,7 @@ pub(crate) fn get_follower_state(report: &MemberReport) -> NodeState {
 pub(crate) fn add_member_addresses(member: &GroupMember, response: &mut Response) {
     if let Response::GetStoreInfo(info) = response {
         info.member_addresses = member.list_voter_addresses();
-        info.learner_addresses = member.list_group_addresses().learner_addresses;
+        info.learner_addresses = member.list_nonvoting_addresses();
     }
 }
 

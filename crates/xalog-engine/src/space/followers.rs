@@ -40,6 +40,12 @@ impl DiskSpace {
                 < MIN_LARGE_RECORD_SIZE as u64
     }
 
+    /// What another copy needs to admit values as the leader. Uses no disk.
+    pub fn get_leader_demand(&self, index_bytes: u64) -> SpaceDemand {
+        let byte_count = self.reserve.get_length() + self.required_bytes.load(Relaxed);
+        SpaceDemand { byte_count, inode_count: 2 * RESERVED_INODE_COUNT, index_bytes }
+    }
+
     /// `None` unless this volume is full. Uses no disk.
     pub fn get_successor_demand(&self, index_bytes: u64) -> Option<SpaceDemand> {
         let required_bytes = self.required_bytes.load(Relaxed);

@@ -139,14 +139,18 @@ impl Machine {
         }
     }
 
+    /// Whether `member`, which has sent `peer`, is meant to vote, and gets no answer at this member's address.
+    pub(super) fn is_silent_for_voter(&self, member: &Member, peer: &Heartbeat) -> bool {
+        member.kind() != MemberKind::Learner && peer.silent_ids.contains(&self.stored.id)
+    }
+
     fn finish_joins(&self, planned: &mut Membership) {
         let mut replaced_addresses = Vec::new();
         for member in &mut planned.members {
-            if self
-                .peers
-                .find_responsive(member)
-                .is_some_and(|peer| peer.has_caught_up && self.has_own_view(peer))
-            {
+            // A voter that cannot connect to the leader would not vote for it after a restart.
+            if self.peers.find_responsive(member).is_some_and(|peer| {
+                peer.has_caught_up && self.has_own_view(peer) && !self.is_silent_for_voter(member, peer)
+            }) {
                 if let Some(address) = member.replaced_address.take() {
                     member.predecessor_address =
                         (self.get_required_format() >= PREDECESSOR_FORMAT).then(|| address.clone());
@@ -166,6 +170,12 @@ impl Machine {
     /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
     /// failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
+        if self.has_stalled_log(member) {
+            // Every disk may be that slow, so only an announced shutdown demotes it.
+            let has_stop_request = self.is_stop_requested
+                || self.list_responsive_peers().any(|peer| peer.is_stop_requested == Some(true));
+            return has_stop_request && self.lacks_restart_witnesses();
+        }
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
             && self.is_silent_for_other_voters(member)
             && (self.peers.has_lost_admission(member) || self.lacks_restart_witnesses())
@@ -187,12 +197,18 @@ impl Machine {
         // A demoted directory returns before it catches up, because it is a witness and a vote already.
         let is_available = |member: &&Member| match current.ids.contains(&member.id) {
             true => member.id == self.stored.id || !self.should_demote(member),
-            false => self.peers.find_responsive(member).is_some_and(|peer| self.has_own_view(peer)),
+            false => self
+                .peers
+                .find_responsive(member)
+                .is_some_and(|peer| self.has_own_view(peer) && !peer.has_stalled_log()),
         };
         let ids: Vec<u64> = intended_voters.clone().filter(is_available).map(|member| member.id).collect();
         // A demotion never lowers the write quorum. Nor does an emptied voter, which is joining.
-        let is_joining =
-            |member: &&Member| member.kind() == MemberKind::Joining && member.replaced_address.is_none();
+        let is_joining = |member: &&Member| {
+            member.kind() == MemberKind::Joining
+                && member.replaced_address.is_none()
+                && !member.is_placeholder()
+        };
         let (intended_count, joining_count) =
             (intended_voters.count(), planned.members.iter().filter(is_joining).count());
         let kept_quorum = (current.write_quorum as usize).min((intended_count + joining_count) / 2 + 1);

@@ -73,6 +73,10 @@ impl HealthMonitor {
             TransferCause::Unreachable => self.unreachable_transfer_count += 1,
             _ => return,
         }
+        self.suspend_priority();
+    }
+
+    pub fn suspend_priority(&mut self) {
         self.recent_transfer_count += 1;
         self.time_since_transfer = Duration::ZERO;
     }
@@ -161,7 +165,7 @@ impl Machine {
     /// A follower cannot know whether it would be slow or unreachable again, so it tries ever more rarely.
     pub(super) fn get_announced_priority(&self) -> u32 {
         let is_suspended = self.health.time_since_transfer < self.health.get_suspension_time();
-        if is_suspended { 0 } else { self.config.leader_priority }
+        if is_suspended || self.is_unready { 0 } else { self.config.leader_priority }
     }
 
     /// Whether `successor` has recently been so much slower that it might give the leadership back.

@@ -26,6 +26,8 @@ pub(super) struct ElectionTimers {
     pub unobserved_tick_count: u32,
     /// Until a sole voter forgets that the leader of a larger group has called it.
     pub rival_tick_count: u32,
+    /// Until a former leader that could not serve votes and campaigns again, unless another leader calls it first.
+    pub abstention_tick_count: u32,
     /// Since it could have started an election.
     eligible_tick_count: u32,
     /// Since a leader last recovered.
@@ -67,6 +69,7 @@ impl Machine {
     pub(super) fn grants_pre_vote(&self) -> bool {
         matches!(self.phase, Phase::Follower)
             && self.can_store_state()
+            && self.timers.abstention_tick_count == 0
             && (self.timers.leaderless_tick_count >= ELECTION_TIMEOUT_TICKS || self.stored.is_sole_voter())
     }
 
@@ -178,6 +181,7 @@ impl Machine {
         timers.leaderless_tick_count = timers.leaderless_tick_count.saturating_add(1);
         timers.unobserved_tick_count = timers.unobserved_tick_count.saturating_add(1);
         timers.rival_tick_count = timers.rival_tick_count.saturating_sub(1);
+        timers.abstention_tick_count = timers.abstention_tick_count.saturating_sub(1);
         self.timers.eligible_tick_count =
             self.count_better_candidates().map_or(0, |_| self.timers.eligible_tick_count.saturating_add(1));
         let Phase::Candidate(campaign) = &mut self.phase else { return };

@@ -132,11 +132,14 @@ impl Machine {
             return None;
         }
         // `SINGLE_PROCESS`. A mirror of format 3 knows no address until its first vote.
-        let is_from_member =
-            own.membership.voters.ids.is_empty() || self.peers.is_from_member(peer, &own.membership);
+        let is_from_member = own.membership.voters.ids.is_empty()
+            || self.peers.is_from_member(peer, &own.membership)
+            || self.is_admitted_by_claim(peer)
+            || self.may_vote_without_address(peer);
         // `SINGLE_VOTE`
         let grants_vote = peer.requests_votes
             && is_from_member
+            && self.timers.abstention_tick_count == 0
             && membership.is_voter(own.id)
             && get_epoch_counter(peer.stored.promised_epoch) > promised_counter;
         // `MEMBERSHIP_GOSSIP`
@@ -186,7 +189,8 @@ impl Machine {
             return;
         }
         (self.timers.leader_id, self.timers.successor_id) = (Some(peer.stored.id), None);
-        self.timers.leaderless_tick_count = 0;
+        (self.timers.leaderless_tick_count, self.timers.abstention_tick_count) = (0, 0);
+        self.is_unready = peer.unready_ids.contains(&self.stored.id) || !self.has_caught_up();
         self.lag.record_leader_tip(peer.tip);
         if peer.tip.is_some_and(|tip| tip.epoch == peer.stored.promised_epoch) {
             self.reset_failure_counts();

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use super::{
     Action, EngineReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
-    Phase, StepDownReport, Tip, TransferCause, Version, messages::Admission,
+    Phase, StepDownReport, Tip, TransferCause, Version, messages::Admission, quorum_wait::QuorumWait,
 };
-use crate::tuning::ELECTION_TIMEOUT_TICKS;
+use crate::tuning::{ABSTENTION_TICKS, ELECTION_TIMEOUT_TICKS};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FollowerPlan {
@@ -82,9 +82,21 @@ pub(super) struct Leadership {
     pub retained_tip: Option<Tip>,
     /// See [`Machine::get_agreed_format`].
     pub agreed_format: u32,
+    unready_ids: Vec<u64>,
+    pub quorum_wait: QuorumWait,
 }
 
 impl Machine {
+    pub(super) fn get_unready_ids(&self) -> &[u64] {
+        if let Phase::Leader(leadership) = &self.phase { &leadership.unready_ids } else { &[] }
+    }
+
+    pub(super) fn set_unready_ids(&mut self, unready_ids: Vec<u64>) {
+        if let Phase::Leader(leadership) = &mut self.phase {
+            (leadership.unready_ids, self.is_unready) = (unready_ids, false);
+        }
+    }
+
     pub(super) fn lead_group(&mut self) {
         let (plan, version) = (self.create_plan(), self.stored.membership.version);
         let Phase::Leader(leadership) = &mut self.phase else { return };
@@ -232,6 +244,15 @@ impl Machine {
         (self.timers.successor_id, self.timers.leaderless_tick_count) = (None, ELECTION_TIMEOUT_TICKS);
     }
 
+    /// Lets the others elect a leader without this member, whose log they would otherwise prefer or have to adopt.
+    pub(super) fn step_down_and_abstain(&mut self, reason: &str) {
+        if self.is_leader() {
+            self.step_down(reason);
+            self.timers.abstention_tick_count = ABSTENTION_TICKS;
+            self.health.suspend_priority();
+        }
+    }
+
     pub(super) fn finish_transfer(&mut self, cause: TransferCause, successor_id: u64) {
         if self.is_leader() {
             self.step_down(&cause.to_string());
@@ -257,7 +278,11 @@ impl Machine {
             is_ready.then(|| Successor {
                 address: member.address.clone(),
                 id: member.id,
-                leader_priority,
+                leader_priority: if self.get_unready_ids().contains(&member.id) {
+                    0
+                } else {
+                    leader_priority
+                },
                 has_caught_up,
                 health,
             })

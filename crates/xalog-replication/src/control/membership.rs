@@ -47,7 +47,18 @@ pub struct Member {
     pub predecessor_address: Option<String>,
 }
 
+/// The upper 32 bits of the ID of a member at whose address no directory has answered yet.
+const PLACEHOLDER_PREFIX: u64 = 0xffff_ffff;
+
 impl Member {
+    pub(super) fn create_placeholder_id(random_number: u64) -> u64 {
+        random_number | (PLACEHOLDER_PREFIX << 32)
+    }
+
+    pub(super) fn is_placeholder(&self) -> bool {
+        self.id >> 32 == PLACEHOLDER_PREFIX
+    }
+
     pub fn new(address: &str, id: u64, kind: MemberKind) -> Self {
         Self {
             address: address.into(),

@@ -203,9 +203,25 @@ pub struct Heartbeat {
     /// `STOP_REQUEST`: the sender exits soon. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 62)]
     pub is_stop_requested: Option<bool>,
+    /// The sender is a follower, and one write has blocked its log for seconds. `None` from release 0.3.0.
+    #[prost(bool, optional, tag = 63)]
+    pub is_log_stalled: Option<bool>,
+    /// From a leader. See [`super::Event::FollowersObserved`].
+    #[prost(fixed64, repeated, tag = 64)]
+    pub unready_ids: Vec<u64>,
+    /// See [`super::Event::DiskProbeRequested`].
+    #[prost(bool, tag = 65)]
+    pub requests_disk_probe: bool,
+    /// The sender has synced a batch or its state within the last seconds. `None` from release 0.3.0.
+    #[prost(bool, optional, tag = 66)]
+    pub has_recent_write: Option<bool>,
 }
 
 impl Heartbeat {
+    pub(super) fn has_stalled_log(&self) -> bool {
+        self.is_log_stalled == Some(true)
+    }
+
     /// `DISCARD_VOTE`: nobody can adopt a discarded log, so it counts only for a candidate whose own is as late.
     pub(super) fn get_vote(&self, candidate_tip: Option<Tip>) -> Vote {
         let is_covered = self.discarded_tip.is_some() && self.discarded_tip <= candidate_tip;

@@ -5,6 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Heartbeat, Member, Membership};
 use crate::tuning::ELECTION_TIMEOUT_TICKS;
 
+/// In the error of a TLS handshake with a server whose certificate lacks the host of its address. The tests
+/// in `crates/xalog/tests/end_to_end/tls/rejections.rs` assert this text.
+pub(super) const NAME_MISMATCH_MESSAGE: &str = "not valid for name";
+
 #[derive(Default)]
 struct Peer {
     /// Of the process that has last answered at this address.
@@ -117,6 +121,12 @@ impl Peers {
     pub fn is_from_member(&self, heartbeat: &Heartbeat, membership: &Membership) -> bool {
         let latest = membership.find_by_id(heartbeat.stored.id).and_then(|member| self.find_latest(member));
         latest.is_some_and(|latest| latest.process_id == heartbeat.process_id)
+    }
+
+    /// Whether no process has ever answered at `address`, and the certificate of the one that listens there lacks its host.
+    pub fn is_address_unverifiable(&self, address: &str) -> bool {
+        self.0.get(address).is_some_and(|peer| peer.heartbeat.is_none())
+            && self.describe_silence(address).contains(NAME_MISMATCH_MESSAGE)
     }
 
     /// Whether there is evidence that no admitted process of `member` runs. Silence is none.

@@ -8,7 +8,28 @@ use xalog_log::get_epoch_counter;
 
 use super::{Heartbeat, Machine, messages::ProcessClaim};
 
+/// The first format that excludes every binary which ignores claims.
+const CLAIM_FORMAT: u32 = 5;
+
 impl Machine {
+    /// Whether the process of `peer` is admitted, and the latest claim names it. It has then answered a leader or its voters
+    /// at its member's address, even if this member cannot connect to it. Before [`CLAIM_FORMAT`], the process that it has
+    /// replaced may ignore the claim and stay admitted.
+    pub(super) fn is_admitted_by_claim(&self, peer: &Heartbeat) -> bool {
+        let claim = self.process_claims.get(&peer.stored.id);
+        peer.is_admitted
+            && self.get_required_format() >= CLAIM_FORMAT
+            && claim.is_some_and(|claim| claim.process_id == peer.process_id)
+    }
+
+    /// Whether `peer` may get a vote although no process can answer at its address. The vote is never one of an admitted
+    /// quorum, so a copy wins only as an old disk does, and its voters claim it.
+    pub(super) fn may_vote_without_address(&self, peer: &Heartbeat) -> bool {
+        let member = self.stored.membership.find_by_id(peer.stored.id);
+        !(peer.is_admitted && self.is_admitted)
+            && member.is_some_and(|member| self.peers.is_address_unverifiable(&member.address))
+    }
+
     /// Whether the latest claim for `member_id` names another process than `process_id`.
     pub(super) fn is_process_replaced(&self, member_id: u64, process_id: u64) -> bool {
         self.process_claims.get(&member_id).is_some_and(|claim| claim.process_id != process_id)

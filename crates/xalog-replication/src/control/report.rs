@@ -206,16 +206,25 @@ impl Machine {
             .map_or(0, |peer| peer.damage.repair_request_count)
     }
 
-    /// Of the members that may lead. Empty while a sole voter acknowledges alone, and no other is demoted.
+    /// Of the members that may lead. Empty while a sole voter acknowledges alone: a client takes two addresses as proof
+    /// that the store is replicated.
     pub fn list_voter_addresses(&self) -> Vec<String> {
-        let is_replicated = !self.stored.is_sole_voter()
-            || self.needs_second_voter()
-            || self.list_other_members().any(|member| member.kind() == MemberKind::Voter);
+        let is_replicated = !self.stored.is_sole_voter() || self.needs_second_voter();
         let members = self.stored.membership.members.iter();
         members
             .filter(|member| is_replicated && member.kind() != MemberKind::Learner)
             .map(|member| member.address.clone())
             .collect()
+    }
+
+    /// Of the learners, and of the demoted members that [`Self::list_voter_addresses`] omits.
+    pub fn list_nonvoting_addresses(&self) -> Vec<String> {
+        let (membership, voter_addresses) = (&self.stored.membership, self.list_voter_addresses());
+        let is_nonvoting = |member: &&Member| {
+            matches!(membership.get_voting_role(member), VotingRole::Learner | VotingRole::Demoted)
+                && !voter_addresses.contains(&member.address)
+        };
+        membership.members.iter().filter(is_nonvoting).map(|member| member.address.clone()).collect()
     }
 
     /// The other members' addresses and promises, while this member has neither a tip nor a leader to repair it.
@@ -258,6 +267,8 @@ impl Machine {
             Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
         } else if !peer.is_admitted && !membership.is_blocking_quorum(is_witness) {
             Some("it is admitted only after more voters confirm this leader".into())
+        } else if peer.has_caught_up && self.is_silent_for_voter(member, peer) {
+            Some("it gets no answer at the leader's address; check the firewall, and that the leader's certificate has the host of its --advertise".into())
         } else if let count @ 1.. = peer.damage.segment_count {
             Some(format!(
                 "it has damaged batches in {count} of its segments; if that lasts, see \"Corruption\" in docs/runbook.md"
@@ -352,13 +363,31 @@ impl Machine {
 
     /// The same, by the members that have answered a heartbeat of the step with `serial_number` or a later one.
     pub fn find_stop_objection_since(&self, serial_number: u64) -> Option<String> {
+        self.find_stop_objection_among(serial_number, |_| true)
+    }
+
+    /// The same after [`super::Event::DiskProbeRequested`], by those of them whose disks have recently completed a write.
+    pub fn find_stop_objection_after_probe(&self, serial_number: u64) -> Option<String> {
+        // Release 0.3.0 makes no probe, and could otherwise not be upgraded one member at a time.
+        let can_write = |peer: &Heartbeat| peer.has_recent_write != Some(false);
+        self.find_stop_objection_since(serial_number).or_else(|| {
+            self.find_stop_objection_among(serial_number, can_write)
+                .map(|_| "too few of the other voters have completed a write to their disks".into())
+        })
+    }
+
+    fn find_stop_objection_among(
+        &self,
+        serial_number: u64,
+        is_counted: impl Fn(&Heartbeat) -> bool + Copy,
+    ) -> Option<String> {
         let membership = &self.stored.membership;
         let voters = self.list_other_members().filter(|member| {
             membership.voters.ids.contains(&member.id) && self.peers.find_responsive(member).is_some()
         });
         let voters = voters
             .filter_map(|member| self.peers.find_later_than(member, serial_number))
-            .filter(|peer| peer.has_caught_up && self.has_own_view(peer));
+            .filter(move |peer| peer.has_caught_up && self.has_own_view(peer) && is_counted(peer));
         // The quorum must reach the member that leads afterwards.
         let count_linked_voters = |leader: &Heartbeat| {
             let is_linked = |peer: &&Heartbeat| {

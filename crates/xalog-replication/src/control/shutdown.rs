@@ -2,7 +2,7 @@
 //!
 //! Its next process needs witnesses like any other. No promise depends on a request, because any demotion is safe.
 
-use super::{Machine, Member};
+use super::{Heartbeat, Machine, Member};
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
 impl Machine {
@@ -16,11 +16,13 @@ impl Machine {
     }
 
     /// Whether the responsive voters that keep running are too few to readmit those that stop. A voter of release 0.3.0
-    /// announces no shutdown, so it counts as one that stops.
+    /// announces no shutdown, so it counts as one that stops. One with a stalled log cannot store the next leader's epoch.
     pub(super) fn lacks_restart_witnesses(&self) -> bool {
         !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
             true => !self.is_stop_requested,
-            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_stop_requested == Some(false)),
+            false => self
+                .find_responsive_peer(id)
+                .is_some_and(|peer| peer.is_stop_requested == Some(false) && !peer.has_stalled_log()),
         })
     }
 
@@ -29,21 +31,32 @@ impl Machine {
     /// It does not wait for a voter whose process has just ended, so the shutdown of a whole group demotes nobody.
     pub fn should_delay_shutdown(&self) -> bool {
         let membership = &self.stored.membership;
-        let awaits_demotion = |member: &Member| {
-            membership.is_voter(member.id)
-                && self.peers.find_responsive(member).is_none()
+        // A voter that has missed some heartbeats may answer again within the timeout of the shutdown.
+        let may_be_admitted = |id| match id == self.stored.id {
+            true => self.is_admitted,
+            false => membership.find_by_id(id).is_some_and(|member| {
+                !self.peers.has_lost_admission(member)
+                    && self.peers.find_latest(member).is_some_and(|peer| peer.is_admitted)
+            }),
+        };
+        let is_silent = |member: &Member| {
+            self.peers.find_responsive(member).is_none()
                 && self.is_silent_for_other_voters(member)
                 && (!self.peers.has_lost_admission(member)
                     || self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS))
         };
-        let is_admitted = |id| match id == self.stored.id {
-            true => self.is_admitted,
-            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_admitted),
+        let awaits_demotion = |member: &Member| {
+            membership.is_voter(member.id)
+                && (is_silent(member) || self.has_stalled_log(member))
+                && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
         };
         membership.is_voter(self.stored.id)
-            && membership.is_write_quorum(is_admitted)
             && self.lacks_restart_witnesses()
             && self.list_other_members().any(awaits_demotion)
+    }
+
+    pub(super) fn has_stalled_log(&self, member: &Member) -> bool {
+        self.peers.find_responsive(member).is_some_and(Heartbeat::has_stalled_log)
     }
 
     /// Whether this member knows a leader that has not answered a heartbeat of the step with `serial_number` or a later one.

@@ -2,6 +2,7 @@ mod cluster;
 mod copies;
 mod degradation;
 mod forced_removal;
+mod leader_choice;
 mod random_faults;
 mod silent_members;
 mod upgrade;
@@ -499,6 +500,26 @@ fn a_member_is_safe_to_stop_only_by_later_answers_of_voters_that_reach_each_othe
         cluster.run_ticks(2);
         assert_eq!(cluster.get_machine(1).find_stop_objection(), None);
         assert_eq!(cluster.get_machine(1).find_stop_objection_since(serial_number).is_none(), is_running);
+    }
+}
+
+#[test]
+fn a_member_of_an_idle_group_is_safe_to_stop_only_if_the_others_can_write() {
+    for stalled_index in [None, Some(0), Some(2)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.is_idle = true;
+        cluster.run_ticks(2 * STALLED_FOLLOWER_TICKS);
+        if let Some(index) = stalled_index {
+            cluster.nodes[index].remaining_write_count = Some(0);
+        }
+        cluster.step_machine(1, Event::DiskProbeRequested).unwrap();
+        let serial_number = cluster.get_machine(1).get_serial_number();
+        cluster.run_ticks(3);
+        let objection = cluster.get_machine(1).find_stop_objection_after_probe(serial_number);
+        assert_eq!(objection.is_some(), stalled_index.is_some(), "{stalled_index:?}: {objection:?}");
+        cluster.is_idle = false;
+        cluster.wait_for_commit(FAILOVER_TICKS);
+        assert_eq!(count_elections(&cluster), 1);
     }
 }
 

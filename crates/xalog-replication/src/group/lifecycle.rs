@@ -59,7 +59,13 @@ impl GroupMember {
                 never = self.repair_tail(&follower) => match never {},
             }
             self.directory.modify(|directory| *directory = Directory::Closed);
+            let elected_tip = follower.replica.get_tip();
             match self.take_leadership(follower, &options, &progress).await {
+                Err(error) if error.is_resource_exhausted() && self.get_report().voter_count > 1 => {
+                    tracing::warn!(%error, "cannot open the store as the leader");
+                    self.report_event(Event::ResourcesExhausted);
+                    synced_tip = elected_tip;
+                }
                 Err(ReplicationError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
                     if self.get_report().voter_count > 1 =>
                 {
@@ -349,6 +355,9 @@ impl GroupMember {
                 serial_number,
                 engine: describe_engine(store, &statistics),
             });
+            if let Some(replicator) = store.get_replicator() {
+                self.report_event(Event::FollowersObserved { unready_ids: replicator.list_unready_ids() });
+            }
             sleep(TICK_INTERVAL).await;
         }
     }

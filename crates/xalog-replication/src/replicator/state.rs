@@ -35,6 +35,8 @@ pub struct FollowerState {
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,
     pub checkpoint_error: Option<String>,
+    /// This process has installed a checkpoint of this leader.
+    pub has_index: bool,
     /// `None` until it has installed a file transfer, and during a catch-up.
     pub cleaning_budget: Option<CleaningBudget>,
     /// The latest. Every session has one before its first batch.
@@ -43,7 +45,7 @@ pub struct FollowerState {
 
 impl FollowerState {
     pub(super) fn restart_sessions(&mut self, process_id: Option<u64>, task_number: u64) {
-        (self.process_id, self.task_number) = (process_id, task_number);
+        (self.process_id, self.task_number, self.has_index) = (process_id, task_number, false);
         (self.highest_tip, self.confirmed_tip, self.sender) = (None, None, Weak::new());
     }
 

@@ -205,6 +205,7 @@ impl Session<'_> {
             result => result?,
         };
         *installed = Some(segments);
+        self.update(|follower| follower.has_index = true);
         self.renew_cleaning_budget(link, next_sealed_number).await
     }
 

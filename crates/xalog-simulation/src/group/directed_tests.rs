@@ -216,6 +216,33 @@ fn leader_that_steps_down_stays_admitted_whichever_open_lacks_a_file_descriptor(
 }
 
 #[test]
+fn no_member_exits_whichever_open_after_an_election_lacks_a_file_descriptor() {
+    for skip_count in 0.. {
+        let was_injected = Cell::new(false);
+        run_schedule(async |mut fixture| {
+            sleep(Duration::from_secs(5)).await;
+            let fault =
+                Fault { effect: FaultEffect::Exhaustion, skip_count, ..Fault::fail_next(IoKind::Open, "") };
+            for index in [RETAINED_INDEX, REMOVED_INDEX] {
+                fixture.processes[index].host.disk.schedule_fault(fault.clone());
+            }
+            fixture.isolate_member(LEADER_INDEX);
+            let election =
+                timeout(Duration::from_secs(30), fixture.later_leaderships.select_next_some()).await;
+            for process in [RETAINED_INDEX, REMOVED_INDEX].map(|index| &fixture.processes[index]) {
+                was_injected.set(was_injected.get() | !process.host.disk.take_injected_faults().is_empty());
+                let exit_reason = process.exit_reason.lock().clone();
+                assert!(exit_reason.is_none(), "open {skip_count} has ended a member: {exit_reason:?}");
+            }
+            assert!(election.is_ok(), "no member leads after the failure of open {skip_count}");
+        });
+        if !was_injected.get() {
+            return assert!(skip_count > 3, "the members have opened only {skip_count} files");
+        }
+    }
+}
+
+#[test]
 fn leader_whose_checkpoints_stall_is_replaced() {
     run_schedule(async |mut fixture| {
         let _hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("checkpoint.after_flush");

@@ -262,7 +262,7 @@ async fn query_members(
 
 async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<()> {
     let address = require_one_address(connection, "--safe-to-stop")?;
-    let reason = connection.create_admin_client()?.get_status().await?.stop_objection;
+    let reason = connection.create_admin_client()?.fetch_stop_objection().await?;
     if !reason.is_empty() {
         let reason = escape_bytes(reason.as_bytes());
         return Err(ExitStatus::Retryable.with_message(format!("{address} is not safe to stop: {reason}")));

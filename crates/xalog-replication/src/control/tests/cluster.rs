@@ -46,6 +46,8 @@ struct Engine {
     sent_log: Vec<u64>,
     /// By process ID.
     confirmed_lengths: BTreeMap<u64, usize>,
+    /// By a write quorum.
+    confirmed_length: usize,
 }
 
 pub struct Process {
@@ -67,6 +69,16 @@ pub struct Node {
     pub refuses_connections: bool,
     /// Its heartbeats lack [`Heartbeat::is_stop_requested`], as those of release 0.3.0 do.
     pub omits_stop_request: bool,
+    /// It neither sends nor receives claims, as release 0.3.0 does.
+    pub ignores_claims: bool,
+    /// Its certificate lacks the host of its address, so no member can connect to it.
+    pub has_name_mismatch: bool,
+    /// The connections for its appends fail, and those for its heartbeats work.
+    pub has_failing_sessions: bool,
+    /// It lacks the index or the space to lead.
+    pub is_unready: bool,
+    /// While it follows, a write blocks its log.
+    pub is_log_blocked: bool,
     /// While it is set, the log has stalled in that phase.
     pub log_phase: Option<LogPhase>,
     pub is_checkpoint_overdue: bool,
@@ -191,12 +203,16 @@ impl Cluster {
     }
 
     fn refuse_connection(&mut self, task: Task) {
+        self.fail_connection(task, "connection refused", true);
+    }
+
+    fn fail_connection(&mut self, task: Task, message: &str, is_refused: bool) {
         let Task::Request { sender, address, heartbeat, .. } = task else { return };
         let event = Event::HeartbeatAnswered {
             address: address.to_string(),
             serial_number: heartbeat.serial_number,
-            reply: Err("connection refused".into()),
-            is_refused: true,
+            reply: Err(message.into()),
+            is_refused,
             round_trip: Duration::ZERO,
         };
         self.schedule_task(1, sender.0, Some(sender.1), Task::Step(event));
@@ -209,6 +225,16 @@ impl Cluster {
     pub fn replace_binary(&mut self, index: usize, max_format: u32) {
         self.nodes[index].config.max_format = max_format;
         self.restart_node(index);
+    }
+
+    /// Upgrades every node, and activates the newest format.
+    pub fn finalize_upgrade(&mut self) {
+        for index in 0..self.nodes.len() {
+            self.replace_binary(index, FORMAT_VERSION);
+            self.wait_until_healthy();
+        }
+        self.run_command(Command::FinalizeUpgrade).unwrap();
+        self.run_ticks(10);
     }
 
     pub fn get_machine(&self, index: usize) -> &Machine {
@@ -334,6 +360,8 @@ impl Cluster {
         let task = Task::Request { sender, address, heartbeat, start_time_ms: self.time_ms };
         if self.rejects_cut_links && self.cut_links.contains(&link) {
             self.refuse_connection(task);
+        } else if self.nodes[index].has_name_mismatch {
+            self.fail_connection(task, peers::NAME_MISMATCH_MESSAGE, false);
         } else if loss_probability > 0.0 && self.random.random_bool(loss_probability) {
             self.retransmission_times_ms.insert(link, self.time_ms + RETRANSMISSION_MS);
             self.schedule_task(RETRANSMISSION_MS, index, None, task);
@@ -382,6 +410,15 @@ impl Cluster {
                 .any(|node| node.omits_stop_request && node.config.process_id == peer.process_id)
         {
             peer.is_stop_requested = None;
+        }
+        if let Event::HeartbeatReceived(peer) | Event::HeartbeatAnswered { reply: Ok(peer), .. } = &mut event
+            && (self.nodes[index].ignores_claims
+                || self
+                    .nodes
+                    .iter()
+                    .any(|node| node.ignores_claims && node.config.process_id == peer.process_id))
+        {
+            peer.process_claims.clear();
         }
         let process_id = self.nodes[index].config.process_id;
         let process = self.nodes[index].process.as_mut().expect("the node runs");
@@ -447,6 +484,9 @@ impl Cluster {
             Task::Tick => {
                 self.schedule_task(TICK_MS, index, Some(process_id), Task::Tick);
                 self.observe_directory(index);
+                let unready_nodes = self.nodes.iter().filter(|node| node.is_unready);
+                let unready_ids = unready_nodes.map(|node| node.disk.stored.id).collect();
+                self.step_machine(index, Event::FollowersObserved { unready_ids }).unwrap();
                 self.replicate_log(index);
                 self.observe_health(index);
                 Event::Tick
@@ -547,12 +587,13 @@ impl Cluster {
         };
         let serial_number = process.machine.get_serial_number();
         let event = match &process.engine {
-            None if !process.is_follower_open => return,
+            None if !process.is_follower_open || self.nodes[index].is_log_blocked => return,
             None => Event::LogObserved { serial_number, log: disk.describe_log() },
             Some(engine) => {
                 let engine = EngineReport {
                     synced_tip: get_tip(&disk.log).unwrap(),
                     sent_tip: get_tip(&engine.sent_log).unwrap(),
+                    confirmed_tip: get_tip(&engine.sent_log[..engine.confirmed_length]),
                     plan_version: process.plan.membership.version,
                     log_phase: log_phase.unwrap_or(LogPhase::Waiting),
                     last_sync_latency: Duration::from_millis(self.nodes[index].degradation.sync_ms),
@@ -594,6 +635,7 @@ impl Cluster {
             .filter(|length| plan.is_write_quorum(|id| get_length(id) >= Some(*length)))
             .max()
             .unwrap_or(0);
+        engine.confirmed_length = length;
         if !self.acknowledged_log.starts_with(&disk.log[..length]) {
             assert!(
                 disk.log[..length].starts_with(&self.acknowledged_log),
@@ -608,6 +650,10 @@ impl Cluster {
         for (address, follower) in
             plan.followers.clone().into_iter().filter(|(_, follower)| follower.process_id.is_some())
         {
+            if self.nodes[index].has_failing_sessions {
+                self.step_machine(index, Event::SessionFailed { follower_id: follower.id }).unwrap();
+                continue;
+            }
             self.send_message(
                 index,
                 self.resolve_address(index, address.parse().unwrap()),

@@ -113,3 +113,20 @@ fn random_partitions_and_routes_beside_a_copy_leave_one_history() {
         cluster.wait_until_healthy();
     }
 }
+
+/// The original stays admitted, and the leader counts it again once its address returns.
+#[test]
+fn a_copy_of_a_voter_that_ignores_claims_gets_no_vote_after_its_address_has_returned() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    for index in [1, COPY_INDEX] {
+        cluster.nodes[index].ignores_claims = true;
+    }
+    start_copy(&mut cluster, 1);
+    cluster.routes.extend([0, 2].map(|sender| ((sender, 1), COPY_INDEX)));
+    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.routes.clear();
+    cluster.run_ticks(5);
+    assert!(cluster.get_machine(1).is_admitted && cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.split_network(&[2, COPY_INDEX]);
+    assert_only_first_node_leads(&mut cluster);
+}

@@ -138,3 +138,19 @@ fn a_forced_removal_that_cannot_succeed_does_not_depose_the_leader() {
     force_removal(&mut cluster, 0, "2").unwrap_err();
     assert!(cluster.get_machine(0).is_leader());
 }
+
+#[test]
+fn a_sole_voter_beside_a_demoted_member_reports_no_voter_addresses() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    kill_and_demote(&mut cluster, 2);
+    assert_eq!(cluster.get_machine(0).list_voter_addresses(), ["0", "1", "2"]);
+    assert_eq!(cluster.get_machine(0).list_nonvoting_addresses(), [""; 0]);
+    cluster.kill_process(1);
+    cluster.nodes[0].config.peer_addresses.clear();
+    cluster.restart_node(0);
+    cluster.run_ticks(DEMOTION_TIMEOUT_TICKS + FAILOVER_TICKS);
+    force_removal(&mut cluster, 0, "1").unwrap();
+    cluster.wait_for_commit(FAILOVER_TICKS);
+    assert_eq!(cluster.get_machine(0).list_voter_addresses(), [""; 0]);
+    assert_eq!(cluster.get_machine(0).list_nonvoting_addresses(), ["2"]);
+}

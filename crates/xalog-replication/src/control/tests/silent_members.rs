@@ -201,15 +201,120 @@ fn a_voter_behind_a_rejecting_firewall_stands_in_for_a_lost_leader() {
     cluster.wait_for_commit(10 * FAILOVER_TICKS);
 }
 
-/// Known bug: journal/bugs/one-way-cut-blocks-vote.md.
+fn assert_vote_behind_one_way_cut(mut cluster: Cluster) {
+    let leader_index = cluster.find_leader().unwrap();
+    let [voter_index, candidate_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+    cluster.blocked_connections.push((voter_index, candidate_index));
+    cluster.restart_node(candidate_index);
+    cluster.wait_until_healthy();
+    cluster.kill_process(leader_index);
+    cluster.wait_until(2 * FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(candidate_index));
+    cluster.wait_for_commit(FAILOVER_TICKS);
+}
+
 #[test]
-#[should_panic(expected = "the condition does not hold after 40 ticks")]
 fn a_follower_votes_for_a_restarted_voter_that_it_cannot_connect_to() {
     let mut cluster = Cluster::new(1, 3, 3);
-    cluster.blocked_connections.push((1, 2));
-    cluster.restart_node(2);
+    cluster.finalize_upgrade();
+    assert_vote_behind_one_way_cut(cluster);
+}
+
+/// `journal/bugs/one-way-cut-blocks-vote-in-format-4.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 40 ticks")]
+fn a_follower_of_format_4_votes_for_a_restarted_voter_that_it_cannot_connect_to() {
+    assert_vote_behind_one_way_cut(Cluster::new(1, 3, 3));
+}
+
+#[test]
+fn a_group_restarts_although_the_certificate_of_one_voter_lacks_its_address() {
+    for voter_count in [2, 3] {
+        let mut cluster = Cluster::new(1, voter_count, voter_count);
+        cluster.nodes[0].has_name_mismatch = true;
+        (0..voter_count).for_each(|index| cluster.restart_node(index));
+        cluster.run_ticks(2);
+        cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    }
+}
+
+#[test]
+fn a_new_member_votes_only_once_it_reaches_the_leader() {
+    let mut cluster = Cluster::new(1, 1, 2);
+    cluster.blocked_connections.push((1, 0));
+    cluster.run_command(cluster.create_addition(1, false)).unwrap();
+    cluster.run_ticks(100);
+    assert_eq!(list_roles(&cluster)[1], VotingRole::Joining);
+    assert!(cluster.list_members()[1].last_error.as_ref().unwrap().contains("--advertise"));
+    cluster.blocked_connections.clear();
     cluster.wait_until_healthy();
-    cluster.kill_process(0);
-    cluster.wait_until(2 * FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(2));
-    cluster.wait_for_commit(FAILOVER_TICKS);
+}
+
+#[test]
+fn a_shutdown_during_a_pause_of_the_other_survivor_waits_for_the_demotion() {
+    for (paused_index, stopped_index) in [(0, 1), (1, 0)] {
+        let mut cluster = create_group_with_silent_voter(3);
+        cluster.nodes[paused_index].is_paused = true;
+        cluster.run_ticks(ELECTION_TIMEOUT_TICKS + 2);
+        cluster.step_machine(stopped_index, Event::StopRequested).unwrap();
+        for _ in 0..ELECTION_TIMEOUT_TICKS {
+            assert!(cluster.get_machine(stopped_index).should_delay_shutdown());
+            cluster.run_ticks(1);
+        }
+        cluster.nodes[paused_index].is_paused = false;
+        stop_node(&mut cluster, stopped_index);
+        cluster.restart_node(stopped_index);
+        cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    }
+}
+
+#[test]
+fn one_of_two_voters_does_not_delay_its_shutdown_beside_a_silent_one() {
+    let mut cluster = Cluster::new(1, 2, 2);
+    cluster.isolate_node(1);
+    cluster.step_machine(0, Event::StopRequested).unwrap();
+    cluster.run_ticks(FAILOVER_TICKS);
+    assert!(!cluster.get_machine(0).should_delay_shutdown());
+}
+
+#[test]
+fn a_leader_restarts_after_a_shutdown_beside_a_voter_with_a_stalled_disk() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let node = &mut cluster.nodes[1];
+    (node.is_log_blocked, node.log_phase, node.remaining_write_count) =
+        (true, Some(LogPhase::Syncing), Some(0));
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
+    stop_node(&mut cluster, 0);
+    cluster.restart_node(0);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    let node = &mut cluster.nodes[1];
+    (node.is_log_blocked, node.log_phase, node.remaining_write_count) = (false, None, None);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_follower_restarts_while_only_the_leader_cannot_reach_the_other_follower() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.cut_links = vec![(0, 2), (2, 0)];
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    stop_node(&mut cluster, 1);
+    cluster.restart_node(1);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(4 * FAILOVER_TICKS);
+    assert_eq!(cluster.find_leader(), Some(1));
+}
+
+/// `journal/bugs/shutdown-beside-unnoticed-stall-stops-store.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 200 ticks")]
+fn a_leader_restarts_after_a_shutdown_beside_an_idle_voter_with_a_stalled_disk() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.is_idle = true;
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    cluster.nodes[1].remaining_write_count = Some(0);
+    stop_node(&mut cluster, 0);
+    cluster.restart_node(0);
+    cluster.is_idle = false;
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
 }

@@ -100,3 +100,20 @@ fn the_previous_binary_on_an_old_disk_is_demoted_and_cannot_join() {
         matches!(result, Err(CommandError::Refused(reason)) if reason.contains("its binary supports formats"))
     );
 }
+
+#[test]
+fn a_conversion_lowers_its_write_quorum_although_a_peer_has_not_joined() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.nodes[3].process = None;
+    let membership = &mut cluster.nodes[0].disk.stored.membership;
+    (membership.voters.write_quorum, membership.members[0].address) = (3, String::new());
+    cluster.nodes[0].config.peer_addresses.push("3".into());
+    for node in &mut cluster.nodes[1..3] {
+        node.disk.stored.membership = Membership::default();
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.run_ticks(2 * FAILOVER_TICKS);
+    assert_eq!(list_roles(&cluster)[3], VotingRole::Joining);
+    cluster.kill_process(2);
+    cluster.wait_for_commit(FAILOVER_TICKS);
+}

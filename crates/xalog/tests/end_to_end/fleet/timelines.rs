@@ -661,7 +661,7 @@ async fn commands_of_format_3_cannot_decode_the_status_of_a_store_with_an_accept
     for (node_index, is_decodable) in [(0, false), (1, true)] {
         let endpoint = format!("http://{}", fleet.get_endpoint(node_index));
         let mut client = xalog_proto::admin_client::AdminClient::connect(endpoint).await.unwrap();
-        let response = client.get_status(xalog_proto::GetStatusRequest {}).await.unwrap();
+        let response = client.get_status(xalog_proto::GetStatusRequest::default()).await.unwrap();
         assert_eq!(Format3Status::decode(&*response.get_ref().encode_to_vec()).is_ok(), is_decodable);
         assert!(response.metadata().contains_key(xalog_proto::MAX_FORMAT_METADATA));
     }

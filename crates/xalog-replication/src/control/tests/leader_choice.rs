@@ -1,0 +1,59 @@
+//! The ability to serve comes before the priority and the length of the log.
+
+use super::{cluster::Cluster, *};
+use crate::tuning::REPLICATION_TIMEOUT_TICKS;
+
+fn create_group_with_priorities(voter_count: usize, preferred_indexes: &[usize]) -> Cluster {
+    let mut cluster = Cluster::new(1, voter_count, voter_count);
+    for index in preferred_indexes {
+        cluster.nodes[*index].process.as_mut().unwrap().machine.config.leader_priority = 1;
+    }
+    cluster
+}
+
+#[test]
+fn a_lagging_voter_with_a_priority_does_not_win_an_election() {
+    let mut cluster = create_group_with_priorities(5, &[0, 4]);
+    cluster.nodes[4].log_phase = Some(LogPhase::Syncing);
+    cluster.run_ticks(2 * STALLED_FOLLOWER_TICKS);
+    cluster.kill_process(0);
+    cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.find_leader().is_some());
+    assert_ne!(cluster.find_leader(), Some(4));
+}
+
+#[test]
+fn the_priority_of_a_voter_without_an_index_or_space_has_no_effect() {
+    let mut cluster = create_group_with_priorities(3, &[2]);
+    cluster.nodes[2].is_unready = true;
+    cluster.run_ticks(5 * OUTRANKED_LEADER_TICKS);
+    assert_eq!(count_elections(&cluster), 1);
+    assert_eq!(cluster.get_machine(2).create_heartbeat().leader_priority, 0);
+    cluster.nodes[2].is_unready = false;
+    cluster.wait_until(OUTRANKED_LEADER_TICKS + FAILOVER_TICKS, |cluster| cluster.find_leader() == Some(2));
+}
+
+#[test]
+fn a_leader_whose_sessions_fail_is_replaced_once_despite_its_priority() {
+    let mut cluster = create_group_with_priorities(3, &[0]);
+    cluster.nodes[0].has_failing_sessions = true;
+    cluster.run_ticks(REPLICATION_TIMEOUT_TICKS - 1);
+    assert_eq!(count_elections(&cluster), 1);
+    cluster.wait_for_commit(FAILOVER_TICKS);
+    cluster.run_ticks(10 * OUTRANKED_LEADER_TICKS);
+    assert_eq!(count_elections(&cluster), 2);
+}
+
+#[test]
+fn a_leader_stays_while_its_followers_catch_up_or_their_disks_stall() {
+    for are_disks_stalled in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        for node in &mut cluster.nodes[1..] {
+            (node.log_phase, node.is_log_blocked) = (Some(LogPhase::Syncing), are_disks_stalled);
+        }
+        cluster.nodes[0].has_failing_sessions = true;
+        cluster.run_ticks(FAILOVER_TICKS);
+        cluster.nodes[0].has_failing_sessions = are_disks_stalled;
+        cluster.run_ticks(10 * REPLICATION_TIMEOUT_TICKS);
+        assert_eq!(cluster.get_machine(0).last_step_down, None);
+    }
+}

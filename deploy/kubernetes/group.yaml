@@ -33,8 +33,10 @@ metadata:
 spec:
   serviceName: inventory
   replicas: 3
-  # No member is ready without the others. Updates still replace one pod at a time.
+  # No member is ready without the others.
   podManagementPolicy: Parallel
+  # A rolling update would stop a member while one with a lower ordinal is down. Run replace-pods instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: xalog, app.kubernetes.io/instance: inventory}
   template:
@@ -78,7 +80,7 @@ spec:
           ports:
             - {name: grpc, containerPort: 7420}
             - {name: metrics, containerPort: 7421}
-          # Updates and evictions stop the next member as soon as this one is ready.
+          # Evictions stop the next member as soon as this one is ready.
           readinessProbe:
             httpGet: {path: /health, port: metrics}
             periodSeconds: 2

@@ -75,6 +75,7 @@ class FaultProxy:
         self.discarded_bytes = b""
         self.refuses_connections = False
         self.handshake_delay = 0
+        self.seconds_per_byte = 0
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -99,6 +100,7 @@ class FaultProxy:
             while data := source.recv(65536):
                 if source not in self.discarded_sockets:
                     target.sendall(data)
+                    time.sleep(self.seconds_per_byte * len(data))
                     continue
                 self.discarded_bytes += data
                 if len(data) > 40:  # Longer than HTTP/2's control frames.

@@ -1,3 +1,4 @@
+import os
 import shutil
 import signal
 import threading
@@ -8,6 +9,8 @@ from test_failover import members, reserve_address, wait_for_leader  # noqa: F40
 
 import xalog
 from xalog import RowChange
+from xalog._errors import ConnectError
+from xalog.v1 import feed_pb2, xalog_pb2
 
 
 def increment_counter(client):
@@ -162,3 +165,62 @@ def test_feed_starts_while_one_of_its_two_learners_is_down(node, client, start_n
     with connect("+".join(learner.endpoint for learner in learners)).subscribe() as feed:
         put_row(client, b"first")
         assert next(feed).changes == [RowChange(b"first", b"")]
+
+
+def test_commit_whose_transfer_outlasts_the_timeouts_arrives_whole(client, proxy, connect):
+    value, commits = os.urandom(5 << 20), []
+    with client.subscribe() as feed:
+        position = feed.position
+    put_row(client, b"large", value)
+    proxy.seconds_per_byte = 1e-6
+    consumer = connect(proxy.endpoint, request_timeout=1)
+
+    def has_read_commit():
+        try:
+            with consumer.subscribe(position) as feed:
+                commits.append(next(feed))
+        except xalog.UnavailableError:
+            return False
+        return True
+
+    wait_until(has_read_commit)
+    assert commits[0].changes == [RowChange(b"large", value)]
+
+
+def test_empty_response_does_not_hide_that_every_member_refuses(members, connect, monkeypatch):  # noqa: F811
+    wait_for_leader(members)
+    feed, answered_subscriptions = connect("+".join(members)).subscribe(), set()
+
+    def respond_once_and_refuse(subscription, timeout):
+        if subscription in answered_subscriptions:
+            raise ConnectError(xalog_pb2.Error(code=xalog_pb2.ERROR_CODE_HISTORY_EXPIRED))
+        answered_subscriptions.add(subscription)
+        return feed_pb2.SubscribeResponse(position=feed.position)
+
+    monkeypatch.setattr("xalog._subscription.Subscription.read_response", respond_once_and_refuse)
+    with feed, pytest.raises(xalog.HistoryUnavailableError):
+        any(feed.read_commits() for _ in range(10))
+
+
+def test_read_commits_merges_the_responses_that_have_arrived(client):
+    with client.subscribe() as feed, client.subscribe() as other_feed:
+        # The other feed's waits separate the commits' responses.
+        for _ in range(40):
+            increment_counter(client)
+            next(other_feed)
+        batches = []
+        while sum(map(len, batches)) < 40:
+            batches.append(feed.read_commits())
+    totals = [int.from_bytes(commit.changes[0].value, "big") for batch in batches for commit in batch]
+    assert totals == list(range(1, 41))
+    assert len(batches) <= 10
+
+
+def test_dropped_feed_ends_its_thread(client):
+    earlier_threads = set(threading.enumerate())
+    feed = client.subscribe()
+    (thread,) = [
+        thread for thread in set(threading.enumerate()) - earlier_threads if thread.name == "xalog-feed"
+    ]
+    del feed
+    wait_until(lambda: not thread.is_alive())

@@ -69,3 +69,11 @@ def test_reads_of_one_store_keep_a_fleet_snapshot_from_expiring(start_node, conn
         assert snapshot[clients[1]].get(b"key") is None
         with pytest.raises(xalog.SnapshotExpiredError, match="not used for 3s"):
             idle.get(b"key")
+
+
+def test_fleet_snapshot_has_its_renewal_interval_on_top_of_its_timeout(start_node, connect):
+    clients = [connect(start_node().endpoint) for _ in range(2)]
+    with xalog.FleetSnapshot(clients, timeout=0.8) as snapshot:
+        time.sleep(1.1)
+        with pytest.raises(xalog.SnapshotExpiredError, match="not used for 1s"):
+            snapshot[clients[1]].get(b"key")

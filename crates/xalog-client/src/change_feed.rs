@@ -2,22 +2,19 @@
 
 use std::{time::Duration, vec};
 
-use tokio::time::{Instant, sleep, timeout};
-use tonic::{Status, Streaming};
-use xalog_proto::{
-    CommittedBranch, SubscribeRequest, SubscribeResponse, change_feed_client::ChangeFeedClient,
-};
+use tokio::time::{Instant, sleep};
+use xalog_proto::{CommittedBranch, SubscribeRequest, SubscribeResponse};
 
 use crate::{
     ClientError, ClientOptions,
-    admin::create_store_call,
     error::{decode_refusal, describe_status},
     feed_failures::FeedFailures,
     members::MemberSet,
     split_endpoint,
+    subscription::Subscription,
 };
 
-/// A member responds twice a second. Each further attempt waits longer, because a large commit may take that long.
+/// A member responds twice a second. Each further attempt waits longer, because a distant or busy member may need that.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(30);
 
@@ -31,7 +28,10 @@ pub struct ChangeFeed {
     address: String,
     /// Its position follows `commits`.
     request: SubscribeRequest,
-    responses: Option<Streaming<SubscribeResponse>>,
+    subscription: Option<Subscription>,
+    /// These outlast a call, which may be cancelled, or return a response without progress.
+    failures: FeedFailures,
+    failure_time: Option<Instant>,
     commits: vec::IntoIter<CommittedBranch>,
     /// Precedes `commits`, unless that is empty.
     consumed_position: String,
@@ -66,16 +66,22 @@ impl ChangeFeed {
             options.expected_store_id = Some(identify_store(&members, options.request_timeout).await?);
         }
         let position = position.unwrap_or_default().into();
-        let request =
-            SubscribeRequest { position, key_prefix: key_prefix.into(), prefers_leader: addresses.len() > 1 };
-        let (responses, commits, consumed_position) = Default::default();
+        let request = SubscribeRequest {
+            position,
+            key_prefix: key_prefix.into(),
+            prefers_leader: addresses.len() > 1,
+            accepts_fragments: true,
+        };
+        let (subscription, failures, failure_time, commits, consumed_position) = Default::default();
         let mut feed = Self {
             options,
             address: addresses[0].clone(),
             configured_addresses: addresses,
             reported_addresses: members.list_reported_addresses(),
             request,
-            responses,
+            subscription,
+            failures,
+            failure_time,
             commits,
             consumed_position,
         };
@@ -107,7 +113,7 @@ impl ChangeFeed {
         }
     }
 
-    /// Like [`Self::read_commit`], for all commits that arrive together. Returns none after about half a second without
+    /// Like [`Self::read_commit`], for the commits that have arrived. Returns none after about half a second without
     /// any, and the position may have advanced even then.
     pub async fn read_commits(&mut self) -> Result<Vec<CommittedBranch>, ClientError> {
         if self.commits.len() == 0 {
@@ -117,13 +123,25 @@ impl ChangeFeed {
     }
 
     async fn receive_response(&mut self) -> Result<(), ClientError> {
-        let (mut failure_time, mut failures) = (None::<Instant>, FeedFailures::default());
+        let result = self.read_from_any_member().await;
+        // A refusal shows that records follow the position, so a response without progress does not serve the feed.
+        if result.is_err() || !self.failures.has_refusal() || self.request.position != self.consumed_position
+        {
+            (self.failures, self.failure_time) = Default::default();
+        }
+        result
+    }
+
+    async fn read_from_any_member(&mut self) -> Result<(), ClientError> {
         loop {
             let address = self.address.clone();
+            let subscription = self
+                .subscription
+                .get_or_insert_with(|| Subscription::new(&self.options, &address, self.request.clone()));
             let response_timeout =
-                RESPONSE_TIMEOUT + failure_time.map_or(Duration::ZERO, |time| time.elapsed());
-            let status = match timeout(response_timeout, self.read_from_member(&address)).await {
-                Ok(Ok(SubscribeResponse { commits, position, member_addresses, store_id })) => {
+                RESPONSE_TIMEOUT + self.failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+            let status = match subscription.read_response(response_timeout).await {
+                Ok(SubscribeResponse { commits, position, member_addresses, store_id, .. }) => {
                     if !store_id.is_empty() {
                         self.options.expected_store_id.get_or_insert(store_id);
                     }
@@ -132,10 +150,7 @@ impl ChangeFeed {
                     self.record_members(member_addresses);
                     return Ok(());
                 }
-                Ok(Err(status)) => status,
-                Err(_) => {
-                    Status::deadline_exceeded(format!("no response arrived within {response_timeout:.1?}"))
-                }
+                Err(status) => status,
             };
             let error = decode_refusal(&status).unwrap_or_else(|| ClientError::NotSent {
                 endpoint: address.as_str().into(),
@@ -144,16 +159,16 @@ impl ChangeFeed {
             if let Some(members) = error.get_node_error().and_then(|error| error.members.as_ref()) {
                 self.record_members(members.voter_addresses.clone());
             }
-            self.responses = None;
-            failures.record_failure(address, error)?;
-            self.address = self.find_next_address(&failures);
+            self.subscription = None;
+            self.failures.record_failure(address, error)?;
+            self.address = self.find_next_address(&self.failures);
             if let Some(refusal) =
-                failures.find_final_refusal(&self.configured_addresses, &self.reported_addresses)
+                self.failures.find_final_refusal(&self.configured_addresses, &self.reported_addresses)
             {
                 return Err(refusal);
             }
-            if failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout {
-                return Err(failures.into_timeout_error(&self.configured_addresses));
+            if self.failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout {
+                return Err(std::mem::take(&mut self.failures).into_timeout_error(&self.configured_addresses));
             }
             // Also after a follower's `NOT_LEADER`, because the leader may be unreachable.
             sleep(RETRY_INTERVAL).await;
@@ -171,20 +186,5 @@ impl ChangeFeed {
         let learners = failures.list_learners_to_query(&self.configured_addresses);
         let addresses = self.configured_addresses.iter().chain(&self.reported_addresses).chain(learners);
         addresses.min_by_key(|address| (**address <= self.address, *address)).unwrap_or(&self.address).clone()
-    }
-
-    async fn read_from_member(&mut self, address: &str) -> Result<SubscribeResponse, Status> {
-        let responses = match &mut self.responses {
-            Some(responses) => responses,
-            responses => {
-                let transport = self.options.build_transport(address);
-                let channel =
-                    transport.map_err(|error| Status::unavailable(error.to_string()))?.connect_lazy();
-                let call = create_store_call(self.request.clone(), self.options.expected_store_id.as_deref());
-                let mut stub = ChangeFeedClient::new(channel).max_decoding_message_size(usize::MAX);
-                responses.insert(stub.subscribe(call).await?.into_inner())
-            }
-        };
-        responses.message().await?.ok_or_else(|| Status::unavailable("the node has ended the change feed"))
     }
 }

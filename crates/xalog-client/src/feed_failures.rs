@@ -37,6 +37,10 @@ impl FeedFailures {
         Ok(())
     }
 
+    pub fn has_refusal(&self) -> bool {
+        !self.refusals.is_empty()
+    }
+
     fn find_stale_store_error(&self, address: &str) -> Option<&ClientError> {
         self.other_failures.get(address).filter(|error| error.get_code() == Some(ErrorCode::StaleStore))
     }

@@ -36,6 +36,7 @@ mod retry;
 mod send_pacer;
 mod send_queue;
 mod snapshot;
+mod subscription;
 mod transport;
 mod tuning;
 

@@ -119,20 +119,36 @@ impl Snapshot {
     pub async fn create_for_fleet(clients: &[Client], timeout: Duration) -> Result<Vec<Self>, ClientError> {
         let first_client =
             clients.first().ok_or_else(|| ClientError::InvalidArgument("clients is empty".into()))?;
-        let timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into()) as u32;
+        // A read renews the other stores only once the renewal interval has passed.
+        let store_timeout = if clients.len() > 1 { timeout.saturating_add(timeout / 4) } else { timeout };
+        let timeout_ms = store_timeout.as_millis().clamp(1, u32::MAX.into()) as u32;
         let request =
-            CreateSnapshotRequest { store_count: clients.len() as u32, timeout_ms, exact_prefix: None };
+            CreateSnapshotRequest { store_count: clients.len() as u32, timeout_ms, ..Default::default() };
         let mut attempt = Attempt::new(first_client.get_request_timeout());
-        let (snapshot_ids, positions): (Vec<_>, Vec<_>) = loop {
-            match create_snapshot_ids(request.clone(), |index, request| clients[index].send_request(request))
-                .await
-            {
+        loop {
+            // Only a response names the snapshot to release, so the attempt outlives a cancelled call.
+            let task = tokio::spawn(Self::run_creation(clients.into(), request.clone(), timeout));
+            let result = task.await.map_err(|error| ClientError::NotSent {
+                endpoint: first_client.get_endpoint().into(),
+                reason: format!("the task that creates the snapshot has ended: {error}").into(),
+            });
+            match result? {
                 Err(error) if error.is_retryable() => {
                     sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
                 }
-                result => break result?.into_iter().unzip(),
+                result => return result,
             }
-        };
+        }
+    }
+
+    async fn run_creation(
+        clients: Vec<Client>,
+        request: CreateSnapshotRequest,
+        timeout: Duration,
+    ) -> Result<Vec<Self>, ClientError> {
+        let send_request = |index: usize, request| clients[index].send_request(request);
+        let (snapshot_ids, positions): (Vec<_>, Vec<_>) =
+            create_snapshot_ids(request, send_request).await?.into_iter().unzip();
         let leases = Arc::new(Leases {
             stores: clients.iter().cloned().zip(snapshot_ids).collect(),
             renewal_interval: timeout / 4,

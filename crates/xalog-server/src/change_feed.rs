@@ -6,8 +6,8 @@ use axum::{
     extract::{Request, State},
     response::Response,
 };
-use futures::{TryStreamExt, stream};
-use prost::Message;
+use futures::{StreamExt, TryStreamExt, stream};
+use prost::{Message, bytes::Bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::metadata::MetadataMap;
 use xalog_engine::{Environment, FeedPosition, StoreId};
@@ -16,8 +16,9 @@ use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse};
 
 use crate::{
     authorization::Authorizer,
-    connection::ConnectionInfo,
-    framing::{decode_request, send_encoded_messages},
+    connection::{CloseSignal, ConnectionInfo},
+    feed_pages::{LargePageBudget, PageReservation, split_page},
+    framing::{decode_request, send_framed_chunks},
     group::create_not_leader_error,
     metrics::{Metric, list_metrics},
     node::{Phase, ServerState},
@@ -29,13 +30,10 @@ const MAX_SUBSCRIPTION_COUNT: usize = 64;
 const MAX_KEY_PREFIX_LENGTH: usize = 64 << 10;
 /// The most threads, and the most large commits, that the reads of all subscriptions take together.
 const MAX_READ_COUNT: usize = 2;
-/// Each subscription may hold a page of this size. Larger ones share [`LARGE_PAGE_BUDGET_BYTES`].
-const MAX_SMALL_PAGE_BYTES: usize = 2 << 20;
-const LARGE_PAGE_BUDGET_BYTES: usize = 256 << 20;
 
 pub(crate) struct FeedLimits {
     subscriptions: Arc<Semaphore>,
-    large_page_bytes: Arc<Semaphore>,
+    large_pages: LargePageBudget,
     reads: Semaphore,
 }
 
@@ -43,7 +41,7 @@ impl Default for FeedLimits {
     fn default() -> Self {
         Self {
             subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
-            large_page_bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(),
+            large_pages: LargePageBudget::default(),
             reads: Semaphore::new(MAX_READ_COUNT),
         }
     }
@@ -61,13 +59,15 @@ struct Subscription {
     authorizer: Authorizer,
     key_prefix: Vec<u8>,
     prefers_leader: bool,
+    accepts_fragments: bool,
+    close_signal: Arc<CloseSignal>,
     /// The last ones that a response had.
     member_addresses: Vec<String>,
     /// Until the first response takes it.
     store_id: Vec<u8>,
     has_caught_up: bool,
     /// For the last response, until the connection asks for the next.
-    large_page_permit: Option<OwnedSemaphorePermit>,
+    page_reservation: Option<Arc<PageReservation>>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -77,10 +77,11 @@ impl Subscription {
     async fn open(
         node: Arc<ServerState>,
         authorizer: Authorizer,
+        close_signal: Arc<CloseSignal>,
         store_id: StoreId,
         request: SubscribeRequest,
     ) -> Result<(Self, ChangeStream), Error> {
-        let SubscribeRequest { position, key_prefix, prefers_leader } = request;
+        let SubscribeRequest { position, key_prefix, prefers_leader, accepts_fragments } = request;
         if key_prefix.len() > MAX_KEY_PREFIX_LENGTH {
             let message = format!(
                 "key_prefix length is {}, which exceeds the limit of {MAX_KEY_PREFIX_LENGTH}",
@@ -111,19 +112,21 @@ impl Subscription {
                 authorizer,
                 key_prefix,
                 prefers_leader,
+                accepts_fragments,
+                close_signal,
                 member_addresses: Vec::new(),
                 store_id: store_id.0.into(),
                 has_caught_up: false,
-                large_page_permit: None,
+                page_reservation: None,
                 _permit,
             },
             stream,
         ))
     }
 
-    /// Returns the parts of an encoded [`SubscribeResponse`].
-    async fn read_response(&mut self, stream: ChangeStream) -> Result<(Vec<Vec<u8>>, ChangeStream), Error> {
-        self.large_page_permit = None;
+    /// Returns the chunks of a [`SubscribeResponse`] and its fragments.
+    async fn read_response(&mut self, stream: ChangeStream) -> Result<(Vec<Bytes>, ChangeStream), Error> {
+        self.page_reservation = None;
         if self.prefers_leader
             && self.has_caught_up
             && let Some(report) = self.node.member.get_follower_report()
@@ -140,17 +143,8 @@ impl Subscription {
         })?;
         // After the wait, so that no commit from after a revocation is sent.
         self.authorizer.authorize_feed(&self.key_prefix)?;
-        let byte_count = page.output.commits.0.len().min(LARGE_PAGE_BUDGET_BYTES);
-        if byte_count > MAX_SMALL_PAGE_BYTES {
-            let permit =
-                limits.large_page_bytes.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
-                    let message = format!(
-                        "other consumers' unread responses leave no memory for one of {byte_count} bytes"
-                    );
-                    create_error(ErrorCode::Overloaded, message)
-                })?;
-            self.large_page_permit = Some(permit);
-        }
+        self.page_reservation =
+            limits.large_pages.reserve_page(page.output.commits.0.len(), &self.close_signal)?;
         self.has_caught_up = page.has_caught_up;
         let mut remainder = SubscribeResponse {
             position: page.format_feed_position(),
@@ -162,7 +156,10 @@ impl Subscription {
             remainder.member_addresses.clone_from(&member_addresses);
             self.member_addresses = member_addresses;
         }
-        Ok((vec![page.output.commits.0, remainder.encode_to_vec()], stream))
+        Ok((
+            split_page(page.output.commits.0.into(), remainder.encode_to_vec(), self.accepts_fragments),
+            stream,
+        ))
     }
 }
 
@@ -182,16 +179,24 @@ pub(crate) async fn serve_subscription(State(node): State<Arc<ServerState>>, cal
             }
             None => phase.into_engine()?.get_store_id(),
         };
-        let authorizer = Authorizer::new(&node, ConnectionInfo::from_extensions(&parts.extensions).caller);
-        Subscription::open(node.clone(), authorizer, store_id, request).await.map_err(convert_to_status)
+        let connection = ConnectionInfo::from_extensions(&parts.extensions);
+        let authorizer = Authorizer::new(&node, connection.caller);
+        Subscription::open(node.clone(), authorizer, connection.close_signal, store_id, request)
+            .await
+            .map_err(convert_to_status)
     };
     let state = match open_subscription.await {
         Ok(state) => state,
         Err(status) => return status.into_http(),
     };
     let responses = stream::try_unfold(state, |(mut subscription, stream)| async move {
-        let (response, stream) = subscription.read_response(stream).await?;
-        Ok(Some((response, (subscription, stream))))
+        let (chunks, stream) = subscription.read_response(stream).await?;
+        let reservation = subscription.page_reservation.clone();
+        let chunks = stream::iter(chunks).map(move |chunk| {
+            reservation.iter().for_each(|reservation| reservation.record_progress());
+            Ok(chunk)
+        });
+        Ok(Some((chunks, (subscription, stream))))
     });
-    send_encoded_messages(responses.map_err(convert_to_status))
+    send_framed_chunks(responses.map_err(convert_to_status).try_flatten())
 }

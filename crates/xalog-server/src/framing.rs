@@ -153,18 +153,25 @@ pub(crate) async fn decode_request<T: Message + Default + 'static>(body: Body) -
 pub(crate) fn send_encoded_messages(
     messages: impl Stream<Item = Result<Vec<Vec<u8>>, Status>> + Send + 'static,
 ) -> Response {
-    let frames = messages.chain(stream::once(ready(Err(Status::ok(""))))).flat_map(|message| {
+    send_framed_chunks(messages.flat_map(|message| {
         stream::iter(match message {
             Ok(parts) => {
                 let mut prefix = Vec::new();
                 put_prefix(&mut prefix, parts.iter().map(Vec::len).sum());
                 let parts = iter::once(prefix).chain(parts).filter(|part| !part.is_empty());
-                parts.map(|part| Ok(Frame::data(part.into()))).collect()
+                parts.map(|part| Ok(part.into())).collect()
             }
-            Err(status) => vec![create_trailers(status)],
+            Err(status) => vec![Err(status)],
         })
-    });
-    create_response(frames)
+    }))
+}
+
+/// Like [`send_encoded_messages`], for `chunks` that include the messages' prefixes.
+pub(crate) fn send_framed_chunks(
+    chunks: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> Response {
+    let chunks = chunks.chain(stream::once(ready(Err(Status::ok("")))));
+    create_response(chunks.map(|chunk| chunk.map(Frame::data).or_else(create_trailers)))
 }
 
 fn create_trailers(status: Status) -> Result<Frame<Bytes>, Status> {

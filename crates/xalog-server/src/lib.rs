@@ -14,6 +14,7 @@ mod connection;
 mod diagnostics;
 mod eviction;
 mod expiring_stream;
+mod feed_pages;
 mod framing;
 mod group;
 mod health;

@@ -2,24 +2,22 @@
 
 from __future__ import annotations
 
-import threading
 import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
 
-import grpc
-
 from xalog._channel import Channel
-from xalog._connection import CLOSED_ERROR, Connection
-from xalog._errors import ConnectError, create_unavailable, decode_error, extract_error
+from xalog._connection import CLOSED_ERROR
+from xalog._errors import ConnectError, decode_error
 from xalog._feed_failures import FeedFailures
 from xalog._members import LeaderSearch
+from xalog._subscription import Subscription
 from xalog._xid import Xid, decode_xid
 from xalog.v1 import feed_pb2
 
-# A member responds twice a second. Each further attempt waits longer, as a large commit may take that long.
+# A member responds twice a second. Each further attempt waits longer, as a distant or busy one may need that.
 _RESPONSE_TIMEOUT = 2.0
 _RETRY_INTERVAL = 0.03
 
@@ -62,41 +60,6 @@ class CommittedBranch:
         ]
 
 
-class _Subscription:
-    """One call to one member. Its methods raise ConnectError."""
-
-    def __init__(
-        self, connection: Connection, address: str, store_id: bytes, request: feed_pb2.SubscribeRequest
-    ) -> None:
-        self._channel = connection.channels.open_channel(address)
-        subscribe: grpc.UnaryStreamMultiCallable[bytes, feed_pb2.SubscribeResponse] = (
-            self._channel.unary_stream(
-                "/xalog.v1.ChangeFeed/Subscribe", response_deserializer=feed_pb2.SubscribeResponse.FromString
-            )
-        )
-        metadata = (("xalog-store-id", store_id.hex()),) if store_id else ()
-        self._responses = subscribe(request.SerializeToString(), metadata=metadata)
-
-    def read_response(self, timeout: float) -> feed_pb2.SubscribeResponse:
-        timer = threading.Timer(timeout, self._responses.cancel)
-        timer.start()
-        try:
-            return next(self._responses)
-        except grpc.RpcError as failure:
-            if failure.code() is grpc.StatusCode.CANCELLED:
-                raise ConnectError(
-                    create_unavailable(f"no response arrived within {timeout:.1f} s")
-                ) from None
-            raise ConnectError(extract_error(failure)) from None
-        except StopIteration:
-            raise ConnectError(create_unavailable("the node has ended the change feed")) from None
-        finally:
-            timer.cancel()
-
-    def close(self) -> None:
-        self._channel.close()
-
-
 class ChangeFeed:
     """Yields a store's commits in order, each once, and resumes on another member after a failure.
 
@@ -115,11 +78,15 @@ class ChangeFeed:
         self._reported_addresses: list[str] = []
         self._address = self._configured_addresses[0]
         self._request = feed_pb2.SubscribeRequest(
-            position=position, key_prefix=key_prefix, prefers_leader=len(self._configured_addresses) > 1
+            position=position,
+            key_prefix=key_prefix,
+            prefers_leader=len(self._configured_addresses) > 1,
+            accepts_fragments=True,
         )
+        self._reset_failures()
         self._consumed_position = ""
         self._commits: deque[feed_pb2.CommittedBranch] = deque()
-        self._subscription: _Subscription | None = None
+        self._subscription: Subscription | None = None
         self._is_closed = False
         # With one address, the first response sets it.
         self._store_id = connection.store_id
@@ -170,7 +137,7 @@ class ChangeFeed:
         return CommittedBranch(message)
 
     def read_commits(self) -> list[CommittedBranch]:
-        """Returns the commits that arrive together, or none after about half a second without any."""
+        """Returns the commits that have arrived, or none after about half a second without any."""
         if not self._commits:
             self._receive_response()
         commits, self._commits = self._commits, deque()
@@ -193,7 +160,7 @@ class ChangeFeed:
 
     def _read_from_member(self, timeout: float) -> None:
         try:
-            subscription = self._subscription or _Subscription(
+            subscription = self._subscription or Subscription(
                 self._connection, self._address, self._store_id or self._connection.store_id, self._request
             )
             self._subscription = subscription
@@ -222,9 +189,23 @@ class ChangeFeed:
             addresses.update(self._connection.members.list_addresses(self._store_id))
         return min(addresses, key=lambda address: (address <= self._address, address))
 
+    def _reset_failures(self) -> None:
+        self._failures = FeedFailures(self._configured_addresses)
+        self._failure_time: float | None = None
+
     def _receive_response(self) -> None:
-        failure_time, failure_duration = None, 0.0
-        failures = FeedFailures(self._configured_addresses)
+        try:
+            self._read_from_any_member()
+        except BaseException:
+            self._reset_failures()
+            raise
+        # A refusal shows that records follow the position, so a response without progress serves no feed.
+        if not self._failures.has_refusal() or self._request.position != self._consumed_position:
+            self._reset_failures()
+
+    def _read_from_any_member(self) -> None:
+        failures = self._failures
+        failure_duration = time.monotonic() - self._failure_time if self._failure_time else 0.0
         while not self._is_closed:
             if self._connection.is_closed:
                 self._end_subscription()
@@ -237,8 +218,8 @@ class ChangeFeed:
             failures.record_failure(self._address, error)
             self._record_members(error.members.voter_addresses)
             self._address = self._find_next_address(failures)
-            failure_time = failure_time or time.monotonic()
-            failure_duration = time.monotonic() - failure_time
+            self._failure_time = self._failure_time or time.monotonic()
+            failure_duration = time.monotonic() - self._failure_time
             if refusal := failures.find_final_refusal(self._reported_addresses):
                 raise refusal
             if failure_duration >= self._timeout:

@@ -31,6 +31,9 @@ class FeedFailures:
         else:
             raise decode_error(error, address)
 
+    def has_refusal(self) -> bool:
+        return bool(self._refusals)
+
     def _list_stale_store_errors(self, addresses: Sequence[str]) -> list[XalogError]:
         return [
             decode_error(error, address)

@@ -30,6 +30,9 @@ class FleetSnapshot:
         if not clients:
             raise ValueError("clients is empty")
         timeout_ms = convert_timeout("timeout", timeout)
+        if len(clients) > 1:
+            # A read renews the other stores only once the renewal interval has passed.
+            timeout_ms = min(timeout_ms + timeout_ms // 4, 2**32 - 1)
         channels = [client._channel for client in clients]
         self._leases, self._positions = run_with_retries(
             lambda: _create_leases(channels, timeout_ms), timeout=channels[0].request_timeout

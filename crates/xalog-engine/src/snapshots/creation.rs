@@ -55,6 +55,8 @@ use crate::{
 pub const MAX_STORE_COUNT: usize = 1024;
 /// A snapshot waits for a prepared branch until it is this old. A stalled branch thus delays no snapshot.
 const MAX_AWAITED_VOTE_AGE: Duration = Duration::from_millis(200);
+/// Well below the time for which a fleet's other stores wait for the next step.
+const MAX_DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The order of the variants is part of the protocol between members of different releases.
 #[derive(Serialize, Deserialize)]
@@ -134,7 +136,8 @@ impl Node {
         RequestError::check_limit("exact_prefix length", prefix_length, self.options.limits.max_key_bytes)?;
         let exact_range = request
             .exact_prefix
-            .map(|prefix| KeyRange::from_user_keys(&prefix, &compute_prefix_end(&prefix)));
+            .as_ref()
+            .map(|prefix| KeyRange::from_user_keys(prefix, &compute_prefix_end(prefix)));
         if store_count > 1 {
             self.known_timelines.check_restore_confirmed(&self.log)?;
             // Otherwise the other stores would hold commits in vain.
@@ -144,14 +147,19 @@ impl Node {
         // Scans sort the memtable's keys, and the writes in doubt get a tree.
         let memory_bytes =
             2 * (self.state.index.get_memtable_bytes() + self.admission.get_prepared_bytes() as usize);
-        self.snapshots.add_lease(snapshot_id, request.timeout_ms, memory_bytes)?;
-        let parameters = Parameters {
+        self.snapshots.add_lease(snapshot_id, &request, memory_bytes)?;
+        let mut parameters = Parameters {
             exact_range,
             store_count,
             start_sequence: self.log.get_end_position().sequence,
             start_timestamp: self.retention_clock.get_timestamp(),
-            inline_sync_suspension: (store_count > 1).then(|| self.log.suspend_inline_syncs()),
+            inline_sync_suspension: None,
         };
+        if let Some(range) = parameters.exact_range.as_ref().filter(|_| request.decision_timeout_ms > 0) {
+            let timeout = Duration::from_millis(request.decision_timeout_ms.into());
+            self.wait_for_writers(range, timeout.min(MAX_DECISION_TIMEOUT)).await;
+        }
+        parameters.inline_sync_suspension = (store_count > 1).then(|| self.log.suspend_inline_syncs());
         self.wait_for_recent_votes().await;
 
         let (mut stage, mut content) = (Stage::Incomplete(parameters, Step::Created), Some(Content::Created));
@@ -261,6 +269,34 @@ impl Node {
         }
         for (deadline, decision) in waits {
             let _ = timeout_at(deadline, decision.wait()).await;
+        }
+    }
+
+    /// Waits for the decisions of the prepared branches that write in `range`. A later vote is not flagged, so a
+    /// steady load cannot prolong the wait.
+    async fn wait_for_writers(&self, range: &KeyRange, timeout: Duration) {
+        let (deadline, mut waits) = (Instant::now() + timeout, Vec::new());
+        for mut shard in self.state.branches.lock_each_shard() {
+            waits.extend(
+                shard.prepared.values_mut().map(|branch| {
+                    (branch.vote.clone(), branch.decision_signal.get_or_insert_default().clone())
+                }),
+            );
+        }
+        let wait_for_all = async {
+            for (vote, decision) in waits {
+                let writes =
+                    vote.keys.iter().filter(|key| key.access.get_stored_row().is_some()).map(|key| &key.key);
+                let mut keys = writes.chain(vote.list_increments().map(|(key, _)| key));
+                if keys.any(|key| (&range.start..&range.end).contains(&key)) {
+                    decision.wait().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, wait_for_all) => {}
+            _ = self.lifetime.wait_until_stopped() => {}
         }
     }
 

@@ -27,7 +27,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use xalog_index::Index;
-use xalog_proto::ErrorCode;
+use xalog_proto::{CreateSnapshotRequest, ErrorCode};
 
 use self::{
     hold_budget::HoldBudget, marks::MarkTable, message_budget::MessageBudget, rows::Snapshot, stage::Stage,
@@ -38,6 +38,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
 /// Between the steps of a creation.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// At a limit, a snapshot with `is_evictable` yields to a new one after this long without a read.
+const EVICTABLE_IDLE_TIME: Duration = Duration::from_secs(15);
+/// So does one of a single store that was never read after this long. Its creator may have missed the response, and
+/// then cannot release it. A fleet's stores end such a creation after [`STEP_TIMEOUT`].
+const UNREAD_IDLE_TIME: Duration = Duration::from_secs(60);
 const MAX_SNAPSHOT_COUNT: usize = 64;
 /// No snapshot starts while the others take this much memory.
 const MAX_MEMORY_BYTES: usize = 256 << 20;
@@ -50,10 +55,19 @@ struct Lease {
     creation_time: Instant,
     last_use_time: Instant,
     memory_bytes: usize,
+    is_evictable: bool,
+    may_be_orphaned: bool,
     stage: Stage,
 }
 
 impl Lease {
+    fn can_be_evicted(&self) -> bool {
+        let idle_time = self.last_use_time.elapsed();
+        matches!(self.stage, Stage::Ready(_))
+            && ((self.is_evictable && idle_time >= EVICTABLE_IDLE_TIME)
+                || (self.may_be_orphaned && idle_time >= UNREAD_IDLE_TIME))
+    }
+
     fn find_expiry_reason(&self) -> Option<String> {
         let timeout = if matches!(self.stage, Stage::Ready(_)) { self.timeout } else { STEP_TIMEOUT };
         if self.last_use_time.elapsed() >= timeout {
@@ -124,29 +138,60 @@ impl SnapshotTable {
         Ok(permit?.expect("the semaphore is never closed"))
     }
 
-    fn add_lease(&self, snapshot_id: u64, timeout_ms: u32, memory_bytes: usize) -> Result<(), RequestError> {
-        let leases = &mut self.leases.lock().by_id;
-        let used_bytes: usize = leases.values().map(|lease| lease.memory_bytes).sum();
-        if leases.len() >= MAX_SNAPSHOT_COUNT || used_bytes >= MAX_MEMORY_BYTES {
-            let message = format!(
-                "{} snapshots take {used_bytes} bytes of memory, and the limits are {MAX_SNAPSHOT_COUNT} and \
-                 {MAX_MEMORY_BYTES}; release each snapshot after its last read",
-                leases.len()
-            );
-            return Err(RequestError::new(ErrorCode::Overloaded, message));
+    fn add_lease(
+        &self,
+        snapshot_id: u64,
+        request: &CreateSnapshotRequest,
+        memory_bytes: usize,
+    ) -> Result<(), RequestError> {
+        // Their memory is freed after the mutex.
+        let mut evicted_leases = Vec::new();
+        let mut guard = self.leases.lock();
+        let Leases { by_id: leases, expiries } = &mut *guard;
+        loop {
+            let used_bytes: usize = leases.values().map(|lease| lease.memory_bytes).sum();
+            if leases.len() < MAX_SNAPSHOT_COUNT && used_bytes < MAX_MEMORY_BYTES {
+                break;
+            }
+            let candidates = leases.iter().filter(|(_, lease)| lease.can_be_evicted());
+            let Some((&evicted_id, lease)) = candidates.min_by_key(|(_, lease)| lease.last_use_time) else {
+                let message = format!(
+                    "{} snapshots take {used_bytes} bytes of memory, and the limits are {MAX_SNAPSHOT_COUNT} and \
+                     {MAX_MEMORY_BYTES}; release each snapshot after its last read",
+                    leases.len()
+                );
+                return Err(RequestError::new(ErrorCode::Overloaded, message));
+            };
+            let idle_time = lease.last_use_time.elapsed();
+            let reason =
+                format!("it was not used for {idle_time:.0?}, and the store was at its limit of snapshots");
+            expiries.push_front((evicted_id, reason));
+            evicted_leases.push(leases.remove(&evicted_id));
         }
-        let timeout =
-            if timeout_ms == 0 { DEFAULT_TIMEOUT } else { Duration::from_millis(timeout_ms.into()) };
+        let timeout = match request.timeout_ms {
+            0 => DEFAULT_TIMEOUT,
+            timeout_ms => Duration::from_millis(timeout_ms.into()),
+        };
         let now = Instant::now();
-        let lease =
-            Lease { timeout, creation_time: now, last_use_time: now, memory_bytes, stage: Stage::Running };
+        let lease = Lease {
+            timeout,
+            creation_time: now,
+            last_use_time: now,
+            memory_bytes,
+            is_evictable: request.is_evictable,
+            may_be_orphaned: request.store_count <= 1,
+            stage: Stage::Running,
+        };
         leases.insert(snapshot_id, lease);
         Ok(())
     }
 
     /// Renews the lease.
     pub fn get_snapshot(&self, snapshot_id: u64) -> Result<Arc<Snapshot>, RequestError> {
-        match &self.leases.lock().renew_lease(snapshot_id)?.stage {
+        let mut leases = self.leases.lock();
+        let lease = leases.renew_lease(snapshot_id)?;
+        lease.may_be_orphaned = false;
+        match &lease.stage {
             Stage::Ready(snapshot) => Ok(snapshot.clone()),
             _ => {
                 let message = format!("snapshot {snapshot_id:016x} needs another AdvanceSnapshot");

@@ -61,7 +61,9 @@ impl Blocker {
             Some(_) => "is in doubt",
             None => "may have lost the evidence of its decision; decide it, and create a new snapshot",
         };
-        self.holder.into_refusal("is written by", &format!(", which {reason}"))
+        let mut refusal = self.holder.into_refusal("is written by", &format!(", which {reason}"));
+        refusal.error.needs_new_snapshot = self.decision.is_none();
+        refusal
     }
 }
 

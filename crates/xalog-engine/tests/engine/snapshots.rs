@@ -424,3 +424,53 @@ async fn a_fleet_snapshot_flags_a_young_vote_from_before_a_restart() {
     let visibility = get_visibility(&nodes[0], create_fleet_snapshot(&nodes).await[0], "booking").await;
     assert_eq!(visibility, "flagged", "no commit can have expired");
 }
+
+#[tokio::test(start_paused = true)]
+async fn decision_timeout_awaits_only_the_earlier_branches_under_the_exact_prefix() {
+    let node = TestNode::create(get_small_options());
+    node.start("stalled", vec![put("shipment/1", "")], Prepare).await.unwrap();
+    node.start("earlier", vec![increment("invoice/1", 1)], Prepare).await.unwrap();
+    let build_request = |prefix: &str| CreateSnapshotRequest {
+        exact_prefix: Some(prefix.into()),
+        decision_timeout_ms: u32::MAX,
+        ..Default::default()
+    };
+    let start_time = Instant::now();
+    let (result, ()) = tokio::join!(start_snapshot(&node, build_request("invoice/")), async {
+        sleep(Duration::from_secs(2)).await;
+        node.start("later", vec![put("invoice/2", "")], Prepare).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        node.commit("earlier").await.unwrap();
+    });
+    assert_eq!(start_time.elapsed().as_secs(), 3);
+    let snapshot_id = result.unwrap().snapshot_id;
+    assert_eq!(get_visibility(&node, snapshot_id, "invoice/1").await, "shown");
+    assert_eq!(get_visibility(&node, snapshot_id, "invoice/2").await, "hidden");
+    assert_eq!(get_code(start_snapshot(&node, build_request("shipment/")).await), LockConflict);
+    assert_eq!(start_time.elapsed().as_secs(), 13);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_idle_evictable_or_unread_snapshot_yields_to_a_new_one_at_the_limit() {
+    let node = TestNode::create(get_small_options());
+    let create_read_snapshot = async |is_evictable| {
+        let request = CreateSnapshotRequest { is_evictable, ..Default::default() };
+        let snapshot_id = start_snapshot(&node, request).await?.snapshot_id;
+        node.read(Operation::for_renewal(snapshot_id)).await.map(|_| snapshot_id)
+    };
+    let other_ids = join_all((0..62).map(|_| create_read_snapshot(false))).await;
+    let (unread_id, evictable_id) = (create_snapshot(&node).await, create_read_snapshot(true).await.unwrap());
+    // The evictions are due after 15 s and 60 s.
+    for (refusal_delay_s, evicted_id) in [(14, evictable_id), (43, unread_id)] {
+        sleep(Duration::from_secs(refusal_delay_s)).await;
+        assert_eq!(get_code(create_read_snapshot(false).await), Overloaded);
+        sleep(Duration::from_secs(2)).await;
+        create_read_snapshot(false).await.unwrap();
+        let error = node.read(get_in_snapshot(evicted_id, "key")).await.unwrap_err();
+        assert!(error.code() == SnapshotExpired && error.message.contains("at its limit"), "{error:?}");
+    }
+    assert_eq!(get_code(create_read_snapshot(false).await), Overloaded);
+    for snapshot_id in other_ids {
+        node.read(Operation::for_renewal(snapshot_id.unwrap())).await.unwrap();
+    }
+}

@@ -5,6 +5,7 @@ use std::{
     io::{self, Write},
     os::unix::ffi::OsStringExt,
     pin::pin,
+    time::{Duration, Instant},
 };
 
 use clap::Args;
@@ -20,6 +21,7 @@ use crate::{
 
 /// The pages that are formatted in parallel. One thread escapes binary values at a third of a member's rate.
 const FORMATTED_PAGE_COUNT: usize = 3;
+const POSITION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Print a store's commits in order, until interrupted
 ///
@@ -35,7 +37,8 @@ pub struct Arguments {
     /// Stop after this many commits
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
-    /// Print one JSON object for each commit, instead of a line for each change
+    /// Print one JSON object for each commit, instead of a line for each change. With --prefix and without --limit,
+    /// also one with a position and no changes every 5 s while only other keys change
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -93,12 +96,22 @@ fn format_commits(commits: Vec<CommittedBranch>, is_json: bool) -> anyhow::Resul
     Ok(output)
 }
 
+fn format_position(position: &str) -> anyhow::Result<Vec<u8>> {
+    let mut output = vec![b'{'];
+    append_json_bytes(&mut output, "position", position.as_bytes())?;
+    writeln!(output, r#","changes":[]}}"#)?;
+    Ok(output)
+}
+
 pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments) -> anyhow::Result<()> {
     let (options, prefix) = (connection.build_client_options()?, prefix.unwrap_or_default().into_vec());
+    // The position of a quiet prefix's last commit expires, however current its consumer is.
+    let prints_positions = json && !prefix.is_empty() && limit.is_none();
     let feed = ChangeFeed::subscribe(&connection.endpoint, options, from.as_deref(), prefix).await?;
     if from.is_none() {
         eprintln!("note: starting after position {}", feed.get_position());
     }
+    let (mut printed_position, mut print_time) = (feed.get_position().to_owned(), Instant::now());
     let read_page = async |(mut feed, remaining_count): (ChangeFeed, usize)| {
         if remaining_count == 0 {
             return anyhow::Ok(None);
@@ -106,10 +119,26 @@ pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments)
         let mut commits = feed.read_commits().await?;
         commits.truncate(remaining_count);
         let remaining_count = remaining_count - commits.len();
-        Ok(Some((commits, (feed, remaining_count))))
+        Ok(Some(((commits, feed.get_position().to_owned()), (feed, remaining_count))))
     };
     let pages = stream::try_unfold((feed, limit.unwrap_or(usize::MAX)), read_page);
-    let outputs = pages.map(|commits| spawn_blocking(move || format_commits(commits?, json)));
+    let outputs = pages.map(|page| {
+        let page = page.map(|(commits, position)| {
+            let is_due =
+                prints_positions && print_time.elapsed() >= POSITION_INTERVAL && position != printed_position;
+            if let Some(commit) = commits.last() {
+                (printed_position, print_time) = (commit.position.clone(), Instant::now());
+            } else if is_due {
+                (printed_position, print_time) = (position.clone(), Instant::now());
+                return (commits, Some(position));
+            }
+            (commits, None)
+        });
+        spawn_blocking(move || match page? {
+            (_, Some(position)) => format_position(&position),
+            (commits, None) => format_commits(commits, json),
+        })
+    });
     let mut outputs = pin!(outputs.buffered(FORMATTED_PAGE_COUNT));
     while let Some(output) = outputs.next().await {
         io::stdout().write_all(&output??)?;

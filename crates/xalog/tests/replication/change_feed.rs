@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use futures::{TryStreamExt, stream};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use tonic::Code;
 use xalog_client::{
     Branch, ChangeFeed, Client, ClientError, ClientOptions, Snapshot,
@@ -15,7 +16,9 @@ use xalog_proto::{
 };
 
 use crate::support::{
-    LONG_TIMEOUT, TestNode, build_client_options, delaying_proxy::start_delaying_proxy, group::TestGroup,
+    LONG_TIMEOUT, TestNode, build_client_options,
+    delaying_proxy::{start_delaying_proxy, start_throttling_proxy},
+    group::TestGroup,
     run_xalog, wait_until,
 };
 
@@ -417,4 +420,186 @@ async fn feed_on_a_member_without_a_store_is_unavailable() {
         error.get_code() == Some(ErrorCode::Unavailable) && error.to_string().contains("no store")
     };
     wait_until("the member answers UNAVAILABLE", is_unavailable).await;
+}
+
+#[tokio::test]
+async fn expired_position_that_lists_a_branch_in_doubt_is_refused() {
+    let mut group = TestGroup::create(3);
+    for member in &mut group.members {
+        member.serve_arguments.retain(|argument| !argument.starts_with("--segment-size"));
+    }
+    group.add_arguments(&["--segment-size=8MiB", "--history-size=16MiB"]);
+    group.start_members().await;
+    let other_node = TestNode::start();
+    let clients = [group.connect_to_leader().await, other_node.create_client()];
+    for client in &clients {
+        crate::support::prepare_branch(client, "stalled", vec![put("booking", "")]).await;
+    }
+    for index in 0..30 {
+        commit_in_two_phases(&clients[0], index, vec![put(format!("row/{index}"), vec![1; 100_000])]).await;
+    }
+    clients[1].commit(crate::support::create_commit("stalled")).await.unwrap();
+    let position =
+        Snapshot::create_for_fleet(&clients, LONG_TIMEOUT).await.unwrap()[0].get_position().to_owned();
+    let read_first_commit =
+        async |endpoint: String| subscribe_from(&endpoint, Some(&position)).await?.read_commit().await;
+    let mut round = 0;
+    for member in &group.members {
+        let is_expired = async || {
+            let client = group.connect_to_leader().await;
+            for _ in 0..16 {
+                round += 1;
+                commit_in_two_phases(
+                    &client,
+                    format!("filler-{round}"),
+                    vec![put("filler", vec![1; 1 << 20])],
+                )
+                .await;
+            }
+            group.run_command(group.wait_for_leader().await, &["clean"]).assert_success();
+            read_first_commit(member.get_endpoint())
+                .await
+                .is_err_and(|error| error.get_code() == Some(ErrorCode::HistoryExpired))
+        };
+        wait_until("the member lacks the position", is_expired).await;
+    }
+    let result = timeout(LONG_TIMEOUT, read_first_commit(group.get_endpoint())).await.unwrap();
+    assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::HistoryExpired));
+}
+
+/// Cancels each read after 100 ms, and repeats it after a retryable error.
+async fn poll_for_commit(feed: &mut ChangeFeed) -> xalog_proto::CommittedBranch {
+    let read_commit = async {
+        loop {
+            match timeout(Duration::from_millis(100), feed.read_commit()).await {
+                Ok(Ok(commit)) => return commit,
+                Ok(Err(error)) => assert!(error.is_retryable(), "{error}"),
+                Err(_) => {}
+            }
+        }
+    };
+    timeout(LONG_TIMEOUT, read_commit).await.expect("no commit has arrived")
+}
+
+#[tokio::test]
+async fn commit_whose_transfer_outlasts_the_timeouts_arrives_whole() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let endpoint = start_throttling_proxy(node.process.get_endpoint());
+    let (position, _) = load_snapshot(&client).await;
+    // Each takes 4 s.
+    let value = Vec::from_iter((0..1u32 << 20).flat_map(u32::to_le_bytes));
+    for name in ["first", "second"] {
+        commit_in_two_phases(&client, name, vec![put(name, value.clone())]).await;
+    }
+    let (options, mut feed) =
+        (ClientOptions { request_timeout: Duration::ZERO, ..build_client_options() }, None);
+    wait_until("the first commit has arrived", async || {
+        feed = ChangeFeed::subscribe(&endpoint, options.clone(), Some(&position), "").await.ok();
+        feed.is_some()
+    })
+    .await;
+    for key in ["first", "second"] {
+        let change = poll_for_commit(feed.as_mut().unwrap()).await.changes.remove(0);
+        assert!(change.key == key.as_bytes() && change.value() == value);
+    }
+}
+
+#[tokio::test]
+async fn cancelled_reads_leave_a_member_that_does_not_respond() {
+    let group = TestGroup::start().await;
+    // After a failure, the feed tries the addresses in ascending order.
+    let mut indexes = [0, 1, 2];
+    indexes.sort_by_key(|index| group.members[*index].get_endpoint());
+    group.ensure_leader(indexes[0]).await;
+    let endpoint = indexes.map(|index| group.members[index].get_endpoint()).join("+");
+    let mut feed = subscribe_from(&endpoint, None).await.unwrap();
+    group.members[indexes[1]].pause().unwrap();
+    let successor = group.members[indexes[2]].get_endpoint();
+    group.run_command(indexes[0], &["transfer-leadership", "--to", &successor]).assert_success();
+    // The former leader may send the first commit before it ends the subscription.
+    let client = Client::new(&successor, build_client_options()).unwrap();
+    for key in ["first", "second"] {
+        let has_committed = async || crate::support::try_put(&client, key, "").await.is_ok();
+        wait_until("the successor commits", has_committed).await;
+        // An attempt with an unknown outcome may have committed too.
+        while poll_for_commit(&mut feed).await.changes[0].key != key.as_bytes() {}
+    }
+    group.members[indexes[1]].resume().unwrap();
+}
+
+#[tokio::test]
+async fn stalled_consumers_yield_their_memory_to_another() {
+    let node = TestNode::start();
+    let (client, endpoint) = (node.create_client(), node.process.get_endpoint());
+    let (position, _) = load_snapshot(&client).await;
+    let operations = Vec::from_iter((0..8).map(|index| put([index], vec![index; 7 << 20])));
+    commit_in_two_phases(&client, "large", operations).await;
+    // Four pages leave no memory for a fifth.
+    let mut stalled_streams = Vec::new();
+    for _ in 0..4 {
+        let request = xalog_proto::SubscribeRequest {
+            position: position.clone(),
+            accepts_fragments: true,
+            ..Default::default()
+        };
+        let mut stub = xalog_proto::change_feed_client::ChangeFeedClient::new(node.connect_channel().await);
+        let mut responses = stub.subscribe(request).await.unwrap().into_inner();
+        responses.message().await.unwrap();
+        stalled_streams.push(responses);
+    }
+    let mut feed = subscribe_from(&endpoint, Some(&position)).await.unwrap();
+    assert_eq!(feed.read_commit().await.unwrap().changes.len(), 8);
+}
+
+#[tokio::test]
+async fn cancelled_creations_release_their_snapshots() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    node.process.pause().unwrap();
+    for _ in 0..3 {
+        assert!(
+            timeout(Duration::from_millis(10), Snapshot::create(&client, 10 * LONG_TIMEOUT)).await.is_err()
+        );
+    }
+    node.process.resume().unwrap();
+    let _snapshot = Snapshot::create(&client, 10 * LONG_TIMEOUT).await.unwrap();
+    let has_one_snapshot = async || node.run_command(&["status", "--json"]).parse_json()[0]["snapshots"] == 1;
+    wait_until("only the last snapshot remains", has_one_snapshot).await;
+}
+
+#[tokio::test]
+async fn fleet_snapshot_has_its_renewal_interval_on_top_of_its_timeout() {
+    let nodes = [(); 2].map(|()| TestNode::start());
+    let clients = nodes.each_ref().map(TestNode::create_client);
+    for client in &clients {
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+    let snapshots = Snapshot::create_for_fleet(&clients, Duration::from_millis(800)).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let error = snapshots[1].get("key").await.unwrap_err();
+    assert!(error.to_string().contains("not used for 1s"), "{error}");
+}
+
+#[tokio::test]
+async fn read_commits_merges_the_responses_that_have_arrived() {
+    let node = TestNode::start();
+    let (client, endpoint) = (node.create_client(), node.process.get_endpoint());
+    let mut feeds =
+        [subscribe_from(&endpoint, None).await, subscribe_from(&endpoint, None).await].map(Result::unwrap);
+    // The other feed's waits separate the commits' responses.
+    for index in 0..40 {
+        commit_in_two_phases(&client, index, vec![put(index.to_string(), "")]).await;
+        feeds[0].read_commit().await.unwrap();
+    }
+    let (mut keys, mut read_count) = (Vec::new(), 0);
+    while keys.len() < 40 {
+        let commits = feeds[1].read_commits().await.unwrap();
+        keys.extend(commits.into_iter().map(|mut commit| commit.changes.remove(0).key));
+        read_count += 1;
+    }
+    assert_eq!(keys, Vec::from_iter((0..40).map(|index: u32| index.to_string().into_bytes())));
+    assert!(read_count <= 10, "{read_count} reads");
 }

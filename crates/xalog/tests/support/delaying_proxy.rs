@@ -1,4 +1,4 @@
-//! A link with latency.
+//! A link with latency, or with little bandwidth.
 
 use std::{
     io::{Read, Write},
@@ -12,9 +12,18 @@ const MAX_CHUNKS_IN_TRANSIT: usize = 1024;
 
 /// Returns the endpoint of a proxy that delays what it forwards to `endpoint`.
 pub fn start_delaying_proxy(endpoint: String, delay: Duration) -> String {
+    start_proxy(endpoint, delay, Duration::ZERO)
+}
+
+/// Returns the endpoint of a proxy that forwards at most 1 MB/s in each direction.
+pub fn start_throttling_proxy(endpoint: String) -> String {
+    start_proxy(endpoint, Duration::ZERO, Duration::from_micros(1))
+}
+
+fn start_proxy(endpoint: String, delay: Duration, time_per_byte: Duration) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy_endpoint = listener.local_addr().unwrap().to_string();
-    let forward_bytes = |input: &TcpStream, output: &TcpStream, delay: Duration| {
+    let forward_bytes = move |input: &TcpStream, output: &TcpStream, delay: Duration| {
         let (mut input, mut output) = (input.try_clone().unwrap(), output.try_clone().unwrap());
         let (sender, receiver) = sync_channel(MAX_CHUNKS_IN_TRANSIT);
         thread::spawn(move || {
@@ -28,6 +37,7 @@ pub fn start_delaying_proxy(endpoint: String, delay: Duration) -> String {
             for (arrival_time, bytes) in receiver {
                 thread::sleep(arrival_time.saturating_duration_since(Instant::now()));
                 output.write_all(&bytes)?;
+                thread::sleep(time_per_byte * bytes.len() as u32);
             }
             output.shutdown(Shutdown::Both)
         });

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from xalog.v1 import xalog_pb2 as xalog_dot_v1_dot_xalog__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13xalog/v1/feed.proto\x12\x08xalog.v1\x1a\x14xalog/v1/xalog.proto\"P\n\x10SubscribeRequest\x12\x10\n\x08position\x18\x01 \x01(\t\x12\x12\n\nkey_prefix\x18\x02 \x01(\x0c\x12\x16\n\x0eprefers_leader\x18\x03 \x01(\x08\"}\n\x11SubscribeResponse\x12*\n\x07\x63ommits\x18\x01 \x03(\x0b\x32\x19.xalog.v1.CommittedBranch\x12\x10\n\x08position\x18\x02 \x01(\t\x12\x18\n\x10member_addresses\x18\x03 \x03(\t\x12\x10\n\x08store_id\x18\x04 \x01(\x0c\"\x82\x01\n\x0f\x43ommittedBranch\x12\x10\n\x08position\x18\x01 \x01(\t\x12\x1a\n\x03xid\x18\x02 \x01(\x0b\x32\r.xalog.v1.Xid\x12\x1b\n\x13\x63ommit_time_unix_ms\x18\x03 \x01(\x03\x12$\n\x07\x63hanges\x18\x04 \x03(\x0b\x32\x13.xalog.v1.RowChange\"P\n\tRowChange\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x18\n\x10is_value_damaged\x18\x03 \x01(\x08\x42\x08\n\x06_value2T\n\nChangeFeed\x12\x46\n\tSubscribe\x12\x1a.xalog.v1.SubscribeRequest\x1a\x1b.xalog.v1.SubscribeResponse0\x01\x42!\n\x0bio.xalog.v1P\x01Z\x10xalog/v1;xalogv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13xalog/v1/feed.proto\x12\x08xalog.v1\x1a\x14xalog/v1/xalog.proto\"k\n\x10SubscribeRequest\x12\x10\n\x08position\x18\x01 \x01(\t\x12\x12\n\nkey_prefix\x18\x02 \x01(\x0c\x12\x16\n\x0eprefers_leader\x18\x03 \x01(\x08\x12\x19\n\x11\x61\x63\x63\x65pts_fragments\x18\x04 \x01(\x08\"\x97\x01\n\x11SubscribeResponse\x12*\n\x07\x63ommits\x18\x01 \x03(\x0b\x32\x19.xalog.v1.CommittedBranch\x12\x10\n\x08position\x18\x02 \x01(\t\x12\x18\n\x10member_addresses\x18\x03 \x03(\t\x12\x10\n\x08store_id\x18\x04 \x01(\x0c\x12\x18\n\x10\x63ommits_fragment\x18\x05 \x01(\x0c\"\x82\x01\n\x0f\x43ommittedBranch\x12\x10\n\x08position\x18\x01 \x01(\t\x12\x1a\n\x03xid\x18\x02 \x01(\x0b\x32\r.xalog.v1.Xid\x12\x1b\n\x13\x63ommit_time_unix_ms\x18\x03 \x01(\x03\x12$\n\x07\x63hanges\x18\x04 \x03(\x0b\x32\x13.xalog.v1.RowChange\"P\n\tRowChange\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x18\n\x10is_value_damaged\x18\x03 \x01(\x08\x42\x08\n\x06_value2T\n\nChangeFeed\x12\x46\n\tSubscribe\x12\x1a.xalog.v1.SubscribeRequest\x1a\x1b.xalog.v1.SubscribeResponse0\x01\x42!\n\x0bio.xalog.v1P\x01Z\x10xalog/v1;xalogv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,13 +34,13 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\013io.xalog.v1P\001Z\020xalog/v1;xalogv1'
   _globals['_SUBSCRIBEREQUEST']._serialized_start=55
-  _globals['_SUBSCRIBEREQUEST']._serialized_end=135
-  _globals['_SUBSCRIBERESPONSE']._serialized_start=137
-  _globals['_SUBSCRIBERESPONSE']._serialized_end=262
-  _globals['_COMMITTEDBRANCH']._serialized_start=265
-  _globals['_COMMITTEDBRANCH']._serialized_end=395
-  _globals['_ROWCHANGE']._serialized_start=397
-  _globals['_ROWCHANGE']._serialized_end=477
-  _globals['_CHANGEFEED']._serialized_start=479
-  _globals['_CHANGEFEED']._serialized_end=563
+  _globals['_SUBSCRIBEREQUEST']._serialized_end=162
+  _globals['_SUBSCRIBERESPONSE']._serialized_start=165
+  _globals['_SUBSCRIBERESPONSE']._serialized_end=316
+  _globals['_COMMITTEDBRANCH']._serialized_start=319
+  _globals['_COMMITTEDBRANCH']._serialized_end=449
+  _globals['_ROWCHANGE']._serialized_start=451
+  _globals['_ROWCHANGE']._serialized_end=531
+  _globals['_CHANGEFEED']._serialized_start=533
+  _globals['_CHANGEFEED']._serialized_end=617
 # @@protoc_insertion_point(module_scope)

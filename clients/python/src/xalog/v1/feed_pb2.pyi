@@ -8,26 +8,30 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("position", "key_prefix", "prefers_leader")
+    __slots__ = ("position", "key_prefix", "prefers_leader", "accepts_fragments")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     KEY_PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFERS_LEADER_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
     position: str
     key_prefix: bytes
     prefers_leader: bool
-    def __init__(self, position: _Optional[str] = ..., key_prefix: _Optional[bytes] = ..., prefers_leader: _Optional[bool] = ...) -> None: ...
+    accepts_fragments: bool
+    def __init__(self, position: _Optional[str] = ..., key_prefix: _Optional[bytes] = ..., prefers_leader: _Optional[bool] = ..., accepts_fragments: _Optional[bool] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("commits", "position", "member_addresses", "store_id")
+    __slots__ = ("commits", "position", "member_addresses", "store_id", "commits_fragment")
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     MEMBER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    COMMITS_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     commits: _containers.RepeatedCompositeFieldContainer[CommittedBranch]
     position: str
     member_addresses: _containers.RepeatedScalarFieldContainer[str]
     store_id: bytes
-    def __init__(self, commits: _Optional[_Iterable[_Union[CommittedBranch, _Mapping]]] = ..., position: _Optional[str] = ..., member_addresses: _Optional[_Iterable[str]] = ..., store_id: _Optional[bytes] = ...) -> None: ...
+    commits_fragment: bytes
+    def __init__(self, commits: _Optional[_Iterable[_Union[CommittedBranch, _Mapping]]] = ..., position: _Optional[str] = ..., member_addresses: _Optional[_Iterable[str]] = ..., store_id: _Optional[bytes] = ..., commits_fragment: _Optional[bytes] = ...) -> None: ...
 
 class CommittedBranch(_message.Message):
     __slots__ = ("position", "xid", "commit_time_unix_ms", "changes")

@@ -547,14 +547,18 @@ class ForgetResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class CreateSnapshotRequest(_message.Message):
-    __slots__ = ("store_count", "timeout_ms", "exact_prefix")
+    __slots__ = ("store_count", "timeout_ms", "exact_prefix", "decision_timeout_ms", "is_evictable")
     STORE_COUNT_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     EXACT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    DECISION_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_EVICTABLE_FIELD_NUMBER: _ClassVar[int]
     store_count: int
     timeout_ms: int
     exact_prefix: bytes
-    def __init__(self, store_count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., exact_prefix: _Optional[bytes] = ...) -> None: ...
+    decision_timeout_ms: int
+    is_evictable: bool
+    def __init__(self, store_count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., exact_prefix: _Optional[bytes] = ..., decision_timeout_ms: _Optional[int] = ..., is_evictable: _Optional[bool] = ...) -> None: ...
 
 class CreateSnapshotResponse(_message.Message):
     __slots__ = ("snapshot_id", "message", "position")
@@ -599,7 +603,7 @@ class LockHolder(_message.Message):
     def __init__(self, client_name: _Optional[str] = ..., is_read: _Optional[bool] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit", "members")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit", "members", "needs_new_snapshot")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -617,6 +621,7 @@ class Error(_message.Message):
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_NEW_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -634,7 +639,8 @@ class Error(_message.Message):
     holder: LockHolder
     limit: OverloadLimit
     members: GroupAddresses
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ..., members: _Optional[_Union[GroupAddresses, _Mapping]] = ...) -> None: ...
+    needs_new_snapshot: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ..., members: _Optional[_Union[GroupAddresses, _Mapping]] = ..., needs_new_snapshot: _Optional[bool] = ...) -> None: ...
 
 class GroupAddresses(_message.Message):
     __slots__ = ("own_address", "voter_addresses", "learner_addresses")

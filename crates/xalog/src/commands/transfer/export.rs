@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::future::{join_all, try_join_all};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::task::JoinSet;
 use xalog_client::{Client, ClientError, ClientOptions, create_snapshot_ids};
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
@@ -68,6 +68,14 @@ struct Progress {
     prefix: Vec<u8>,
     is_last_committed: bool,
     stores: Stores<StoreProgress>,
+    /// Every run has had one connection.
+    #[serde(deserialize_with = "decode_optional_flag")]
+    is_in_key_order: bool,
+}
+
+/// The progress file of release 0.3.0 ends before the flag.
+fn decode_optional_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 impl Progress {
@@ -106,6 +114,7 @@ struct Export {
     outputs: Vec<OutputFile>,
     progress_file: ProgressFile,
     retry_timeout: Duration,
+    request_timeout: Duration,
 }
 
 impl Export {
@@ -124,6 +133,9 @@ impl Export {
                     != (&requested.prefix, requested.is_last_committed) =>
             {
                 "was started with another --prefix or --last-committed".into()
+            }
+            Some(saved) if requested.is_in_key_order && !saved.is_in_key_order => {
+                "may have rows out of key order, so --connections 1 cannot resume it".into()
             }
             Some(_) => return Ok(()),
         };
@@ -162,14 +174,23 @@ impl Export {
     }
 
     async fn create_snapshot(&self, progress: &mut Progress) -> Result<()> {
-        let request = CreateSnapshotRequest {
+        let mut request = CreateSnapshotRequest {
             store_count: self.clients.len() as u32,
             timeout_ms: SNAPSHOT_TIMEOUT_MS,
             exact_prefix: (!progress.is_last_committed).then(|| progress.prefix.clone()),
+            decision_timeout_ms: 0,
+            is_evictable: true,
         };
         let (clients, mut retries) =
             (Vec::from_iter(self.clients.values()), Retries::new(self.retry_timeout));
+        let start_time = Instant::now();
         let snapshot_ids = loop {
+            // Each attempt meets other branches in doubt, so it must wait for them. The first names a blocker at once.
+            let elapsed_time = start_time.elapsed();
+            let decision_timeout = elapsed_time
+                .min(self.retry_timeout.saturating_sub(elapsed_time))
+                .min(self.request_timeout / 2);
+            request.decision_timeout_ms = decision_timeout.as_millis().try_into().unwrap_or(u32::MAX);
             match create_snapshot_ids(request.clone(), |index, request| {
                 clients[index][0].send_request(request)
             })
@@ -240,8 +261,12 @@ impl Export {
     }
 
     async fn explain_failure(&self, progress: &Progress, error: anyhow::Error) -> anyhow::Error {
+        let node_error = error.downcast_ref().and_then(ClientError::get_node_error);
         let next_step = match error.downcast_ref().and_then(ClientError::get_code) {
             Some(ErrorCode::SnapshotExpired) => "repeating the command starts again in a new snapshot",
+            _ if node_error.is_some_and(|error| error.needs_new_snapshot) => {
+                "starts again in a new snapshot once the branch is decided"
+            }
             Some(ErrorCode::DataCorrupted) => {
                 "starts again once you overwrite or delete each key that `xalog verify` lists as a damaged \
                  `live_value`, or another member repairs it"
@@ -279,13 +304,26 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
         check_directory_unused(&path)?;
     }
     let outputs = paths.iter().map(|path| OutputFile::open(path)).collect::<Result<_>>()?;
-    let mut export = Export { clients, outputs, progress_file, retry_timeout: transfer.retry_timeout };
+    let mut export = Export {
+        clients,
+        outputs,
+        progress_file,
+        retry_timeout: transfer.retry_timeout,
+        request_timeout: transfer.connection.connection.timeout,
+    };
 
     let prefix = prefix.unwrap_or_default().into_vec();
-    let mut progress = Progress { prefix, is_last_committed: last_committed, stores: Stores::new() };
+    let mut progress = Progress {
+        prefix,
+        is_last_committed: last_committed,
+        stores: Stores::new(),
+        is_in_key_order: transfer.connections == 1,
+    };
     export.check_ownership(saved_progress.as_ref(), &progress)?;
     match saved_progress {
-        Some(saved) if export.can_resume(&saved).await? => progress = saved,
+        Some(saved) if export.can_resume(&saved).await? => {
+            progress = Progress { is_in_key_order: progress.is_in_key_order, ..saved }
+        }
         saved => {
             join_all(saved.iter().map(|saved| export.release_snapshot(saved))).await;
             export.create_snapshot(&mut progress).await?;

@@ -99,6 +99,8 @@ impl ProgressFile {
         self.check_ownership()?;
         fs::remove_file(&self.path).with_context(|| format!("cannot delete {:?}", self.path))?;
         self.current = None;
-        Ok(())
+        // After a power loss, the file would make the next run skip the work that this one has completed.
+        let result = OsFileSystem.sync_directory(&get_parent_directory(&self.path)?);
+        result.with_context(|| format!("cannot sync the deletion of {:?}", self.path))
     }
 }

@@ -380,3 +380,23 @@ fn an_import_refuses_a_progress_file_of_release_0_2() {
     fs::write(find_progress_path(&input, &node), progress).unwrap();
     node.run_command(&["import", &input]).assert_failure(2, "it has format version 2");
 }
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn import_syncs_the_deletion_of_its_progress_file() {
+    let node = TestNode::start();
+    let input = write_input(&node, "key,value\nkey,imported\n");
+    node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let mut command = Command::new("strace");
+    command.args([
+        "--follow-forks",
+        "--decode-fds=path",
+        "--string-limit=4096",
+        "--trace=unlink,unlinkat,fsync",
+    ]);
+    command.args([EXECUTABLE, "import", &input, "--endpoint", &node.process.get_endpoint()]);
+    let trace = CommandResult::from(command.output().unwrap()).stderr;
+    let (_, later_calls) = trace.rsplit_once(&format!("{}\"", find_progress_path(&input, &node))).unwrap();
+    let directory = format!("<{}>", node.directory.path().canonicalize().unwrap().display());
+    assert!(later_calls.lines().any(|line| line.contains("fsync(") && line.contains(&directory)), "{trace}");
+}

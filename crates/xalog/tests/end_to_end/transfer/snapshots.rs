@@ -156,3 +156,89 @@ async fn scan_continues_after_losing_its_connection_while_its_reader_pauses() {
     let output = CommandResult::from(child.wait_with_output().unwrap()).assert_success();
     assert!(sort_lines(&format!("{{{output}")) == expected_rows);
 }
+
+#[tokio::test]
+async fn export_starts_while_branches_in_doubt_overlap() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    let prepare_booking = async |index: usize| {
+        prepare_branch(&client, &index.to_string(), vec![operation::put(format!("booking/{index}"), "")])
+            .await;
+    };
+    for index in 0..10 {
+        prepare_booking(index).await;
+    }
+    let mut child = spawn_command(&node, &["export", &get_path(&node, "rows")]);
+    // Each branch is in doubt for at least 500 ms.
+    for index in 0.. {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        prepare_booking(index + 10).await;
+        client.commit(create_commit(&index.to_string())).await.unwrap();
+        if child.try_wait().unwrap().is_some() {
+            break;
+        }
+    }
+    CommandResult::from(child.wait_with_output().unwrap()).assert_success();
+}
+
+#[tokio::test]
+async fn export_with_one_connection_refuses_to_resume_rows_in_another_order() {
+    let node = TestNode::start();
+    let (blocker, output, expected_rows) = start_blocked_export(&node).await;
+    let ordered_output = get_path(&node, "ordered.jsonl");
+    node.run_command(&["export", &ordered_output, "--connections=1", "--retry-timeout=0s"])
+        .assert_failure(5, ":blocker:");
+    blocker.commit().await.unwrap();
+    node.run_command(&["export", &output, "--connections=1"]).assert_failure(2, "out of key order");
+    node.run_command(&["export", &output]).assert_success();
+    assert!(read_rows(&output) == expected_rows);
+    let summary = node.run_command(&["export", &ordered_output, "--connections=1", "--json"]).parse_json();
+    assert!(summary["resumed_row_count"].as_u64().unwrap() > 0);
+    assert!(fs::read_to_string(ordered_output).unwrap().lines().is_sorted());
+}
+
+#[tokio::test]
+async fn export_abandons_a_snapshot_that_refuses_a_key_for_its_whole_life() {
+    let node = TestNode::start_with(&["--outcome-retention=1s"]);
+    let client = node.create_client();
+    for index in (0..5000).step_by(1000) {
+        let operations = (index..index + 1000).map(|index| operation::put(format!("row/{index:04}"), ""));
+        create_branch(&client, &index.to_string()).execute_and_commit(operations.collect()).await.unwrap();
+    }
+    prepare_branch(&client, "stalled", vec![operation::put("shipment", "")]).await;
+    let output = get_path(&node, "rows");
+    let run_export = || {
+        node.run_command(&["export", &output, "--last-committed", "--connections=1", "--retry-timeout=0s"])
+    };
+    wait_until("a sibling's commit may have expired", async || {
+        let _ = fs::remove_file(&output);
+        run_export().stderr.contains("may have lost the evidence")
+    })
+    .await;
+    client.commit(create_commit("stalled")).await.unwrap();
+    run_export().assert_success();
+    assert_eq!(read_rows(&output).len(), 5001);
+}
+
+#[tokio::test]
+async fn changes_prints_the_position_of_a_quiet_prefix() {
+    use std::io::{BufRead, BufReader};
+
+    let node = TestNode::start();
+    let client = node.create_client();
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let mut child = spawn_command(&node, &["changes", "--prefix=tariff/"]);
+    assert!(
+        BufReader::new(child.stderr.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("starting"))
+    );
+    try_put(&client, "other", "").await.unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let line = tokio::time::timeout(LONG_TIMEOUT, tokio::task::spawn_blocking(move || lines.next())).await;
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let object: Value = serde_json::from_str(&line.unwrap().unwrap().unwrap().unwrap()).unwrap();
+    assert_eq!(object["changes"], json!([]));
+    try_put(&client, "tariff/1", "").await.unwrap();
+    let arguments = ["changes", "--from", object["position"].as_str().unwrap(), "--limit=1", "--json"];
+    assert_eq!(node.run_command(&arguments).parse_json()["changes"][0]["key"], "tariff/1");
+}

@@ -26,7 +26,7 @@ import java.util.function.BooleanSupplier;
  * timeout, and may then be repeated.
  */
 public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseable {
-    /** A member responds twice a second. Each further attempt waits longer, as a large commit may take that long. */
+    /** A member responds twice a second. Each further attempt waits longer, as a distant or busy one may need that. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long RETRY_INTERVAL_MILLIS = 30;
 
@@ -42,6 +42,9 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private ByteString storeId = ByteString.EMPTY;
     private String address;
     private String consumedPosition;
+    /** These outlast a read that returns a response without progress. */
+    private FeedFailures failures;
+    private Long failureNanos;
     private volatile Subscription subscription;
     private volatile boolean isClosed;
 
@@ -56,7 +59,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         configuredAddresses = List.copyOf(new MemberSet(client.getEndpoint()).listAddresses(ByteString.EMPTY));
         address = configuredAddresses.get(0);
         request.setPosition(position == null ? "" : position).setKeyPrefix(ByteString.copyFrom(keyPrefix))
-                .setPrefersLeader(configuredAddresses.size() > 1);
+                .setPrefersLeader(configuredAddresses.size() > 1).setAcceptsFragments(true);
+        resetFailures();
         receiveResponse();
     }
 
@@ -83,7 +87,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         return commits.remove();
     }
 
-    /** Returns the commits that arrive together, or none after about half a second without any. */
+    /** Returns the commits that have arrived, or none after about half a second without any. */
     public List<CommittedBranch> readCommits() {
         if (commits.isEmpty()) {
             receiveResponse();
@@ -125,21 +129,32 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         return subscription;
     }
 
+    private void resetFailures() {
+        failures = new FeedFailures(configuredAddresses);
+        failureNanos = null;
+    }
+
     private void receiveResponse() {
         try {
             if (request.getPrefersLeader() && storeId.isEmpty()) {
                 storeId = identifyStore();
             }
             readFromAnyMember();
+            // A refusal shows that records follow the position, so a response without progress does not serve the feed.
+            if (!failures.hasRefusal() || !request.getPosition().equals(consumedPosition)) {
+                resetFailures();
+            }
             // The response of a node up to 0.3.0 has no store ID.
             if (storeId.isEmpty()) {
                 storeId = identifyStore();
             }
         } catch (XalogException failure) {
             endSubscription();
+            resetFailures();
             throw failure;
         } catch (InterruptedException interruption) {
             endSubscription();
+            resetFailures();
             Thread.currentThread().interrupt();
             throw XalogException.createUnavailable("the wait for the change feed was interrupted", false, interruption);
         }
@@ -180,7 +195,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         }
     }
 
-    private String findNextAddress(FeedFailures failures) {
+    private String findNextAddress() {
         NavigableSet<String> addresses = new TreeSet<>(configuredAddresses);
         addresses.addAll(reportedAddresses);
         addresses.addAll(failures.listLearnersToQuery());
@@ -192,9 +207,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     }
 
     private void readFromAnyMember() throws InterruptedException {
-        FeedFailures failures = new FeedFailures(configuredAddresses);
-        Long failureNanos = null;
-        Duration failureDuration = Duration.ZERO;
+        Duration failureDuration = Duration.ofNanos(failureNanos == null ? 0 : System.nanoTime() - failureNanos);
         while (isOpen()) {
             try {
                 readFromMember(RESPONSE_TIMEOUT.plus(failureDuration));
@@ -203,7 +216,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 endSubscription();
                 failures.recordFailure(address, failure);
                 recordMembers(failure.getError().getMembers().getVoterAddressesList());
-                address = findNextAddress(failures);
+                address = findNextAddress();
                 failureNanos = failureNanos == null ? System.nanoTime() : failureNanos;
                 failureDuration = Duration.ofNanos(System.nanoTime() - failureNanos);
                 Optional<XalogException> refusal = failures.findFinalRefusal(reportedAddresses);

@@ -41,6 +41,10 @@ final class FeedFailures {
         }
     }
 
+    boolean hasRefusal() {
+        return !refusals.isEmpty();
+    }
+
     private boolean isStaleStore(String address) {
         XalogException failure = otherFailures.get(address);
         return failure != null && failure.getCode() == ErrorCode.ERROR_CODE_STALE_STORE;

@@ -52,7 +52,9 @@ public final class FleetSnapshot implements AutoCloseable {
         if (clients.isEmpty() || Set.copyOf(clients).size() < clients.size()) {
             throw new IllegalArgumentException("clients is " + clients + "; expected one or more distinct clients");
         }
-        int timeoutMillis = (int) XalogClient.Builder.checkTimeout("timeout", timeout, 1).toMillis();
+        long idleMillis = XalogClient.Builder.checkTimeout("timeout", timeout, 1).toMillis();
+        // A read renews the other stores only once the renewal interval has passed. The field is unsigned.
+        int timeoutMillis = (int) Math.min(idleMillis + (clients.size() > 1 ? idleMillis / 4 : 0), 0xffff_ffffL);
         long deadlineNanos = System.nanoTime() + clients.iterator().next().getNode().getRequestTimeout().toNanos();
         while (true) {
             Map<XalogClient, Long> snapshotIds = new HashMap<>();

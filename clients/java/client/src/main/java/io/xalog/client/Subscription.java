@@ -1,5 +1,7 @@
 package io.xalog.client;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -12,16 +14,23 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** One Subscribe call to one member, on a channel that it owns. It receives at most one response ahead. */
+/** One Subscribe call to one member, on a channel that it owns. It receives about 4 MiB ahead. */
 final class Subscription extends ClientCall.Listener<SubscribeResponse> {
     private static final Metadata.Key<String> STORE_ID_KEY =
             Metadata.Key.of("xalog-store-id", Metadata.ASCII_STRING_MARSHALLER);
+    private static final long MAX_BUFFERED_BYTES = 4 << 20;
+    /** The memory of a message beyond its encoded size. */
+    private static final long MESSAGE_OVERHEAD_BYTES = 256;
 
     private final NodeChannel channel;
     private final ClientCall<SubscribeRequest, SubscribeResponse> call;
     /** Each is a SubscribeResponse, or the Error that ends the call. */
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    /** Of the responses in events. A further message is requested exactly while it is below the limit. */
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private ByteString fragments = ByteString.EMPTY;
 
     /** Any store is accepted if storeId is null. */
     Subscription(NodeChannel channel, String storeId, SubscribeRequest request) {
@@ -39,7 +48,11 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
 
     @Override
     public void onMessage(SubscribeResponse response) {
+        boolean hasCapacity = bufferedBytes.addAndGet(measureBytes(response)) < MAX_BUFFERED_BYTES;
         events.add(response);
+        if (hasCapacity) {
+            call.request(1);
+        }
     }
 
     @Override
@@ -47,7 +60,33 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
         events.add(XalogException.decodeFailure(status.asException(trailers)));
     }
 
+    /** Waits for one response, and merges those that have arrived after it. The timeout applies to each fragment. */
     SubscribeResponse readResponse(Duration timeout) throws InterruptedException {
+        SubscribeResponse.Builder merged = SubscribeResponse.newBuilder();
+        boolean hasResponse = false;
+        long byteCount = 0;
+        while (!hasResponse || byteCount < MAX_BUFFERED_BYTES && events.peek() instanceof SubscribeResponse) {
+            SubscribeResponse message = readMessage(timeout);
+            byteCount += measureBytes(message);
+            if (!message.getCommitsFragment().isEmpty()) {
+                fragments = fragments.concat(message.getCommitsFragment());
+                continue;
+            }
+            if (message.getMemberAddressesCount() > 0) {
+                merged.clearMemberAddresses();
+            }
+            try {
+                merged.mergeFrom(fragments).mergeFrom(message);
+            } catch (InvalidProtocolBufferException failure) {
+                throw XalogException.createUnavailable("the fragments of a response are malformed", true, failure);
+            }
+            fragments = ByteString.EMPTY;
+            hasResponse = true;
+        }
+        return merged.build();
+    }
+
+    private SubscribeResponse readMessage(Duration timeout) throws InterruptedException {
         Object event = events.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
         if (event == null) {
             throw XalogException.createUnavailable("no response arrived within " + timeout, true, null);
@@ -59,8 +98,16 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
                 default -> new XalogException(error, true, null);
             };
         }
-        call.request(1);
-        return (SubscribeResponse) event;
+        SubscribeResponse response = (SubscribeResponse) event;
+        long previousBytes = bufferedBytes.getAndAdd(-measureBytes(response));
+        if (previousBytes >= MAX_BUFFERED_BYTES && previousBytes - measureBytes(response) < MAX_BUFFERED_BYTES) {
+            call.request(1);
+        }
+        return response;
+    }
+
+    private static long measureBytes(SubscribeResponse response) {
+        return response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
     }
 
     void close() {

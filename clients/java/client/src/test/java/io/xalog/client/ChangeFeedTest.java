@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +13,7 @@ import io.xalog.v1.CommittedBranch;
 import io.xalog.v1.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.transaction.xa.XAResource;
@@ -66,11 +68,7 @@ class ChangeFeedTest extends NodeFixture {
     @Test
     void feedOmitsTheBranchInDoubtThatItsFleetSnapshotShows() throws Exception {
         XalogClient other = createClient(startNode("second"));
-        XalogSession otherSession = other.createSession();
-        otherSession.getXAResource().start(xid, XAResource.TMNOFLAGS);
-        otherSession.put(KEY, VALUE);
-        otherSession.getXAResource().end(xid, XAResource.TMSUCCESS);
-        otherSession.getXAResource().commit(xid, true);
+        commitSiblingBranch(other);
         runBranch(xid, branch -> branch.increment(KEY, 10));
         resource.prepare(xid);
         FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(List.of(client, other)));
@@ -138,6 +136,104 @@ class ChangeFeedTest extends NodeFixture {
         useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
         Retries.callTransaction(LONG_TIMEOUT, this::incrementCounters);
         assertEquals(1, getCounter(feed.next()));
+    }
+
+    @Test
+    void commitWhoseTransferOutlastsTheTimeoutsArrivesWhole() throws Exception {
+        byte[] value = new byte[5 << 20];
+        new Random(1).nextBytes(value);
+        String position = closeAfterTest(client.subscribe()).getPosition();
+        commitPut(KEY, value);
+        FaultProxy proxy = closeAfterTest(new FaultProxy(node.getEndpoint()));
+        proxy.setNanosPerByte(1000);
+        XalogClient consumer =
+                closeAfterTest(configureClient(proxy.getEndpoint()).setRequestTimeout(Duration.ofSeconds(1)).build());
+        Polling.waitUntil("the commit has arrived", () -> {
+            try (ChangeFeed feed = consumer.subscribe(position, KEY)) {
+                assertArrayEquals(value, feed.next().getChanges(0).getValue().toByteArray());
+                return true;
+            } catch (XalogException failure) {
+                assertTrue(failure.isRetryable(), failure::toString);
+                return false;
+            }
+        });
+    }
+
+    @Test
+    void expiredPositionThatListsABranchInDoubtIsRefused() throws Exception {
+        XalogGroup group =
+                closeAfterTest(new XalogGroup(directory, List.of("--history-size=16MiB", "--segment-size=8MiB")));
+        XalogClient other = createClient(startNode("second"));
+        commitSiblingBranch(other);
+        group.waitForLeader();
+        useClient(configureClient(group.getEndpoint()).setRequestTimeout(LONG_TIMEOUT));
+        runBranch(xid, branch -> branch.put(new byte[] {-1}, VALUE));
+        resource.prepare(xid);
+        for (byte index = 0; index < 30; index++) {
+            commitPutWithRetries(new byte[] {index}, 100_000);
+        }
+        String position;
+        try (FleetSnapshot snapshot = FleetSnapshot.create(List.of(client, other))) {
+            position = snapshot.getSnapshot(client).getPosition();
+        }
+        Polling.waitUntil("the position has expired", () -> {
+            for (int index = 0; index < 16; index++) {
+                commitPutWithRetries(KEY, 1 << 20);
+            }
+            group.waitForLeader().cleanLog();
+            try (ChangeFeed feed = client.subscribe(position, new byte[0])) {
+                int readCount = 0;
+                while (feed.readCommits().isEmpty()) {
+                    assertTrue(++readCount < 100, "the feed neither advances nor fails");
+                }
+                return false;
+            } catch (HistoryUnavailableException expected) {
+                return true;
+            }
+        });
+    }
+
+    private void commitPutWithRetries(byte[] key, int valueLength) throws Exception {
+        Retries.callTransaction(LONG_TIMEOUT, () -> {
+            commitPut(key, new byte[valueLength]);
+            return null;
+        });
+    }
+
+    private void commitSiblingBranch(XalogClient other) throws Exception {
+        XalogSession otherSession = other.createSession();
+        otherSession.getXAResource().start(xid, XAResource.TMNOFLAGS);
+        otherSession.put(KEY, VALUE);
+        otherSession.getXAResource().end(xid, XAResource.TMSUCCESS);
+        otherSession.getXAResource().commit(xid, true);
+    }
+
+    @Test
+    void fleetSnapshotHasItsRenewalIntervalOnTopOfItsTimeout() throws Exception {
+        List<XalogClient> clients = List.of(client, createClient(startNode("second")));
+        FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(clients, Duration.ofMillis(800)));
+        Thread.sleep(1100);
+        XalogException failure =
+                assertThrows(SnapshotExpiredException.class, () -> snapshot.getSnapshot(client).get(KEY));
+        assertTrue(failure.getMessage().contains("not used for 1s"), failure::toString);
+    }
+
+    @Test
+    void readCommitsMergesTheResponsesThatHaveArrived() throws Exception {
+        ChangeFeed feed = closeAfterTest(client.subscribe(null, KEY));
+        ChangeFeed otherFeed = closeAfterTest(client.subscribe(null, KEY));
+        // The other feed's waits separate the commits' responses.
+        for (int index = 0; index < 40; index++) {
+            incrementCounters();
+            otherFeed.next();
+        }
+        long total = 0;
+        for (int readCount = 1; total < 40; readCount++) {
+            assertTrue(readCount <= 10, "10 reads returned " + total + " commits");
+            for (CommittedBranch commit : feed.readCommits()) {
+                assertEquals(++total, getCounter(commit));
+            }
+        }
     }
 
     @Test

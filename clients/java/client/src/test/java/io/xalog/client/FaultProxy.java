@@ -6,11 +6,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 
 /** A TCP proxy in front of a node. Its faults apply to the connections that exist when they are set. */
 final class FaultProxy implements AutoCloseable {
     /** One direction of one connection. */
-    private static final class Pipe extends Thread {
+    private final class Pipe extends Thread {
         private final Socket source;
         private final Socket destination;
         private volatile boolean discardsBytes;
@@ -27,6 +28,7 @@ final class FaultProxy implements AutoCloseable {
                 for (int size = 0; size >= 0; size = source.getInputStream().read(buffer)) {
                     if (!discardsBytes) {
                         destination.getOutputStream().write(buffer, 0, size);
+                        LockSupport.parkNanos(nanosPerByte * size);
                     }
                 }
             } catch (IOException expected) {
@@ -39,6 +41,7 @@ final class FaultProxy implements AutoCloseable {
     private final List<Pipe> requestPipes = new CopyOnWriteArrayList<>();
     private final List<Pipe> responsePipes = new CopyOnWriteArrayList<>();
     private volatile boolean refusesConnections;
+    private volatile long nanosPerByte;
 
     FaultProxy(String nodeEndpoint) throws IOException {
         int nodePort = Integer.parseInt(nodeEndpoint.split(":")[1]);
@@ -79,6 +82,10 @@ final class FaultProxy implements AutoCloseable {
 
     void discardResponses() {
         responsePipes.forEach(pipe -> pipe.discardsBytes = true);
+    }
+
+    void setNanosPerByte(long nanos) {
+        nanosPerByte = nanos;
     }
 
     void setRefusesConnections(boolean isRefusing) {

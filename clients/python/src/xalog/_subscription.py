@@ -1,0 +1,107 @@
+"""One Subscribe call to one member.
+
+gRPC cannot tell whether a message has arrived without waiting for it, so a thread receives them ahead.
+"""
+
+from __future__ import annotations
+
+import threading
+import weakref
+from collections.abc import Iterator
+from queue import Empty, SimpleQueue
+
+import grpc
+
+from xalog._connection import Connection
+from xalog._errors import ConnectError, create_unavailable, extract_error
+from xalog.v1 import feed_pb2
+from xalog.v1 import xalog_pb2 as proto
+
+_MAX_BUFFERED_BYTES = 4 << 20
+# The memory of a message beyond its encoded size.
+_MESSAGE_OVERHEAD_BYTES = 256
+# A busy consumer keeps the GIL from the thread, which needs less than this for a message that gRPC has
+# buffered. A member's pages are at least twice as far apart.
+_BACKLOG_TIMEOUT = 0.0005
+
+
+def _receive_messages(
+    messages: Iterator[bytes], events: SimpleQueue[bytes | proto.Error], credits: SimpleQueue[int | None]
+) -> None:
+    """credits has the bytes that the consumer has taken, and then None."""
+    buffered_bytes, error = 0, create_unavailable("the node has ended the change feed")
+    try:
+        for message in messages:
+            events.put(message)
+            buffered_bytes += len(message) + _MESSAGE_OVERHEAD_BYTES
+            while buffered_bytes >= _MAX_BUFFERED_BYTES or not credits.empty():
+                if (credit := credits.get()) is None:
+                    return
+                buffered_bytes -= credit
+    except grpc.RpcError as failure:
+        if failure.code() is not grpc.StatusCode.CANCELLED:
+            error = extract_error(failure)
+    finally:
+        events.put(error)
+
+
+def _stop_thread(call: grpc.Call, credits: SimpleQueue[int | None]) -> None:
+    credits.put(None)
+    call.cancel()
+
+
+class Subscription:
+    def __init__(
+        self, connection: Connection, address: str, store_id: bytes, request: feed_pb2.SubscribeRequest
+    ) -> None:
+        self._channel = connection.channels.open_channel(address)
+        subscribe: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(
+            "/xalog.v1.ChangeFeed/Subscribe"
+        )
+        metadata = (("xalog-store-id", store_id.hex()),) if store_id else ()
+        call = subscribe(request.SerializeToString(), metadata=metadata)
+        self._events: SimpleQueue[bytes | proto.Error] = SimpleQueue()
+        self._credits: SimpleQueue[int | None] = SimpleQueue()
+        self._fragments = bytearray()
+        # Follows the responses of the last read.
+        self._error: proto.Error | None = None
+        # The thread has no reference to self, so a feed that is dropped ends its call.
+        self._finalizer = weakref.finalize(self, _stop_thread, call, self._credits)
+        self._finalizer.atexit = False
+        arguments = (call, self._events, self._credits)
+        threading.Thread(target=_receive_messages, args=arguments, name="xalog-feed", daemon=True).start()
+
+    def read_response(self, timeout: float) -> feed_pb2.SubscribeResponse:
+        """Waits for one response, and merges those that have arrived after it.
+
+        timeout applies to each fragment. Raises ConnectError.
+        """
+        merged, has_response, byte_count = feed_pb2.SubscribeResponse(), False, 0
+        backlog_timeout = 0 if self._events.empty() else _BACKLOG_TIMEOUT
+        while self._error is None and not (has_response and byte_count >= _MAX_BUFFERED_BYTES):
+            try:
+                event = self._events.get(timeout=backlog_timeout if has_response else timeout)
+            except Empty:
+                break
+            if isinstance(event, proto.Error):
+                self._error = event
+                break
+            byte_count += len(event) + _MESSAGE_OVERHEAD_BYTES
+            self._credits.put(len(event) + _MESSAGE_OVERHEAD_BYTES)
+            message = feed_pb2.SubscribeResponse.FromString(event)
+            if fragment := message.commits_fragment:
+                self._fragments += fragment
+                continue
+            if message.member_addresses:
+                merged.ClearField("member_addresses")
+            merged.MergeFromString(bytes(self._fragments) + event)
+            self._fragments, has_response = bytearray(), True
+        if not has_response:
+            raise ConnectError(
+                self._error or create_unavailable(f"no response arrived within {timeout:.1f} s")
+            )
+        return merged
+
+    def close(self) -> None:
+        self._credits.put(None)
+        self._channel.close()

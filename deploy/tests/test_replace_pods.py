@@ -29,5 +29,6 @@ def test_each_pod_is_deleted_once_it_is_safe_to_stop_and_the_previous_one_is_rea
     expected_calls = []
     for pod in ["inventory-2", "inventory-1", "inventory-0"]:
         probe = f"get --raw /api/v1/namespaces/xalog/pods/{pod}:7421/proxy/health"
-        expected_calls += [f"{probe}/safe-to-stop"] * 2 + [f"--namespace xalog delete pod {pod}"] + [probe] * 2
+        expected_calls += [f"{probe}/safe-to-stop"] * 2
+        expected_calls += [f"--namespace xalog delete pod {pod}", probe, probe]
     assert (tmp_path / "kubectl.log").read_text().splitlines()[1:] == expected_calls

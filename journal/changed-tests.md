@@ -304,9 +304,11 @@ A model that wrote none of them read each change to an existing test, checker or
 | `repeated_reads_that_wait_for_a_branch_do_not_block_its_decision` | It needs eight reads that run again because their responses exceed the stream's budget. In about 1 of 20 runs, the client read fast enough that only four to seven did. A first change, which blocked the client only until the second vote, still failed 3 of 120 runs | The client reads nothing until the reads have run. The first commit therefore comes from the command line; the second still shares the reads' stream. The assertions are the same |
 | `restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released` | It took a lookup without the outcome for its discard. A lookup now omits an expired outcome that the store still has, so the backup sometimes proved the commit | It repeats the cleaning until a node without a retention lacks the outcome. The assertions are the same |
 
-## Two tests that failed for a reason outside the system
+## Tests that failed for a reason outside the system
 
 | Test | Cause | Change |
 |---|---|---|
 | `a_process_that_takes_the_reserve_too_only_delays_decisions` | If the cleaner frees each segment in time, decisions never stall, but wait about 1.3 s for each of its passes. All 6,000 then took 95 to 110 s, so the test's timeout of 120 s asserted a speed. That case was 4 of 18 runs, and 7 of 18 with 0.3.0 | It waits for as long as decisions continue. It still requires 1,000 before any stall, all of them, and the recovery |
 | `NodeChannelTest.concurrentMessagesOfAnySizeCrossFramesAndWindows` | The test's server shrinks the window to 10,000 bytes. If the client has sent more before it sees that, Netty's server may never send a `WINDOW_UPDATE`. A first message of 16,350 bytes hung 2 of 10 connections, and one of 1 byte none. A node only enlarges the window | A small message comes first, as a client's handshake does |
+| `a_later_backup_copies_the_difference_and_follows_the_cleaner` | It read `was_rebuilt` from the log's last line, and failed once on a loaded machine. By inference, another line had followed | It reads the last `was_rebuilt`, and prints the log |
+| `snapshots_show_one_instant_and_whole_transactions` | One rare event was in none of its 40 seeds, after changes that alter every schedule | The same seeds run, and up to 160 more while an event is missing |

@@ -18,7 +18,7 @@ Scripts: groups/client-forgets-moved-sole-voter
 
 **Cause:** a sole voter reports empty `member_addresses` (`xalog-replication/src/control/report.rs:182`), and the client overwrites its learned addresses with that (`clients/python/src/xalog/_members.py:125`, `_connection.py:191`). By reading, so do the Rust client (`members.rs`, `record_members`) and Java (`MemberSet.java:63`).
 
-**Fix:** in all three clients, an empty `member_addresses` no longer replaces the previous list. Such a client goes on searching as for a group.
+**Fix:** in all three clients, an empty `member_addresses` leaves the address at which the latest search found the leader. Keeping the whole previous list came first, and [hid a wrong store](shrunk-group-hides-wrong-store.md).
 
 **Test:** `a_client_remembers_the_new_address_of_a_single_node_across_its_restart` and its Python version, which failed without the fix. The tester's script passes.
 

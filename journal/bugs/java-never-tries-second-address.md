@@ -18,6 +18,6 @@ Scripts: contracts/java-never-tries-second-address
 
 **Cause:** `clients/java/client/src/main/java/io/xalog/client/NodeChannel.java:61` keeps Netty's connect timeout of 30 s, and only its expiry moves on to the next address (line 71). The handshake's timeout of 10 s closes the channel earlier, and each new channel starts at the first address. The Rust client divides its timeout among the addresses (`host_cache.rs`).
 
-**Fix:** each address but the last has a connection timeout of 1.5 s, as in the Rust client with two addresses.
+**Fix:** a name's addresses share a connection timeout of 3 s, as in the Rust client.
 
 **Test:** `silentFirstAddressIsLeftBeforeTheHandshakeTimesOut`, which failed without the fix. The tester's script passes.

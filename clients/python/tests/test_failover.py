@@ -150,6 +150,31 @@ def test_client_remembers_the_new_address_of_a_single_node_across_its_restart(st
     wait_until(lambda: client.get(b"key") is None)
 
 
+def test_idle_client_follows_two_moves_of_a_single_node(start_node, connect, cleanup, monkeypatch):
+    # Only the node's own update can then name the second address.
+    monkeypatch.setattr("xalog._connection._REFRESH_CHECK_COUNT", 10**9)
+    node = start_node(endpoint=reserve_address(cleanup), creates_store=True)
+    client = connect(node.endpoint)
+    store_id = client.get_store_id()
+    for _ in range(2):
+        old_node, node = node, start_member(start_node, reserve_address(cleanup), [node.endpoint])
+        run_xalog("replace-member", old_node.endpoint, node.endpoint, "--endpoint", old_node.endpoint)
+        old_node.kill()
+        wait_until(lambda: client.get_store_id() == store_id)
+
+
+def test_client_forgets_the_members_that_a_single_node_has_removed(start_node, connect, cleanup):
+    node = start_node(endpoint=reserve_address(cleanup), creates_store=True)
+    client = connect(node.endpoint)
+    client.get_store_id()
+    members = client._channel._connection.members
+    other_node = start_member(start_node, reserve_address(cleanup), [node.endpoint])
+    run_xalog("add-member", other_node.endpoint, "--endpoint", node.endpoint)
+    wait_until(members.is_group)
+    run_xalog("remove-member", other_node.endpoint, "--endpoint", node.endpoint)
+    wait_until(lambda: members.list_addresses(b"") == [node.endpoint])
+
+
 def test_leader_is_found_over_connections_that_open_more_slowly_than_a_probe_times_out(
     node, client, connect, cleanup
 ):

@@ -44,8 +44,10 @@ pub(crate) struct Leader {
 struct Addresses {
     /// Never dropped, because the addresses that members report may be unreachable from here.
     configured: BTreeSet<String>,
-    /// The latest `member_addresses` that was not empty.
+    /// The latest `member_addresses`.
     reported: Vec<String>,
+    /// The address at which the latest search has found the leader, unless that is configured.
+    learned_leader: Option<String>,
     /// By `store_id`, the `leader_epoch` and `leader_address` of the `NOT_LEADER` with the highest epoch. An
     /// address may have passed from a replaced member to another store, whose epochs are unrelated.
     leader_hints: BTreeMap<Vec<u8>, (u64, String)>,
@@ -80,6 +82,7 @@ impl MemberSet {
         let addresses = Addresses {
             configured: split_endpoint(endpoint).map(String::from).collect(),
             reported: Vec::new(),
+            learned_leader: None,
             leader_hints: BTreeMap::new(),
             has_follower: false,
         };
@@ -109,11 +112,20 @@ impl MemberSet {
         let _ = self.addresses.subscribe().wait_for(Addresses::is_group).await;
     }
 
-    /// A sole voter reports no member, and its address may be known only from the previous list.
+    /// A sole voter reports no member, and may have moved from the configured address.
     pub fn record_members(&self, member_addresses: Vec<String>) {
-        if !member_addresses.is_empty() {
-            self.addresses.send_modify(|addresses| addresses.reported = member_addresses);
-        }
+        self.addresses.send_modify(|addresses| {
+            addresses.reported = match member_addresses.is_empty() {
+                true => Vec::from_iter(addresses.learned_leader.clone()),
+                false => member_addresses,
+            }
+        });
+    }
+
+    fn record_leader(&self, address: &String) {
+        self.addresses.send_modify(|addresses| {
+            addresses.learned_leader = (!addresses.configured.contains(address)).then(|| address.clone())
+        });
     }
 
     /// Returns whether `error` is `NOT_LEADER`.
@@ -283,6 +295,7 @@ impl MemberSet {
                 if store_id.is_some()
                     || self.is_endpoint_store(&leader.address, info, results, is_check_over)?
                 {
+                    self.record_leader(&leader.address);
                     self.record_members(info.member_addresses.clone());
                     return Ok(leader.clone());
                 }

@@ -212,10 +212,14 @@ class _Worker:
         if not self.connection.members.is_group():
             # A single node has no successor, so no timer runs until it reports another voter.
             stream.wait_until_closed(None)
-            if stream.member_update is not None:
-                self._record_members(stream.member_update)
         check_count = unanswered_check_count = response_count = 0
-        while not stream.wait_until_closed(_CHECK_INTERVAL):
+        recorded_update = None
+        while True:
+            is_closed = stream.wait_until_closed(_CHECK_INTERVAL)
+            if (update := stream.member_update) is not None and update is not recorded_update:
+                self._record_members(recorded_update := update)
+            if is_closed:
+                return
             check_count += 1
             if stream.response_count != response_count:
                 unanswered_check_count, response_count = 0, stream.response_count

@@ -36,6 +36,8 @@ class MemberSet:
             if not match or not 0 < int(match[1]) < 2**16:
                 raise ValueError(f"endpoint {address!r} does not have the form HOST:PORT")
         self.reported_addresses: Sequence[str] = ()
+        # Where the latest search has found the leader.
+        self.leader_address = self.configured_addresses[0]
         # By store ID, the NOT_LEADER that names the leader of the highest epoch. An address may have passed
         # from a replaced member to another store, whose epochs are unrelated.
         self.leader_hints: dict[bytes, proto.Error] = {}
@@ -60,8 +62,9 @@ class MemberSet:
         return sorted(addresses)
 
     def record_members(self, member_addresses: Sequence[str]) -> None:
-        # A sole voter reports no member, and its address may be known only from the previous list.
-        self.reported_addresses = member_addresses or self.reported_addresses
+        # A sole voter reports no member, and may have moved from the configured address.
+        is_learned = self.leader_address not in self.configured_addresses
+        self.reported_addresses = member_addresses or ([self.leader_address] if is_learned else [])
 
     def record_leader_hint(self, error: proto.Error) -> bool:
         """Returns whether error is NOT_LEADER."""
@@ -152,6 +155,7 @@ class LeaderSearch:
                         and probe.response.point.incarnation >= min_incarnation
                         and (self._store_id or self._is_endpoint_store(probe.address, probe.response))
                     ):
+                        self._members.leader_address = probe.address
                         self._members.record_members(probe.response.member_addresses)
                         self._leader_store_id = probe.response.point.store_id
                         del self._probes[probe.address]

@@ -6,15 +6,7 @@ use crate::script::get_seed_count;
 
 #[test]
 fn snapshots_show_one_instant_and_whole_transactions() {
-    let mut coverage = Coverage::default();
-    for seed in 0..get_seed_count(40) {
-        let mut world = World::new(seed);
-        if let Err(error) = world.run_snapshot_schedules(seed) {
-            panic!("repeat with `cargo run -p xalog-simulation -- --snapshots --trace {seed}`: {error:#}");
-        }
-        coverage.merge_counts(&world.coverage);
-    }
-    for (category, name) in [
+    let required_events = [
         ("snapshot", "read after cleaning"),
         ("snapshot", "scan in log order"),
         ("coordination", "a snapshot flags a key"),
@@ -22,7 +14,22 @@ fn snapshots_show_one_instant_and_whole_transactions() {
         ("coordination", "a snapshot's counter is checked"),
         ("coordination", "a commit precedes that of a branch which the snapshot shows"),
         ("coordination", "a restart ends a snapshot"),
-    ] {
+    ];
+    let (mut coverage, min_seed_count) = (Coverage::default(), get_seed_count(40));
+    // Any change of the node's I/O changes every schedule, so further seeds run while a rare event is missing.
+    for seed in 0..5 * min_seed_count {
+        let is_covered =
+            required_events.iter().all(|(category, name)| coverage.get_count(category, name) > 0);
+        if seed >= min_seed_count && is_covered {
+            break;
+        }
+        let mut world = World::new(seed);
+        if let Err(error) = world.run_snapshot_schedules(seed) {
+            panic!("repeat with `cargo run -p xalog-simulation -- --snapshots --trace {seed}`: {error:#}");
+        }
+        coverage.merge_counts(&world.coverage);
+    }
+    for (category, name) in required_events {
         assert!(coverage.get_count(category, name) > 0, "no run has {name:?}\n{coverage}");
     }
 }

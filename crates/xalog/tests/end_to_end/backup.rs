@@ -122,7 +122,8 @@ async fn a_later_backup_copies_the_difference_and_follows_the_cleaner() {
     fixture.restore("restored", &["--accept-data-loss"]).assert_success();
     let client = fixture.node.crash_and_restart();
     assert_eq!(try_get(&client, "row-99").await.unwrap(), Some("d".repeat(10_000)));
-    assert!(fixture.node.process.read_log_tail().lines().last().unwrap().contains("was_rebuilt=false"));
+    let log = fixture.node.process.read_log_tail();
+    assert!(log.rsplit_once("was_rebuilt=").is_some_and(|(_, value)| value.starts_with("false")), "{log}");
 }
 
 #[tokio::test]

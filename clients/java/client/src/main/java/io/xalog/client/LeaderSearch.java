@@ -200,6 +200,7 @@ final class LeaderSearch implements AutoCloseable {
             for (Probe probe : probes.values()) {
                 if (probe.response != null && isAcceptable.test(probe.response.getPoint())
                         && (!storeId.isEmpty() || isEndpointStore(probe))) {
+                    members.recordLeader(probe.address);
                     members.recordMembers(probe.response.getMemberAddressesList());
                     leaderStoreId = probe.getStatedStoreId();
                     return probe.takeChannel();

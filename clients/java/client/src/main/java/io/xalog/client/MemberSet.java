@@ -15,6 +15,8 @@ final class MemberSet {
     /** Never dropped, because the addresses that members report may be unreachable from here. */
     private final List<String> configuredAddresses;
     private List<String> reportedAddresses = List.of();
+    /** The address at which the latest search has found the leader, unless that is configured. */
+    private List<String> learnedLeader = List.of();
     /**
      * By store ID, the NOT_LEADER that names the leader of the highest epoch. An address may have passed from a
      * replaced member to another store, whose epochs are unrelated.
@@ -59,11 +61,13 @@ final class MemberSet {
                 .toList();
     }
 
-    /** A sole voter reports no member, and its address may be known only from the previous list. */
+    /** A sole voter reports no member, and may have moved from the configured address. */
     synchronized void recordMembers(List<String> memberAddresses) {
-        if (!memberAddresses.isEmpty()) {
-            reportedAddresses = memberAddresses;
-        }
+        reportedAddresses = memberAddresses.isEmpty() ? learnedLeader : memberAddresses;
+    }
+
+    synchronized void recordLeader(String address) {
+        learnedLeader = configuredAddresses.contains(address) ? List.of() : List.of(address);
     }
 
     /** Returns whether error is NOT_LEADER. */

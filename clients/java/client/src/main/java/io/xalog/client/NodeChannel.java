@@ -26,8 +26,8 @@ import javax.net.ssl.SSLParameters;
  * Unlike grpc-java's channel, it sends all queued messages in one buffer; see journal/java-transport.md.
  */
 final class NodeChannel extends io.grpc.Channel {
-    /** For each address of a name but the last. It covers one lost SYN, and is half of a search's timeout. */
-    private static final int ADDRESS_TIMEOUT_MILLIS = 1500;
+    /** A search's timeout, which a name's addresses share. The last one has no timeout of its own. */
+    private static final int ADDRESSES_TIMEOUT_MILLIS = 3000;
 
     private final HostAndPort endpoint;
     /** Null without TLS. */
@@ -50,14 +50,14 @@ final class NodeChannel extends io.grpc.Channel {
     void startConnection(CompletableFuture<List<InetAddress>> lookup) {
         lookup.whenComplete((addresses, failure) -> runOnEventLoop(() -> {
             if (failure == null) {
-                connectSocket(addresses.iterator());
+                connectSocket(addresses.iterator(), Math.max(1, ADDRESSES_TIMEOUT_MILLIS / addresses.size()));
             } else {
                 failChannel("cannot resolve " + endpoint.getHost(), failure);
             }
         }));
     }
 
-    private void connectSocket(Iterator<InetAddress> addresses) {
+    private void connectSocket(Iterator<InetAddress> addresses, int timeoutMillis) {
         if (handler.isClosed()) {
             return;
         }
@@ -65,7 +65,7 @@ final class NodeChannel extends io.grpc.Channel {
         ChannelFuture attempt = new Bootstrap().group(eventLoop).channel(NioSocketChannel.class)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 // Null keeps Netty's default.
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, addresses.hasNext() ? ADDRESS_TIMEOUT_MILLIS : null)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, addresses.hasNext() ? timeoutMillis : null)
                 // Before addHandlers, a read would discard the SETTINGS of a peer that sends first.
                 .option(ChannelOption.AUTO_READ, false)
                 .handler(new ChannelInboundHandlerAdapter())
@@ -75,7 +75,7 @@ final class NodeChannel extends io.grpc.Channel {
             if (result.isSuccess()) {
                 addHandlers();
             } else if (addresses.hasNext()) {
-                connectSocket(addresses);
+                connectSocket(addresses, timeoutMillis);
             } else {
                 failChannel("cannot connect", result.cause());
             }

@@ -55,6 +55,16 @@ class LeaderSearchTest extends NodeFixture {
         assertTrue(members.isGroup());
     }
 
+    @Test
+    void formerMembersAreForgottenOnceAConfiguredAddressServesAlone() throws Exception {
+        ByteString storeId = ByteString.fromHex(client.getStoreId());
+        MemberSet members = new MemberSet(node.getEndpoint());
+        members.recordMembers(List.of(node.getEndpoint(), createRefusingAddress()));
+        closeAfterTest(new LeaderSearch(members, new ChannelFactory(null), storeId, Duration.ofMinutes(1)))
+                .findLeader(point -> true, () -> true).close();
+        assertEquals(List.of(node.getEndpoint()), List.copyOf(members.listAddresses(storeId)));
+    }
+
     private DecisionLog rememberFirstStore() throws Exception {
         DecisionLog log = closeAfterTest(DecisionLog.openLog(directory.resolve("decisions")));
         client.getNode().rememberStore(log, RESOURCE_NAME);

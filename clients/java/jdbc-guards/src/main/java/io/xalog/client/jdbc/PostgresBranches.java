@@ -3,14 +3,17 @@ package io.xalog.client.jdbc;
 import io.xalog.client.ManagerAdapter;
 import java.lang.reflect.Field;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
 /** For the managers' adapters: the state of pgjdbc's connections that no XA call shows or changes. */
 public final class PostgresBranches {
-    private static final int XA_CALL_TIMEOUT_MILLIS = 20_000;
+    public static final int XA_CALL_TIMEOUT_MILLIS = 20_000;
 
     private PostgresBranches() {
     }
@@ -102,6 +105,26 @@ public final class PostgresBranches {
             }
         }
         return isReplaced;
+    }
+
+    /**
+     * Lets a connection that only recovery uses decide xid. pgjdbc refuses that in the transaction that a pool's
+     * initial SQL may have left open. It also lists the branches of each role that the connection's is a member of, but
+     * PostgreSQL lets only the owner decide one.
+     */
+    public static void prepareForDecision(XAResource resource, Xid xid) throws SQLException {
+        Base64.Encoder encoder = Base64.getEncoder();
+        String name = xid.getFormatId() + "_" + encoder.encodeToString(xid.getGlobalTransactionId()) + "_"
+                + encoder.encodeToString(xid.getBranchQualifier());
+        for (Connection connection : listConnections(resource).toList()) {
+            connection.setAutoCommit(true);
+            try (PreparedStatement statement = connection.prepareStatement("SELECT set_config('role', owner::text,"
+                    + " false) FROM pg_catalog.pg_prepared_xacts WHERE gid = ? AND owner <> current_user"
+                    + " AND current_setting('is_superuser') = 'off'")) {
+                statement.setString(1, name);
+                statement.execute();
+            }
+        }
     }
 
     /** The ConnectionEventListeners, which identify a pool that enlists the driver's own resource. */

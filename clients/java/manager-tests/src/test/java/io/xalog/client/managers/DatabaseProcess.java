@@ -95,6 +95,7 @@ final class DatabaseProcess {
     private int maxPoolSize = 8;
     private boolean isRecoveryEnabled = true;
     private boolean isAutoCommitEnabled = true;
+    private String initialSql = "";
     private Thread poolCloser;
     private SessionFactory hibernateFactory;
 
@@ -262,6 +263,13 @@ final class DatabaseProcess {
                     + " WHERE state = 'idle in transaction' AND application_name = '" + source.getApplicationName()
                     + "'").next());
             case "disable-auto-commit" -> isAutoCommitEnabled = false;
+            case "set-lock-timeout" -> initialSql = "SET lock_timeout = '5s'";
+            case "create-roles" -> source.getConnection().createStatement().execute("DROP ROLE IF EXISTS batch, writer;"
+                    + " CREATE ROLE writer IN ROLE pg_read_all_data, pg_write_all_data;"
+                    + " CREATE ROLE batch IN ROLE writer");
+            case "use-writer-role" -> initialSql = "SET ROLE writer";
+            case "use-batch-role" -> initialSql = "SET ROLE batch";
+            case "block-first-login" -> providerClass = BlockedLoginDataSource.class;
             case "wait-for-scan" -> System.in.read();
             case "report-status-and-wait" -> {
                 System.out.println("result " + transaction.getStatus());
@@ -324,7 +332,7 @@ final class DatabaseProcess {
                 settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled)
                         .transactionIntegration(integration)
                         .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(providerClass)
-                                .autoCommit(isAutoCommitEnabled)
+                                .autoCommit(isAutoCommitEnabled).initialSql(initialSql)
                                 .jdbcUrl(source.getUrl()).principal(new NamePrincipal(source.getUser())))));
     }
 

@@ -175,6 +175,29 @@ class ResourceSafetyTest extends DatabaseFixture {
     }
 
     @Test
+    void recoveryCommitsAfterAnInitialSqlWithoutAutoCommit() throws Exception {
+        crashBetweenCommits();
+        assertEquals("ok", runSteps("disable-auto-commit set-lock-timeout create-agroal-pool close-pool"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void recoveryCommitsWithTheRoleThatOwnsTheBranch() throws Exception {
+        assertEquals("crashed", runSteps("create-roles use-writer-role create-agroal-pool begin write-node"
+                + " crash-in-commit borrow-from-agroal insert commit"));
+        assertEquals(1, queryCount("pg_prepared_xacts WHERE owner = 'writer'"));
+        assertEquals("ok", runSteps("use-batch-role create-agroal-pool close-pool"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void recoveryContinuesAfterALoginThatNeverEnds() throws Exception {
+        crashBetweenCommits();
+        runSteps("block-first-login create-agroal-pool begin report-status-and-wait");
+        waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
+    }
+
+    @Test
     void recoveryNeedsNoConnectionOfThePool() throws Exception {
         crashBetweenCommits();
         runSteps("use-one-connection create-agroal-pool borrow-from-agroal begin report-status-and-wait");

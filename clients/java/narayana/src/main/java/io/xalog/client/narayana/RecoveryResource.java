@@ -2,6 +2,9 @@ package io.xalog.client.narayana;
 
 import io.xalog.client.jdbc.PostgresBranches;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -17,7 +20,7 @@ final class RecoveryResource implements XAResource {
     }
 
     private interface ResourceCall<T> {
-        T callResource(XAResource resource) throws XAException;
+        T callResource(XAResource resource) throws XAException, SQLException;
     }
 
     private final Connector connector;
@@ -26,9 +29,31 @@ final class RecoveryResource implements XAResource {
         this.connector = connector;
     }
 
+    /** A driver's login has no timeout by default, and a frozen server's kernel still accepts connections. */
+    private XAConnection openConnection() throws SQLException {
+        CompletableFuture<XAConnection> result = new CompletableFuture<>();
+        Thread thread = new Thread(() -> {
+            try {
+                XAConnection connection = connector.openConnection();
+                if (!result.complete(connection)) {
+                    closeConnection(connection);
+                }
+            } catch (SQLException | RuntimeException failure) {
+                result.completeExceptionally(failure);
+            }
+        }, "xalog-recovery-login");
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            return result.orTimeout(PostgresBranches.XA_CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException failure) {
+            throw new SQLException("cannot open a connection for recovery: " + failure.getCause(), failure.getCause());
+        }
+    }
+
     private <T> T callDatabase(ResourceCall<T> call) throws XAException {
         try {
-            XAConnection connection = connector.openConnection();
+            XAConnection connection = openConnection();
             try {
                 XAResource resource = connection.getXAResource();
                 PostgresBranches.setXaCallTimeout(resource);
@@ -60,6 +85,7 @@ final class RecoveryResource implements XAResource {
     @Override
     public void commit(Xid xid, boolean onePhase) throws XAException {
         callDatabase(resource -> {
+            PostgresBranches.prepareForDecision(resource, xid);
             resource.commit(xid, onePhase);
             return null;
         });
@@ -68,6 +94,7 @@ final class RecoveryResource implements XAResource {
     @Override
     public void rollback(Xid xid) throws XAException {
         callDatabase(resource -> {
+            PostgresBranches.prepareForDecision(resource, xid);
             resource.rollback(xid);
             return null;
         });

@@ -1,30 +1,12 @@
 # An archive whose volume is full is never pruned again, even after a restart with a shorter --retention
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: archive/full-archive-is-never-pruned
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-**Severity:** outage of the archive. No later time becomes restorable, and the nodes' history then expires.
-
-**Promise:** promise (a) and promise (b), docs/archive.md: the archiver copies continuously and resumes by itself; `--retention` is "how long a time stays restorable".
-
-**Trigger:** an ordinary fault: the archiver fills the volume of a directory archive. Failed bases speed that up, because each leaves its parts.
-
-**Expected:** pruning deletes the expired bases, and rounds resume. At the least, a shorter `--retention` has that effect.
-
-**Got:** "cannot prune the archive ... No space left on device", for ever. All 6 or 7 bases remain, although only the last is needed. The manual does not say which objects may be deleted by hand.
-
-**Runs:** 4 of 4; 0 of 3 if 64 KiB are freed first (`--control`).
-
-**Cause:** `crates/xalog-archive/src/pruning.rs:24` must write a marker before it deletes anything, and a failure ends the pass. With an unchanged retention nothing expires either, because `uptime_ms` advances only with a written round.
-
-**Suggested fix:** keep a small reserve object that pruning deletes before it writes the marker, or first delete bases that no round names.
-
-**Test:** [`reproductions/archive/full-archive-is-never-pruned`](../../reproductions/archive/full-archive-is-never-pruned/run), which is expected to fail.
-
-The promises:
-
-- (a) `xalog archive` copies every store's log and a base each `--base-interval` (24 h) to an existing directory or S3, and a slow or dead archiver delays no request.
-- (b) The archiver has no local state, two with the same flags may share an archive, and after an outage it resumes from the members' history.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** On a full volume, pruning failed with "No space left on device" for ever, and 7 bases remained where one was needed.
+- **Cause:** Pruning wrote its marker before any deletion. With an unchanged retention nothing expired either, because the uptime advanced only with a written round.
+- **Fix:** If the marker does not fit, pruning deletes expired bases and chunks until it does. The rounds stay until then, so an interrupted pass finds the same marker again. The monotonic time for which a running archiver has seen no new round counts towards the retention. A failed base deletes its parts.
+- **Options that lost:** A reserve object: an archive that is full already has none, and a round could take its space first.
+- **Cost:** Between the first deletion and the marker, `verify` reports an expired base as missing. The time without rounds is not stored, so a restart counts it anew.
+- **Test:** `a_full_archive_is_pruned_once_its_retention_has_passed` and `a_failed_base_leaves_no_part`.

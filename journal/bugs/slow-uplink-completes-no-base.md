@@ -1,30 +1,12 @@
 # Below about 18 Mbit/s to S3, no base of 64 MiB or more is ever uploaded
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: contracts/slow-uplink-completes-no-base
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-**Severity:** outage (no backup).
-
-**Promise:** promise (a), promise (b) (docs/archive.md), which name no minimum bandwidth.
-
-**Trigger:** plain use on a slow or shared uplink, without any fault: a store of 72 MiB, and 14 Mbit/s.
-
-**Expected and got:** the base needs 43 s. Every attempt instead fails after 30 s with `operation timed out`, although all its connections make progress. No time was restorable after 135 s and four attempts.
-
-**Runs:** 3 of 3. At 28 Mbit/s, 0 of 3: restorable within 31 s. One run at 14 Mbit/s with `AWS_TIMEOUT=120s` passed.
-
-**Cause:** `crates/xalog-archive/src/base.rs:24` sends 16 parts of 4 MiB at once, and `storage.rs:64` keeps object_store's default timeout of 30 s, which covers a request's whole body. The parts share the link, so all time out together below 2.2 MB/s. `AWS_TIMEOUT` is in no page of the manual.
-
-By the same arithmetic (not run), a catch-up of 32 stores with chunks of 8 MiB needs 72 Mbit/s, and `plan-restore` of four stores as much.
-
-**Suggested fix:** time out on inactivity instead of the total duration, or lower the concurrency after a timeout.
-
-**Test:** [`reproductions/contracts/slow-uplink-completes-no-base`](../../reproductions/contracts/slow-uplink-completes-no-base/run), which is expected to fail.
-
-The promises:
-
-- (a) `xalog archive` copies every store's log and a base each `--base-interval` (24 h) to an existing directory or S3, and a slow or dead archiver delays no request.
-- (b) A fleet can be restored to any second within `--retention` (7 d) outside gaps and outages, using the last round by that time, and the plan refuses if that round is over 15 s earlier.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** At 14 Mbit/s, every attempt at a base of 72 MiB timed out, although all its connections made progress.
+- **Cause:** `object_store`'s default timeout of 30 s covers a whole request, and 16 parts of 4 MiB shared the link.
+- **Fix:** A download times out after 30 s without a byte. An upload has the time for its size at its share of 1 Mbit/s, and then 30 s. A timeout beside other uploads halves that rate, up to four times, and a fast upload resets it. `reqwest` sets `TCP_USER_TIMEOUT`, so a dead link still fails in 30 s. `AWS_TIMEOUT` replaces all this, and works as before.
+- **Options that lost:** `reqwest`'s read timeout for uploads: it covers the whole request body. Counting the bytes that the client takes from the body: socket buffers hold megabytes, and `object_store` does not expose the body. Fewer concurrent parts: that slows a fast link with a long round trip.
+- **Cost:** If a server acknowledges an upload and never answers, a part alone times out after 62 s instead of 30 s, and a chunk of 8 MiB after 94 s. Beside other uploads it takes longer.
+- **Test:** `concurrent_uploads_complete_on_a_slow_link` and `an_upload_without_a_response_times_out`. They cover the timeout's rule, and only the tester's script covers its use by a real client.

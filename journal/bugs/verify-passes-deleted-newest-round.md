@@ -1,11 +1,12 @@
 # `verify` misses the deletion of an archive's newest round
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
-- **Found by:** a model that [checked restores](../restore-check.md) on real processes.
-- **Symptom:** After the newest round's object is deleted, `verify --archive` exits with 0. The restorable times that it prints are right, and end one round earlier. The archiver does not read its objects back either.
-- **Proof, for this archive format:** In one run the archiver is killed after it has uploaded a round's chunks, and before the round. In the other it is killed after the round, which is then deleted. The archives are equal, and the first is intact.
-- **Left to try:** An object that names the newest round, written after each. It costs one more request for each round, and two archivers may overwrite each other's. It narrows the case to the deletion of both objects, or a kill between the two writes.
-- **Test:** none.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** After the newest round's object was deleted, `verify --archive` exited with 0, and its times ended one round earlier.
+- **Cause:** No object named the newest round.
+- **Fix:** After each round, the archiver overwrites `last-round/newest.marker` with its number. `verify` reads that before it lists the rounds, and reports each one up to it that is missing. [A deletion that includes the marker](verify-passes-deleted-round-and-marker.md) stays open.
+- **Options that lost:** One marker for each round: a deletion of the newest objects would take those too, and pruning would have twice the work.
+- **Cost:** One PUT for each round, and the archive's only object that changes. If that PUT fails, the archiver warns and continues. Release 0.3.0 ignores the object.
+- **Test:** `verify_names_the_deleted_newest_round` and `verification_reports_the_deleted_newest_rounds`.

@@ -28,6 +28,8 @@ use crate::{
     },
     base_job::{JobDirectory, take_base},
     cut_check::check_live_stores,
+    error::catch_damage,
+    pruning::Pruner,
     store_source::StoreSource,
 };
 
@@ -40,6 +42,11 @@ const MAX_BASE_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// A round whose starts and horizons took longer is incomplete, because a plan keeps the records between them in memory.
 const MAX_READ_DURATION: Duration = Duration::from_secs(5);
 const MAX_PRUNING_INTERVAL: Duration = Duration::from_secs(600);
+/// How long the last round must be missing or unreadable before it counts as damaged.
+const UNAVAILABLE_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
+/// The bounds of [`Archiver::race_backoff`]. The lower one exceeds a round with a backlog.
+const MIN_RACE_DELAY: Duration = Duration::from_secs(10);
+const MAX_RACE_DELAY: Duration = Duration::from_secs(80);
 
 pub struct ArchiverOptions {
     /// One for each store.
@@ -76,16 +83,39 @@ struct Archiver<'a> {
     may_prune: watch::Sender<bool>,
     /// The number of a last round that is ahead of this clock, and when it was first read.
     future_round: Option<(u64, Instant)>,
+    /// Set by a race that this process has lost while a store was silent. Until its end, it writes no round without
+    /// that store, because the winner may reach it, and would lose each race in which it copies a backlog.
+    race_backoff: Option<(Instant, Duration)>,
+    has_silent_store: bool,
 }
 
 fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// A damaged last round ends every chain, because nothing else lists its chunks.
-async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
-    let numbers = archive.find_round_numbers().await?;
-    Ok((*numbers.end(), archive.find_last_intact_round(numbers).await?.unwrap_or_default()))
+/// A damaged last round ends every chain, because nothing else lists its chunks. A server may list an object before
+/// it serves it, so this first waits for one that is unavailable.
+pub(crate) async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
+    let (deadline, mut has_warned) = (Instant::now() + UNAVAILABLE_ROUND_TIMEOUT, false);
+    loop {
+        let (first_number, last_number) = archive.find_round_numbers().await?.into_inner();
+        if last_number < first_number {
+            return Ok((last_number, Round::default()));
+        }
+        match catch_damage(archive.read_round(last_number).await)? {
+            Ok(round) => return Ok((last_number, round)),
+            Err(error) if error.is_unavailable_object() && Instant::now() < deadline => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "reading the last round again, for up to {UNAVAILABLE_ROUND_TIMEOUT:?}");
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            Err(_) => {
+                let round = archive.find_last_intact_round(first_number..=last_number - 1).await?;
+                return Ok((last_number, round.unwrap_or_default()));
+            }
+        }
+    }
 }
 
 fn report_gap(metrics: &ArchiveMetrics, store_id: StoreId, reason: &str) {
@@ -220,6 +250,11 @@ impl Archiver<'_> {
     async fn build_round(&mut self, number: u64, previous: &Round) -> Result<Option<Round>> {
         let previous_start_time = std::mem::replace(&mut self.round_start_time, Instant::now());
         let (starts, clock_time_ms) = (self.read_positions().await?, get_unix_time_ms());
+        self.has_silent_store = starts.contains(&None);
+        self.race_backoff.take_if(|_| !self.has_silent_store);
+        if self.race_backoff.is_some_and(|(start_time, delay)| start_time.elapsed() < delay) {
+            return Ok(None);
+        }
         let positions = if starts.contains(&None) { starts.clone() } else { self.read_positions().await? };
         let has_horizons = !starts.contains(&None) && self.round_start_time.elapsed() <= MAX_READ_DURATION;
         let (checked_stores, options) = (self.check_fleet(&positions).await, self.options.clone());
@@ -302,6 +337,7 @@ impl Archiver<'_> {
         record_left_timelines(&mut round, previous, &checked_stores.unwrap_or_default());
         round.checks.heuristic_round_numbers.clone_from(&previous.checks.heuristic_round_numbers);
         for source in &mut self.sources {
+            source.skips_copy = false;
             let store_id = source.store_id.filter(|_| std::mem::take(&mut source.has_heuristic_commit));
             round.checks.heuristic_round_numbers.extend(store_id.map(|store_id| (store_id, number)));
         }
@@ -348,7 +384,7 @@ impl Archiver<'_> {
             return Err(ArchiveError::Store(format!("the archive has lost round {last_number}")));
         }
         if !self.archive.create_round(&round).await? {
-            return Ok(None);
+            return self.handle_lost_race(&round, &previous).await.map(|()| None);
         }
         if !self.has_checked_conditional_put && self.archive.create_round(&round).await? {
             let message =
@@ -358,7 +394,33 @@ impl Archiver<'_> {
         self.has_checked_conditional_put = true;
         self.metrics.record_round(&round);
         self.start_base_job(&round);
+        if let Err(error) = self.archive.write_last_round_marker(round.number).await {
+            self.report_error("cannot write the marker of the last round".into(), &error);
+        }
         Ok(Some(round))
+    }
+
+    /// The number of `round` was taken.
+    async fn handle_lost_race(&mut self, round: &Round, previous: &Round) -> Result<()> {
+        let winner = self.archive.read_round(round.number).await?;
+        // After a lost response, the round is this process's own.
+        if winner.id == round.id {
+            return Ok(());
+        }
+        // The winner has copied nothing of such a store, so it may not reach it. A round without that backlog is quick
+        // enough to win, which starts the other's backoff.
+        for source in &mut self.sources {
+            let get_position = |round: &Round| Some(round.find_store(source.store_id?)?.position);
+            let winner_entry = source.store_id.and_then(|store_id| winner.find_store(store_id));
+            source.skips_copy = winner_entry.is_some_and(|store| store.start.is_none())
+                && get_position(&winner) == get_position(previous)
+                && get_position(round) != get_position(previous);
+        }
+        if self.has_silent_store && !self.sources.iter().any(|source| source.skips_copy) {
+            let delay = self.race_backoff.map_or(MIN_RACE_DELAY, |(_, delay)| MAX_RACE_DELAY.min(2 * delay));
+            self.race_backoff = Some((Instant::now(), delay));
+        }
+        self.archive.delete_chunks(round).await
     }
 
     async fn finish_base_job(&mut self) {
@@ -424,9 +486,9 @@ async fn prune_periodically(
     mut may_prune: watch::Receiver<bool>,
 ) -> Result<Infallible> {
     may_prune.wait_for(|may_prune| *may_prune).await.expect("the archiver outlives this future");
+    let mut pruner = Pruner::default();
     loop {
-        let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
-        if let Err(error) = archive.prune_objects(retention_ms).await {
+        if let Err(error) = pruner.prune_archive(archive, retention).await {
             metrics.errors.inc();
             tracing::warn!(%error, "cannot prune the archive");
         }
@@ -440,6 +502,8 @@ pub async fn run_archiver(
     options: ArchiverOptions,
     metrics: &ArchiveMetrics,
 ) -> Result<Infallible> {
+    // A failed round starts again, and is reported.
+    let archive = &Archive { read_attempt_count: 1, ..archive.clone() };
     let sources =
         options.endpoints.iter().map(|endpoint| StoreSource::new(endpoint, &options.client_options));
     let (sources, retention) = (sources.collect::<Result<Vec<_>>>()?, options.retention);
@@ -460,6 +524,8 @@ pub async fn run_archiver(
         round_start_time: Instant::now(),
         may_prune,
         future_round: None,
+        race_backoff: None,
+        has_silent_store: false,
     };
     tokio::select! {
         result = archiver.write_rounds() => result,

@@ -1,9 +1,14 @@
 //! A base is one store's [`FileSet`], with each of its files split into parts.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use xalog_engine::replication::CheckpointHeader;
@@ -15,13 +20,15 @@ use xalog_replication::file_set::{FileEntry, FileSet, MAX_CHUNK_SIZE, StoreFiles
 
 use crate::{
     Archive, ArchiveError, Result,
-    layout::{get_file_set_path, get_part_path},
+    layout::{get_base_prefix, get_file_set_path, get_part_path},
     storage::encode_value,
 };
 
 /// A restore reads one part for each request of its transfer.
 pub(crate) const PART_SIZE: u64 = MAX_CHUNK_SIZE as u64;
 const CONCURRENT_PART_COUNT: usize = 16;
+/// For each object of a base. The delays between them take 10 minutes.
+const UPLOAD_ATTEMPT_COUNT: u32 = 42;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Base {
@@ -68,9 +75,33 @@ fn write_metadata_files(files: &StoreFiles, file_set: &FileSet, checkpoint: &[u8
 }
 
 impl Archive {
+    /// Deletes its parts if it fails.
     pub async fn upload_base(&self, base: &Base, file_set: &FileSet, backup_directory: &Path) -> Result<()> {
+        let result = self.upload_base_objects(base, file_set, backup_directory).await;
+        if result.is_err()
+            && let Err(error) = self.delete_recursively(get_base_prefix(base)).await
+        {
+            tracing::warn!(%error, "cannot delete the parts of a failed base; pruning will delete them");
+        }
+        result
+    }
+
+    async fn write_base_object(&self, path: object_store::path::Path, body: Bytes) -> Result<()> {
+        self.retry_request(UPLOAD_ATTEMPT_COUNT, || self.write_object(&path, body.clone())).await
+    }
+
+    /// Returns only after every write has ended, because a cancelled one could create its object later.
+    async fn upload_base_objects(
+        &self,
+        base: &Base,
+        file_set: &FileSet,
+        backup_directory: &Path,
+    ) -> Result<()> {
+        let has_failed = AtomicBool::new(false);
+        let parts = stream::iter(list_parts(&file_set.files))
+            .take_while(|_| future::ready(!has_failed.load(Relaxed)));
         let files = &StoreFiles::new(&Environment::from_os(), backup_directory);
-        let uploads = stream::iter(list_parts(&file_set.files)).map(|(file_index, part_index)| async move {
+        let uploads = parts.map(|(file_index, part_index)| async move {
             let (file, offset) = (&file_set.files[file_index], part_index * PART_SIZE);
             let (path, mut bytes) =
                 (files.get_path(&file.name)?, vec![0; PART_SIZE.min(file.length - offset) as usize]);
@@ -79,10 +110,12 @@ impl Archive {
                 result.map(|()| bytes).map_err(ArchiveError::for_file(&path))
             };
             let bytes = spawn_blocking(read_part).await.expect("the job is not cancelled")?;
-            self.write_object(&get_part_path(base, file_index, part_index), bytes.into()).await
+            self.write_base_object(get_part_path(base, file_index, part_index), bytes.into()).await
         });
-        uploads.buffer_unordered(CONCURRENT_PART_COUNT).try_collect::<()>().await?;
-        self.write_object(&get_file_set_path(base), encode_value(file_set)).await
+        let results =
+            uploads.buffer_unordered(CONCURRENT_PART_COUNT).inspect_err(|_| has_failed.store(true, Relaxed));
+        results.fold(Ok(()), |first_result, result| future::ready(first_result.and(result))).await?;
+        self.write_base_object(get_file_set_path(base), encode_value(file_set)).await
     }
 
     pub(crate) async fn read_file_set(&self, base: Base) -> Result<FileSet> {

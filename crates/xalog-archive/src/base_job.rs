@@ -73,6 +73,7 @@ pub(crate) async fn take_base(
     let (environment, transport) = (Environment::from_os(), GrpcTransport(options.client_options.clone()));
     let mut backup =
         StoreBackup::new(&environment, &transport, address, transport.0.request_timeout, &backup_directory)?;
+    backup.is_archive_base = true;
     let copy_store = async {
         let summary = open_indexed_file_set(&mut backup, address, &transport.0).await?;
         if summary.store_id != store_id {

@@ -58,12 +58,29 @@ fn describe_archived_store(store: &StoreEntry, manifest: &Manifest) -> CheckedSt
 }
 
 impl Archive {
+    /// Names two stores of a restore point whose transactions may be split.
+    pub(crate) async fn find_cut_difference(
+        &self,
+        round: &Round,
+        waived_ids: &[StoreId],
+    ) -> Result<Option<String>> {
+        if round.checks.has_passed_fleet_check {
+            return Ok(None);
+        }
+        let mut stores = Vec::new();
+        for (store, base) in round.stores.iter().filter_map(|store| Some((store, store.base?))) {
+            stores.push(describe_archived_store(store, &self.read_file_set(base).await?.manifest));
+        }
+        let waived_ids = Vec::from_iter(waived_ids.iter().map(|store_id| Vec::from(store_id.0)));
+        Ok(plan_fleet_check(&stores, &waived_ids).err())
+    }
+
     /// `round` is that of a restore point. No store of `waived_ids` needs to match any other.
     pub async fn check_cut(&self, round: &Round, waived_ids: &[StoreId]) -> Result<CutFindings> {
-        let (mut findings, mut stores) = (CutFindings::default(), Vec::new());
+        let difference = self.find_cut_difference(round, waived_ids).await?;
+        let mut findings = CutFindings { difference, ..CutFindings::default() };
         for (store, base) in round.stores.iter().filter_map(|store| Some((store, store.base?))) {
             let file_set = self.read_file_set(base).await?;
-            stores.push(describe_archived_store(store, &file_set.manifest));
             let earlier_round = catch_damage(self.read_round(store.chain_round_number - 1).await)?.ok();
             let earlier_store = earlier_round.as_ref().and_then(|round| round.find_store(store.store_id));
             if let Some(&StoreEntry { position, .. }) = earlier_store
@@ -72,10 +89,6 @@ impl Archive {
             {
                 findings.lost_positions.push((store.store_id, position));
             }
-        }
-        if !round.checks.has_passed_fleet_check {
-            let waived_ids = Vec::from_iter(waived_ids.iter().map(|store_id| Vec::from(store_id.0)));
-            findings.difference = plan_fleet_check(&stores, &waived_ids).err();
         }
         let last_round = self.find_last_intact_round(self.find_round_numbers().await?).await?;
         findings.later_stores = last_round.unwrap_or_default().stores;

@@ -6,6 +6,11 @@ use std::{
 
 pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 
+pub(crate) const MISSING_REASON: &str = "is missing";
+pub(crate) const UNREADABLE_REASON: &str = "is unreadable: each read fails with an I/O error";
+/// Linux's `EIO`, and `EBADMSG` and `EUCLEAN`, with which file systems report a failed checksum or a corrupt inode.
+const MEDIA_ERROR_CODES: [i32; 3] = [5, 74, 117];
+
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
     #[error("{0}")]
@@ -43,6 +48,36 @@ pub(crate) fn describe_with_cause(error: &object_store::Error) -> String {
 impl ArchiveError {
     pub(crate) fn from_damage(object: &impl ToString, reason: impl Into<String>) -> Self {
         Self::Damaged { object: object.to_string(), reason: reason.into() }
+    }
+
+    fn find_io_error(&self) -> Option<&io::Error> {
+        match self {
+            Self::LocalFile(_, error) => Some(error),
+            Self::Storage(error) => iter::successors(error.source(), |&error| error.source())
+                .find_map(|error| error.downcast_ref()),
+            _ => None,
+        }
+    }
+
+    /// Whether a device or a file system has failed to return stored data.
+    pub(crate) fn is_media_error(&self) -> bool {
+        self.find_io_error()
+            .and_then(io::Error::raw_os_error)
+            .is_some_and(|code| MEDIA_ERROR_CODES.contains(&code))
+    }
+
+    /// Whether a volume or a quota is full.
+    pub(crate) fn is_storage_full(&self) -> bool {
+        match self.find_io_error() {
+            Some(error) => matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded),
+            // `object_store` has a server's error code only as text.
+            None => ["QuotaExceeded", "StorageFull"].iter().any(|code| self.to_string().contains(code)),
+        }
+    }
+
+    /// Whether this is damage that the server or the device has reported, and a later read may not find.
+    pub(crate) fn is_unavailable_object(&self) -> bool {
+        matches!(self, Self::Damaged { reason, .. } if reason == MISSING_REASON || reason == UNREADABLE_REASON)
     }
 
     pub(crate) fn for_file(path: &Path) -> impl Fn(io::Error) -> Self + Copy {

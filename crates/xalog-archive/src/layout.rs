@@ -1,8 +1,9 @@
-//! The names of the objects. None is ever changed.
+//! The names of the objects. Only `last-round/newest.marker` is ever changed.
 //!
 //! ```text
 //! rounds/GROUP/ROUND.round
 //! first-round/ROUND.marker                                      the highest one: earlier rounds are pruned
+//! last-round/newest.marker                                      the number of a round that has been written
 //! stores/STORE_ID/TIMELINE/chunks/GROUP/ROUND-ID-INDEX.chunk
 //! stores/STORE_ID/TIMELINE/bases/ROUND-ID/base.snapshot
 //! stores/STORE_ID/TIMELINE/bases/ROUND-ID/FILE_INDEX-INDEX.part
@@ -18,6 +19,7 @@ use crate::{Base, Round, StoreEntry};
 
 pub const ROUNDS_PREFIX: &str = "rounds";
 pub const FIRST_ROUND_PREFIX: &str = "first-round";
+pub const LAST_ROUND_PATH: &str = "last-round/newest.marker";
 pub const STORES_PREFIX: &str = "stores";
 /// One page of an S3 listing.
 const ROUNDS_PER_GROUP: u64 = 1000;
@@ -43,9 +45,13 @@ pub fn get_chunk_path(round: &Round, store: &StoreEntry, index: u32) -> Path {
     format!("{prefix}/chunks/{}-{:016x}-{index}.chunk", format_grouped_number(round.number), round.id).into()
 }
 
-fn get_base_path(base: &Base, name: &str) -> Path {
+pub fn get_base_prefix(base: &Base) -> Path {
     let prefix = format_timeline_prefix(base.store_id, base.position.timeline_id);
-    format!("{prefix}/bases/{:012}-{:016x}/{name}", base.round_number, base.id).into()
+    format!("{prefix}/bases/{:012}-{:016x}", base.round_number, base.id).into()
+}
+
+fn get_base_path(base: &Base, name: &str) -> Path {
+    get_base_prefix(base).join(name)
 }
 
 pub fn get_file_set_path(base: &Base) -> Path {

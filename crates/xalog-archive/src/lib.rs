@@ -16,6 +16,7 @@ mod metrics;
 mod planner;
 mod point_search;
 mod pruning;
+mod request_timeout;
 mod round;
 mod storage;
 mod store_source;

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use xalog_log::{HistoryPosition, Location, StoreId};
 
 use crate::{
-    Archive, Base, Result,
-    error::catch_damage,
-    layout::{FIRST_ROUND_PREFIX, ROUNDS_PREFIX, get_round_path},
+    Archive, ArchiveError, Base, Result,
+    error::{MISSING_REASON, catch_damage},
+    layout::{FIRST_ROUND_PREFIX, LAST_ROUND_PATH, ROUNDS_PREFIX, get_round_path},
     storage::{decode_value, encode_value},
 };
 
@@ -174,6 +174,20 @@ impl Archive {
     /// Returns `false` if a round has that number already.
     pub async fn create_round(&self, round: &Round) -> Result<bool> {
         self.create_object(&get_round_path(round.number), encode_value(&(round, &round.checks))).await
+    }
+
+    /// Lets a verification detect the deletion of the newest rounds, which no other object names. Two archivers may
+    /// overwrite it in any order, so it may name an earlier round.
+    pub(crate) async fn write_last_round_marker(&self, number: u64) -> Result<()> {
+        self.write_object(&LAST_ROUND_PATH.into(), encode_value(&number)).await
+    }
+
+    /// Returns 0 without a marker, which release 0.3.0 does not write.
+    pub(crate) async fn read_last_round_marker(&self) -> Result<u64> {
+        match self.read_value(&LAST_ROUND_PATH.into()).await {
+            Err(ArchiveError::Damaged { reason, .. }) if reason == MISSING_REASON => Ok(0),
+            result => result,
+        }
     }
 
     /// Continues after an error.

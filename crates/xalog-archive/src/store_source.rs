@@ -30,6 +30,8 @@ pub(crate) struct StoreSource {
     pub takeover: Option<Takeover>,
     /// In the chunks of the round that is being built.
     pub has_heuristic_commit: bool,
+    /// The round that is being built copies nothing of this store.
+    pub skips_copy: bool,
     options: ClientOptions,
     /// With the address of the leader that it calls.
     admin_client: Option<(String, AdminClient)>,
@@ -69,6 +71,7 @@ impl StoreSource {
             proven_timeline_id: None,
             takeover: None,
             has_heuristic_commit: false,
+            skips_copy: false,
             options: options.clone(),
             admin_client: None,
         })
@@ -192,7 +195,7 @@ impl StoreSource {
         self.drop_unusable_base(archive, round, store).await?;
         let deadline = Instant::now() + COPY_TIMEOUT;
         while store.position.sequence < target.sequence {
-            if Instant::now() >= deadline {
+            if self.skips_copy || Instant::now() >= deadline {
                 let record_count = target.sequence - store.position.sequence;
                 return Err(ArchiveError::Store(format!("{record_count} records remain to be copied")));
             }

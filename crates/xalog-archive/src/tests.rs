@@ -1,3 +1,5 @@
+mod faults;
+
 use std::{fs, sync::Arc};
 
 use bytes::Bytes;
@@ -16,7 +18,7 @@ use crate::{
 const YEAR_MS: u64 = 365 * 86_400_000;
 
 fn create_archive() -> Archive {
-    Archive { objects: Arc::new(InMemory::new()), directory: None }
+    Archive::from_objects(Arc::new(InMemory::new()), None)
 }
 
 fn create_base(round_number: u64) -> Base {

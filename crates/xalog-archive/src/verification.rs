@@ -15,6 +15,9 @@ use crate::{
     layout::{get_chunk_path, get_round_path},
 };
 
+/// Whether the archiver has checked the fleet, and each store's base and whether the store has a record.
+type CutCheckKey = (bool, Vec<(Option<Base>, bool)>);
+
 const WINDOW_ROUND_COUNT: u64 = 128;
 
 /// The archive lacks a store's records between two positions.
@@ -48,6 +51,8 @@ pub struct VerificationReport {
     pub gaps: Vec<Gap>,
     /// In Unix milliseconds, oldest first.
     pub restorable_times: Vec<RangeInclusive<u64>>,
+    /// Intact times that a plan refuses without a waiver, each with its [`crate::CutFindings::difference`].
+    pub mismatched_times: Vec<(RangeInclusive<u64>, String)>,
 }
 
 #[derive(Default)]
@@ -64,6 +69,8 @@ struct Verifier {
     previous_round: Round,
     /// No gap or unrestorable point has followed the last restorable one.
     is_range_open: bool,
+    /// The result of the last cut check, and its inputs.
+    last_cut_check: Option<(CutCheckKey, Option<String>)>,
 }
 
 async fn check_base(archive: &Archive, base: Base) -> Result<()> {
@@ -108,10 +115,38 @@ impl Verifier {
             && base.round_number >= self.last_damaged_round_number.max(chunk_round_number)
     }
 
-    fn add_point(&mut self, Round { unix_time_ms, stores, .. }: &Round) {
+    async fn find_cut_difference(&mut self, archive: &Archive, round: &Round) -> Result<Option<String>> {
+        let stores = round.stores.iter().map(|store| (store.base, store.position.sequence > 0));
+        let key = (round.checks.has_passed_fleet_check, stores.collect());
+        let difference = match self.last_cut_check.take() {
+            Some((last_key, difference)) if last_key == key => difference,
+            _ => archive.find_cut_difference(round, &[]).await?,
+        };
+        self.last_cut_check = Some((key, difference.clone()));
+        Ok(difference)
+    }
+
+    async fn add_point(&mut self, archive: &Archive, round: &Round) -> Result<()> {
+        let Round { unix_time_ms, stores, .. } = round;
         let was_range_open = std::mem::take(&mut self.is_range_open);
         if !stores.iter().all(|store| store.base.is_some_and(|base| self.is_base_usable(base))) {
-            return;
+            return Ok(());
+        }
+        match catch_damage(self.find_cut_difference(archive, round).await)? {
+            Ok(None) => {}
+            Ok(Some(difference)) => {
+                let earlier_times =
+                    self.report.mismatched_times.pop_if(|(_, earlier)| *earlier == difference);
+                let first_time = earlier_times.map_or(*unix_time_ms, |(times, _)| *times.start());
+                self.report.mismatched_times.push((first_time..=*unix_time_ms, difference));
+                return Ok(());
+            }
+            // Pruning may have deleted a base since its check.
+            Err(error) => {
+                let base_numbers = stores.iter().filter_map(|store| Some(store.base?.round_number));
+                self.report.damage.push((base_numbers.min().unwrap_or(round.number), error));
+                return Ok(());
+            }
         }
         let adjacent_times = self.report.restorable_times.pop_if(|times| {
             was_range_open && (*times.end()..=times.end() + MAX_POINT_DISTANCE_MS).contains(unix_time_ms)
@@ -119,6 +154,7 @@ impl Verifier {
         let first_time = adjacent_times.map_or(*unix_time_ms, |times| *times.start());
         self.report.restorable_times.push(first_time..=*unix_time_ms);
         self.is_range_open = true;
+        Ok(())
     }
 
     async fn add_round(
@@ -153,7 +189,7 @@ impl Verifier {
             self.is_range_open = false;
         }
         if round.restore_point.is_some_and(|point| point.round.number == round.number) {
-            self.add_point(&round);
+            self.add_point(archive, &round).await?;
         }
         self.previous_round = round;
         Ok(())
@@ -163,11 +199,15 @@ impl Verifier {
 impl Archive {
     /// Is safe beside an archiver. Reports how many rounds are checked, and their total.
     pub async fn verify_objects(&self, report_progress: impl Fn(u64, u64)) -> Result<VerificationReport> {
-        let numbers = self.find_round_numbers().await?;
-        let mut verifier = Verifier { first_number: *numbers.start(), ..Verifier::default() };
+        // Before the listing, which then has the round that it names.
+        let marked_number = catch_damage(self.read_last_round_marker().await)?;
+        let (first_number, listed_number) = self.find_round_numbers().await?.into_inner();
+        let numbers = first_number..=listed_number.max(*marked_number.as_ref().unwrap_or(&0));
+        let mut verifier = Verifier { first_number, ..Verifier::default() };
+        verifier.report.damage.extend(marked_number.err().map(|error| (u64::MAX, error)));
         let total_count = numbers.end() + 1 - numbers.start();
         let mut previous_round = None;
-        // In windows, because a read that is left unpolled during a base would time out.
+        // In windows, so that chunk reads do not compete with those of a base.
         for window_start in numbers.clone().step_by(WINDOW_ROUND_COUNT as usize) {
             let window = window_start..=(*numbers.end()).min(window_start + WINDOW_ROUND_COUNT - 1);
             let rounds: Vec<_> = self.stream_rounds(window.clone()).collect().await;

@@ -2,12 +2,18 @@
 
 mod checked_copy;
 mod damaged_tail;
+mod read_timeout;
 #[cfg(test)]
 mod tests;
 
-use std::{path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    pin::pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
     offline::OfflineStore,
@@ -22,7 +28,7 @@ use xalog_replication::{
     fail,
     file_set::{FileSet, FileSetSummary},
     open_in_role,
-    protocol::{Link, Request, Transport},
+    protocol::{ARCHIVE_BASE_DATA, Link, Request, Transport},
     replica::Replica,
     state::{ReplicaState, Role},
     transfer::{Pace, Transfer, TransferProgress},
@@ -112,6 +118,8 @@ pub struct StoreBackup<'a> {
     /// Its epoch is the lease of `file_set`.
     node: Link,
     file_set: Option<FileSet>,
+    /// The node releases the files of a base before it refuses a write.
+    pub is_archive_base: bool,
 }
 
 async fn wait_for_response<T>(
@@ -139,14 +147,23 @@ impl<'a> StoreBackup<'a> {
     ) -> Result<Self> {
         let node = Link::new(transport.connect(address)?, 0);
         let replica = open_destination(environment, backup_directory, Role::Backup)?;
-        Ok(Self { transport, address, response_timeout, replica, node, file_set: None })
+        Ok(Self {
+            transport,
+            address,
+            response_timeout,
+            replica,
+            node,
+            file_set: None,
+            is_archive_base: false,
+        })
     }
 
     /// The file set has every commit that the node acknowledged before this call.
     pub async fn open_file_set(&mut self) -> Result<FileSetSummary> {
         self.close_file_set().await;
-        let (file_set, lease) =
-            wait_for_response("file set", self.response_timeout, self.node.open_file_set()).await?;
+        let response =
+            self.node.open_file_set_with(if self.is_archive_base { ARCHIVE_BASE_DATA } else { b"" });
+        let (file_set, lease) = wait_for_response("file set", self.response_timeout, response).await?;
         self.node.epoch = lease;
         Ok(self.file_set.insert(file_set).summarize())
     }
@@ -203,11 +220,11 @@ impl<'a> StoreBackup<'a> {
         let damaged_names =
             self.renew_lease_during(&file_set, mark_damaged_files(replica, &file_set)).await?;
         damage.extend(damaged_names.iter().map(|name| format!("{name} is damaged")));
+        let last_reply_time = Arc::new(Mutex::new(Instant::now()));
         let connect = || {
-            Ok((
-                Link::new(self.transport.connect_for_files(self.address)?, self.node.epoch),
-                replica.connect(),
-            ))
+            let peer = self.transport.connect_for_files(self.address)?;
+            let peer = Arc::new(read_timeout::TimedPeer { peer, last_reply_time: last_reply_time.clone() });
+            Ok((Link::new(peer, self.node.epoch), replica.connect()))
         };
         let transfer = Transfer::new(Pace::CATCH_UP, connect)?;
         let damaged_files = stage_files(replica, &transfer, &file_set, progress).await?;

@@ -23,6 +23,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PinHolder {
     Snapshot,
+    /// An archiver's backup.
+    Base,
     Backup,
     Follower,
     Repair,

@@ -16,7 +16,7 @@ use crate::{
     control::StoredState,
     error::{ReplicationError, Result, fail},
     file_set::{FileSet, InstalledSegments, StoreFiles},
-    protocol::{Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
+    protocol::{ARCHIVE_BASE_DATA, Call, Link, LocalPeer, Reply, Request, Response, run_blocking},
     replicator::LeaderReplicator,
     state::{ReplicaState, Role},
     tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
@@ -188,9 +188,9 @@ impl OpenStore {
         Ok(log.wait_until_durable(log.get_committed_sequence()).await?)
     }
 
-    async fn open_lease(self: &Arc<Self>) -> Result<Response> {
+    async fn open_lease(self: &Arc<Self>, holder: PinHolder) -> Result<Response> {
         self.sync_committed_records().await?;
-        let (pin, file_set) = self.pin_file_set(PinHolder::Backup, None).await?;
+        let (pin, file_set) = self.pin_file_set(holder, None).await?;
         self.confirm_tip(file_set.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
@@ -259,9 +259,12 @@ impl OpenStore {
     }
 
     /// The epoch of a backup's call is its lease.
-    pub async fn answer_call(self: Arc<Self>, Call { epoch: lease, request, .. }: Call) -> Reply {
+    pub async fn answer_call(self: Arc<Self>, Call { epoch: lease, request, data }: Call) -> Reply {
         match request {
-            Request::OpenFileSet => return Ok((self.open_lease().await?, Bytes::new())),
+            Request::OpenFileSet => {
+                let holder = if data == ARCHIVE_BASE_DATA { PinHolder::Base } else { PinHolder::Backup };
+                return Ok((self.open_lease(holder).await?, Bytes::new()));
+            }
             Request::TakeCut => return Ok((self.take_cut(lease).await?, Bytes::new())),
             Request::HoldCommits { timeout } => self.hold_commits(lease, timeout)?,
             Request::CheckTable { name } => self.engine.check_table(name).await,

@@ -82,6 +82,9 @@ pub struct FileChecks {
     pub verifies_table: bool,
 }
 
+/// The data of a [`Request::OpenFileSet`] that asks for [`xalog_log::PinHolder::Base`]. Release 0.3.0 ignores it.
+pub const ARCHIVE_BASE_DATA: &[u8] = b"base";
+
 #[derive(Clone, Debug)]
 pub enum Request {
     GetStatus,
@@ -325,7 +328,11 @@ impl Link {
     }
 
     pub async fn open_file_set(&self) -> Result<(FileSet, u64)> {
-        let reply = self.send(Request::OpenFileSet, Bytes::new());
+        self.open_file_set_with(b"").await
+    }
+
+    pub async fn open_file_set_with(&self, data: &'static [u8]) -> Result<(FileSet, u64)> {
+        let reply = self.send(Request::OpenFileSet, Bytes::from_static(data));
         expect_response!(reply, Response::FileSet { file_set, lease } => (*file_set, lease))
     }
 

@@ -571,7 +571,7 @@ async fn every_plan_is_atomic_and_has_exactly_what_its_time_had_acknowledged() {
     for seed in 0..24 * seed_factor {
         println!("seed {seed}");
         let (fleet, archive) =
-            (Fleet::run_history(seed), Archive { objects: Arc::new(InMemory::new()), directory: None });
+            (Fleet::run_history(seed), Archive::from_objects(Arc::new(InMemory::new()), None));
         for entry @ (round, _) in &fleet.rounds {
             assert!(archive.create_round(round).await.unwrap());
             if round.restore_point.is_some_and(|point| point.round.number == round.number) {

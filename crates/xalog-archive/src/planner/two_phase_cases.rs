@@ -113,7 +113,7 @@ impl Fleet {
     }
 
     async fn describe_decision(&self) -> String {
-        let archive = Archive { objects: Arc::new(InMemory::new()), directory: None };
+        let archive = Archive::from_objects(Arc::new(InMemory::new()), None);
         for round in &self.rounds {
             archive.create_round(round).await.unwrap();
         }

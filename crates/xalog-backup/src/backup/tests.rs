@@ -9,7 +9,7 @@ use xalog_platform::{
     simulated_scheduler::SimulatedScheduler,
 };
 use xalog_proto::{Completion, ExecuteRequest, Xid};
-use xalog_replication::protocol::Peer;
+use xalog_replication::protocol::{Call, Peer, Reply};
 
 use super::*;
 
@@ -87,6 +87,39 @@ fn verify_backup(disk: &SimulatedDisk) -> Option<u64> {
     check_backup(&overlay, path, None).unwrap();
     let store = OfflineStore::open(&overlay, path).unwrap();
     store.verify(1, &|_| {}, &|fault| panic!("{fault:?}")).unwrap().live_value_count
+}
+
+/// Never answers a read of a file.
+#[derive(Clone)]
+struct StalledSource(Arc<dyn Peer>);
+
+impl Peer for StalledSource {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        match call.request {
+            Request::ReadFile { .. } => Box::pin(std::future::pending()),
+            _ => self.0.call(call),
+        }
+    }
+}
+
+impl Transport for StalledSource {
+    fn connect(&self, _: &str) -> Result<Arc<dyn Peer>> {
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_stalled_disk_fails() {
+    let source = StalledSource(open_source(&create_source(10).await).0.connect().peer);
+    let (environment, progress) = (create_environment(&SimulatedDisk::new(2)), TransferProgress::default());
+    let backup =
+        back_up_store(&environment, &source, "node", LEASE_DURATION, Path::new(BACKUP_DIRECTORY), &progress);
+    let error = timeout(2 * LEASE_DURATION, backup).await.expect("the backup ends").unwrap_err();
+    assert!(error.to_string().contains("has answered no read for 60s"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -559,9 +559,9 @@ impl DiskSpace {
             log.expire_lowest_holder(PinHolder::Repair)?;
             log.delete_unused_files()?;
         } else if self.get_free_bytes_for_values() < 2 * compute_cleaning_margin(log) {
-            // Snapshots expire before a value is refused. The other pins stay until the volume is full.
+            // Snapshots and bases expire before a value is refused. The other pins stay until the volume is full.
             if available_bytes < required_bytes + 2 * compute_cleaning_margin(log) {
-                log.expire_lowest_holder(PinHolder::Snapshot)?;
+                log.expire_lowest_holder(PinHolder::Base)?;
             }
             // A victim that waits to be recycled frees nothing.
             log.get_directory().delete_recyclable_files()?;

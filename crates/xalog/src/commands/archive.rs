@@ -21,7 +21,7 @@ use super::daemon::DaemonArguments;
 use crate::{
     arguments::{parse_duration, parse_store_id, split_endpoint_list},
     exit_status::ExitStatus,
-    output::print_line,
+    output::{escape_bytes, print_line},
 };
 
 /// For each response of a store, and for a silent member that may have what the others' history has lost.
@@ -148,9 +148,17 @@ pub async fn verify_objects(archive: &Archive) -> Result<VerificationReport> {
 }
 
 pub async fn verify_archive(url: &str, is_json: bool) -> Result<()> {
-    let VerificationReport { round_count, damage, gaps, restorable_times } =
+    let VerificationReport { round_count, damage, gaps, restorable_times, mismatched_times } =
         verify_objects(&Archive::open(url)?).await?;
-    let damage = Vec::from_iter(damage.iter().map(|(_, error)| error.to_string()));
+    let mismatches = mismatched_times.iter().map(|(times, difference)| {
+        let [from, until] = [*times.start(), *times.end()].map(format_unix_time);
+        format!(
+            "from {from} until {until}, {}, so `plan-restore` refuses those times unless it has --waive-store; pass that \
+             only if that store was waived, or has run `xalog accept-data-loss` since the restore",
+            escape_bytes(difference.as_bytes())
+        )
+    });
+    let damage = Vec::from_iter(damage.iter().map(|(_, error)| error.to_string()).chain(mismatches));
     let gaps = Vec::from_iter(gaps.iter().map(describe_gap));
     let times = restorable_times.iter().map(|times| [*times.start(), *times.end()].map(format_unix_time));
     if is_json {

@@ -4,6 +4,7 @@ mod fixture;
 mod fleet;
 mod load;
 mod ownership;
+mod progress;
 mod restore;
 mod runbook;
 mod s3;

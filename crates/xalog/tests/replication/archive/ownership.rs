@@ -204,6 +204,9 @@ async fn a_plan_checks_the_cuts_of_a_round_that_its_archiver_has_not_checked() {
     .unwrap();
     assert!(reader.create_round(&round).await.unwrap());
     archive.run_plan(round.unix_time_ms).assert_failure(8, &format!("but store {} was not", waiver[1]));
+    archive
+        .run_verify()
+        .assert_failure(8, &format!("but store {} was not, so `plan-restore` refuses", waiver[1]));
     let plan_path = archive.get_plan_path();
     let arguments =
         ["plan-restore", "--archive", &archive.url, "--until=latest", plan_path.to_str().unwrap()];

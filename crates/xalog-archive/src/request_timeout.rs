@@ -1,0 +1,153 @@
+//! Timeouts of S3 requests. The default of `object_store` is 30 s for a whole request, which concurrent transfers on a
+//! slow link all exceed together.
+//!
+//! A download times out when it receives nothing. Socket buffers hide the progress of an upload, so that has a timeout
+//! which grows with its size and with the number of uploads that share the link. `reqwest` also sets
+//! `TCP_USER_TIMEOUT` to 30 s, which ends any upload whose bytes are not acknowledged.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use object_store::{
+    ClientConfigKey, ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+        ReqwestConnector,
+    },
+};
+use tokio::time::sleep;
+
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
+/// In bytes per second, for all uploads together.
+const INITIAL_MIN_UPLOAD_RATE: u64 = 128 << 10;
+/// A timeout beside other uploads halves the assumed rate, at most this many times.
+const MAX_RATE_HALVING_COUNT: u64 = 4;
+
+#[derive(Debug)]
+pub(crate) struct TimeoutConnector;
+
+#[derive(Debug)]
+struct TimeoutService {
+    download_client: HttpClient,
+    /// Has no read timeout, which would cover the whole request body.
+    upload_client: HttpClient,
+    uplink: Uplink,
+}
+
+#[derive(Debug, Default)]
+struct Uplink {
+    /// Has one more reference for each running upload.
+    upload_counter: Arc<()>,
+    rate_halving_count: AtomicU64,
+}
+
+impl Uplink {
+    /// Returns `None` once `upload` has had the time for `byte_count` at its share of the minimum rate, and then
+    /// [`INACTIVITY_TIMEOUT`].
+    async fn run_upload<T>(&self, byte_count: u64, upload: impl Future<Output = T>) -> Option<T> {
+        let (counter, halving_count) = (self.upload_counter.clone(), self.rate_halving_count.load(Relaxed));
+        let count_uploads = || Arc::strong_count(&counter) as u64 - 1;
+        let wait_for_timeout = async {
+            let mut remaining_bytes = byte_count;
+            while remaining_bytes > 0 {
+                sleep(Duration::from_secs(1)).await;
+                let share = (INITIAL_MIN_UPLOAD_RATE >> halving_count).div_ceil(count_uploads());
+                remaining_bytes = remaining_bytes.saturating_sub(share);
+            }
+            sleep(INACTIVITY_TIMEOUT).await;
+        };
+        let start_time = tokio::time::Instant::now();
+        tokio::select! {
+            biased;
+            result = upload => {
+                if byte_count >= INITIAL_MIN_UPLOAD_RATE * start_time.elapsed().as_secs().max(1) {
+                    self.rate_halving_count.store(0, Relaxed);
+                }
+                Some(result)
+            }
+            () = wait_for_timeout => {
+                if count_uploads() > 1 {
+                    self.rate_halving_count.fetch_max(MAX_RATE_HALVING_COUNT.min(halving_count + 1), Relaxed);
+                }
+                None
+            }
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for TimeoutService {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let byte_count = request.body().content_length() as u64;
+        if byte_count == 0 {
+            return self.download_client.execute(request).await;
+        }
+        let upload = async {
+            let (head, body) = self.upload_client.execute(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        self.uplink.run_upload(byte_count, upload).await.unwrap_or_else(|| {
+            let error = io::Error::other(format!("the upload of {byte_count} bytes timed out"));
+            Err(HttpError::new(HttpErrorKind::Timeout, error))
+        })
+    }
+}
+
+impl HttpConnector for TimeoutConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let upload_options = options.clone().with_timeout_disabled();
+        let download_options = match options.get_config_value(&ClientConfigKey::ReadTimeout) {
+            Some(_) => upload_options.clone(),
+            None => upload_options.clone().with_read_timeout(INACTIVITY_TIMEOUT),
+        };
+        Ok(HttpClient::new(TimeoutService {
+            download_client: ReqwestConnector::default().connect(&download_options)?,
+            upload_client: ReqwestConnector::default().connect(&upload_options)?,
+            uplink: Uplink::default(),
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join_all, pending};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::base::PART_SIZE;
+
+    /// Returns how many of 16 parts succeed, which share a link of `bit_rate`.
+    async fn count_uploaded_parts(uplink: &Uplink, bit_rate: u64) -> usize {
+        let duration = Duration::from_secs(16 * PART_SIZE * 8 / bit_rate);
+        join_all((0..16).map(|_| uplink.run_upload(PART_SIZE, sleep(duration))))
+            .await
+            .iter()
+            .flatten()
+            .count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_uploads_complete_on_a_slow_link() {
+        let uplink = Uplink::default();
+        assert_eq!(count_uploaded_parts(&uplink, 14_000_000).await, 16);
+        assert_eq!(count_uploaded_parts(&uplink, 1_100_000).await, 16);
+        count_uploaded_parts(&uplink, 600_000).await;
+        assert_eq!(count_uploaded_parts(&uplink, 600_000).await, 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_without_a_response_times_out() {
+        let uplink = Uplink::default();
+        for (byte_count, expected_seconds) in [(100, 31), (PART_SIZE, 62), (PART_SIZE, 62)] {
+            let start_time = Instant::now();
+            assert_eq!(uplink.run_upload(byte_count, pending::<()>()).await, None);
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
+        }
+    }
+}

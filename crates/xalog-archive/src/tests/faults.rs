@@ -15,7 +15,11 @@ use object_store::{
 use tokio::time::{Instant, sleep};
 
 use super::*;
-use crate::{archiver::load_last_round, layout::LAST_ROUND_PATH, pruning::Pruner};
+use crate::{
+    archiver::load_last_round,
+    layout::{LAST_ROUND_PATH, parse_round_number},
+    pruning::Pruner,
+};
 
 type StoreResult<T> = object_store::Result<T>;
 /// Receives the request's method and path, and the number of objects.
@@ -55,7 +59,8 @@ impl ObjectStore for FaultyStore {
     /// Like `reqwest`, it times out if it is polled too late.
     async fn get_opts(&self, path: &Path, options: GetOptions) -> StoreResult<GetResult> {
         let start_time = Instant::now();
-        sleep(Duration::from_millis(10)).await;
+        // Later rounds arrive later, so their reads are pending when a stream yields the first.
+        sleep(Duration::from_millis(10 + parse_round_number(path).unwrap_or(0))).await;
         if start_time.elapsed() > READ_TIMEOUT {
             return create_error(io::ErrorKind::TimedOut.into());
         }

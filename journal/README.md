@@ -136,6 +136,9 @@ An option marked † was rejected by argument, and not built.
 - [One process for each member ID](single-process.md)
 - [A write to a store and a change to an entity have one outcome](spring-entity-changes.md)
 - [What proves the decision of a two-phase branch](two-phase-evidence.md)
+- [An application is identified by its subjects](application-identity.md)
+- [A clock may add a refusal between two restores](dated-timelines.md)
+- [Proving a single voter's last sync outside its segment](synced-position.md)
 
 ## Checks
 
@@ -167,6 +170,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Closed
 
+- [An abandoned restore of a group serves new clients](bugs/abandoned-group-restore-serves.md)
+- [An abandoned restore that has met a client of the current one in its first run never marks itself stale](bugs/abandoned-restore-lists-current-one.md)
 - [A restarted abandoned restore serves old rows](bugs/abandoned-restore-serves.md)
 - [Narayana never rolls back a suspended transaction that the application has abandoned](bugs/abandoned-suspended-transaction-keeps-connection.md)
 - [Deletes of absent rows use up the reserve](bugs/absent-deletes-consume-the-reserve.md)
@@ -204,6 +209,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Another Atomikos application in the log directory keeps a JVM from restarting](bugs/atomikos-other-jvm-blocks-restart.md)
 - [Under Atomikos, another manager's log claims the transactions of a lost log](bugs/atomikos-other-managers-tmlog-claims-branches.md)
 - [Atomikos's recovery rolls back branches of a running transaction, which then commits elsewhere](bugs/atomikos-recovery-rolls-back-live-transaction.md)
+- [Under Atomikos, a restarted JVM delivers its logged commits to PostgreSQL after 10 s, not "at once"](bugs/atomikos-replays-database-commits-late.md)
 - [A second upgrade ignores the resources that Atomikos used during a downgrade](bugs/atomikos-reupgrade-forgets-resource-name.md)
 - [A second upgrade ignores a commit that Atomikos logged during the downgrade](bugs/atomikos-second-upgrade-rolls-back-commit.md)
 - [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
@@ -211,16 +217,23 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [During Atomikos's shutdown, commit() returns normally for a booking that has rolled back](bugs/atomikos-shutdown-acknowledges-rolled-back-booking.md)
 - [After Atomikos's shutdown, a running booking commits its PostgreSQL half alone](bugs/atomikos-shutdown-commits-database-half.md)
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
+- [Under Atomikos, a timed-out transaction of one fleet starts a two-phase commit, which no other resolver finishes](bugs/atomikos-timeout-prepares-two-phase.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
 - [A fleet backup ignores a sibling's commit during the second half of its retention](bugs/backup-omits-unexpired-commit.md)
 - [A fleet backup replaces the only consistent cut with a fleet that is restored in part](bugs/backup-replaces-cut-with-mixed-fleet.md)
 - [A bad sector in a mirror's unused space hid its intact batches](bugs/bad-sector-hides-mirror-batches.md)
 - [A bad sector on a node with mirrors was never repaired](bugs/bad-sector-is-never-repaired.md)
+- [A brief 404 for the newest round makes the archiver discard every chain and base, without its gap alert](bugs/brief-404-breaks-archive-chain.md)
 - [A wall clock that is briefly ahead sets `retained_age_ms` to 0 for long](bugs/brief-clock-step-zeroes-retained-age.md)
+- [Beside a silent voter, a SIGTERM during a short pause of the other survivor skipped the demotion](bugs/brief-pause-skips-demotion.md)
 - [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
+- [Each cancelled `Snapshot::create` leaks a snapshot, so a node's pause of 3 s blocks every application's snapshots and exports for 10 minutes](bugs/cancelled-create-leaks-snapshot.md)
 - [On a full volume, branches that start with a delete and are rolled back use up the reserve](bugs/cancelled-deletes-consume-the-reserve.md)
+- [A Rust consumer that cancels its read every second never gets past a hung member](bugs/cancelled-read-never-leaves-member.md)
+- [`Retries` does not repeat a lock conflict if the work has caught a `ConditionFailedException` earlier](bugs/caught-condition-disables-retries.md)
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
+- [`xalog changes --prefix` prints no position while its prefix is quiet, so a consumer without lag cannot resume](bugs/changes-prefix-position-expires.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
 - [`xalog chaos` causes faults that it has not chosen](bugs/chaos-harness-exceeds-its-faults.md)
 - [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
@@ -229,7 +242,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One failed read of an intact checkpoint deleted it](bugs/checkpoint-read-error-deletes-index.md)
 - [One failed read of the cleaner's output stopped the node](bugs/cleaner-read-error-stops-node.md)
 - [The cleaner recycles a segment with a bad sector, and the node then cannot restart](bugs/cleaner-recycles-bad-sector.md)
+- [A client that has followed a single node to its new address forgets that address, and never reconnects after the node's restart](bugs/client-forgets-moved-node.md)
+- [A connected client forgets a sole voter's new address, and never reconnects after that node's next restart](bugs/client-forgets-moved-sole-voter.md)
 - [A client that connected to a single node does not learn of the members that are added](bugs/client-of-single-node-misses-its-growth.md)
+- [Four tests of the Java and Python clients fail on a loaded machine](bugs/client-tests-fail-under-load.md)
 - [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
 - [After a backward step of a node's clock, the Java resolver rolls back a branch whose sibling has committed](bugs/clock-step-rolls-back-java-orphan.md)
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
@@ -241,11 +257,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
 - [An authority that is commented out in the CA file stays trusted](bugs/commented-authority-stays-trusted.md)
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
+- [A one-sync commit returns although an operator rolled back a vote while another store was paused](bugs/commit-returns-over-operator-rollback.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
 - [Concurrent jobs removed each other's staging directories](bugs/concurrent-plans-remove-staging-directory.md)
 - [Conditional rollbacks fill a nearly full only mirror, and the store stops](bugs/conditional-rollbacks-fill-the-mirror.md)
 - [The Spring context's close never ends if a bean removes its recovery helper](bugs/context-close-hangs-removing-recovery-helper.md)
+- [A converted node with two mirrors kept a write quorum of three of three while one address of `--peer` had not joined](bugs/conversion-keeps-unanimous-quorum.md)
 - [After two replacements, a restarted coordinator cannot reach a healthy group](bugs/coordinator-ignores-pin-after-two-replacements.md)
 - [A copy of a member's directory deposed the live leader](bugs/copied-directories-depose-leader.md)
 - [A leftover process with a member's ID wins an election beside the leader](bugs/copied-directory-wins-election.md)
@@ -254,12 +272,17 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A `cp -al` copy changed the original if `log/` or `index/` was a link](bugs/copy-shares-linked-directory.md)
 - [Keys that were crafted to collide slowed the memtable and the lock table](bugs/crafted-keys-slow-the-memtable.md)
 - [After a crash during a renaming vote, the repeated `Prepare` denies a vote that has survived](bugs/crash-splits-rename.md)
+- [A CSV import joins rows silently if a later quote closes a missing one](bugs/csv-import-joins-rows.md)
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A store that once had an accepted loss passes the check of every later fleet restore](bugs/cut-check-skips-store-with-earlier-loss.md)
 - [A new leader could not repair a segment that its followers had already cleaned](bugs/damage-in-segment-that-others-cleaned.md)
 - [One damaged bit in the leader's checkpoint deleted the index of both followers](bugs/damaged-checkpoint-deletes-every-index.md)
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
+- [One damaged byte in a segment's first header makes a feed report the whole segment as expired](bugs/damaged-header-reported-as-expired.md)
+- [A group never serves again if a rebuild finds a held counter damaged on every copy](bugs/damaged-held-counter-stops-group.md)
+- [One damaged byte in a heuristic decision stops a whole group for good at its next election](bugs/damaged-heuristic-value-stops-group.md)
 - [After a power loss, damage to the decision log's last batch splits a booking](bugs/damaged-last-batch-splits-booking.md)
+- [One flipped bit on a group's leader fails every base until the next scrub, although two copies are intact](bugs/damaged-leader-copy-blocks-bases.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
 - [One damaged bit in a backup's `log/replica` makes `restore` copy nothing](bugs/damaged-role-file-blocks-restore.md)
 - [A value that is damaged on every copy blocks backups](bugs/damaged-value-on-every-copy-blocks-backups.md)
@@ -281,13 +304,19 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With Derby, a statement after the transaction's timeout commits alone](bugs/derby-timeout-commits-statement-alone.md) (closed; another vendor's bug)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [An S3 directory marker is taken for a round](bugs/directory-marker-counts-as-round.md)
+- [A diskless JVM accepted a sole voter beside a demoted member, and sold a slot twice on its old disk](bugs/diskless-jvm-accepts-sole-voter.md)
+- [With TLS, a Python client that is 280 ms away never connects to a group, nor does a Rust client at 360 ms](bugs/distant-client-never-reaches-group.md)
+- [With TLS, a member that is 250 ms away never connects](bugs/distant-learner-never-connects.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`drop-mirror` on a `cp -al` copy dropped the original's mirror, if `log/` was a link](bugs/drop-mirror-on-linked-copy-detaches-original.md)
 - [A store served without rows that a dropped mirror still had](bugs/dropped-mirror-has-later-records.md)
 - [A node started alone on the word of a mirror that it was dropping](bugs/dropping-witness-hides-promotion.md)
 - [The dry run of a delete holds locks beyond every branch timeout](bugs/dry-run-ignores-branch-timeout.md)
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
+- [If `log/manifest` is damaged, no tool shows the writes of the branches that `salvage` lists as in doubt](bugs/dump-refuses-salvaged-store.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
+- [`DUPLICATE_XID` reports an expired commit as rolled back, without `has_unproven_rollback`](bugs/duplicate-start-reports-unproven-rollback.md)
+- [A node accepts a renewed Ed25519 certificate, with which no Java or Python client can connect](bugs/ed25519-renewal-locks-out-clients.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
 - [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
@@ -296,33 +325,44 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An empty mirror exited if its first snapshot lacked inodes](bugs/empty-mirror-exits-without-inodes.md)
 - [The import of an empty named store makes Narayana roll back a database's half of a booking](bugs/empty-named-store-claims-all-processes.md)
 - [A router without targets disables the checks of its factory](bugs/empty-router-disables-jpa-guards.md)
+- [A store that was empty at the fleet check makes the next backup's restore ask for decisions](bugs/empty-store-vote-blocks-restore.md)
 - [With equal labels on two stores, one application has a resolver roll back another's unused XIDs](bugs/equal-labels-roll-back-claimed-xids.md)
 - [A forged vote counts if two stores use one name for different applications](bugs/equal-names-on-two-stores-split-booking.md)
+- [Equal names or write lists join two applications where no rule has both subjects](bugs/equal-names-without-a-common-subject.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
 - [An application evicts another's claim, and then splits its committed booking](bugs/evicted-claim-splits-booking.md)
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
 - [A feed reports `HISTORY_EXPIRED` without asking a learner in its endpoint](bugs/expired-feed-skips-learner.md)
 - [An expired outcome decides a later transaction with the same XID](bugs/expired-outcome-decides-reused-xid.md)
+- [On a group, a feed from an expired position that lists a stalled branch waits for ever, without an error](bugs/expired-position-loops-forever.md)
 - [A branch is rolled back although its sibling on the same store had committed](bugs/expired-sibling-on-same-store.md)
+- [`export --last-committed` keeps resuming a snapshot that refuses a key, also after that branch is decided](bugs/export-resumes-refused-snapshot.md)
+- [An operator's fleet export never completes while two-phase bookings span two applications](bugs/export-starves-across-applications.md)
+- [`xalog export` never starts while bookings that take over 200 ms keep arriving, however quickly they are decided](bugs/export-starves-under-load.md)
 - [The runbook's export cannot finish after a bad sector](bugs/export-stops-at-damaged-sector.md)
 - [Under access rules, an operator's export waits for a half-committed transaction](bugs/export-waits-for-two-phase-branch.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A booking loses its Hibernate entities if the context closes without an event](bugs/factory-check-misses-context-close.md)
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
 - [A failed `backup` makes a backup of 0.2.0 unreadable for 0.2.0](bugs/failed-backup-upgrades-old-backup.md)
+- [One sold-out order makes the starter refuse every later booking of the request](bugs/failed-booking-refuses-later-bookings.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
+- [A few failed exports refuse every application's snapshots for an hour, and no command releases them](bugs/failed-exports-block-snapshots.md)
+- [After a failed `plan-restore`, the runbook's `restore` uses an earlier plan](bugs/failed-plan-leaves-earlier-plan.md)
 - [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
 - [A node retried a failed sync of `log/replica`, and kept serving](bugs/failed-sync-of-replica-file-is-retried.md)
 - [A failed sync of the property `replicated` did not end the node](bugs/failed-sync-of-replicated-mark-is-ignored.md)
 - [After two changes of leader, a fresh outcome expires at once](bugs/failover-expires-fresh-outcome.md)
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
+- [A waiting `finalize-upgrade` succeeds beside a running archiver of 0.3.0 after a change of leader](bugs/failover-lets-finalize-pass-old-archiver.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [Every store's change feed accepts the position of another, empty store](bugs/feed-accepts-position-of-empty-store.md)
 - [A feed reports `HISTORY_EXPIRED` while the member that has the history is down](bugs/feed-expired-while-member-is-down.md)
 - [A running feed does not learn of replaced members](bugs/feed-forgets-new-members.md)
 - [A feed on two learners does not start while one of them is down](bugs/feed-needs-both-learners.md)
+- [A change feed never gets past a commit whose transfer takes over 8 s](bugs/feed-never-passes-large-commit.md)
 - [A position with branches in doubt could exceed a feed's limits](bugs/feed-position-exceeds-limits.md)
 - [A change feed delivers the commits of another store that has taken one of its addresses](bugs/feed-reads-another-store.md)
 - [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
@@ -330,10 +370,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The documented upgrade order stops the archive](bugs/finalized-store-stops-old-archiver.md)
 - [A fleet backup takes an expired commit for a missing branch after an upgrade with a slow clock](bugs/fleet-backup-trusts-slow-upgrade-clock.md)
 - [The fleet check accepts a store that was added after the cut](bugs/fleet-check-accepts-added-store.md)
+- [The fleet check passes a split fleet if a restored group is listed by a follower's address](bugs/fleet-check-passes-with-follower-address.md)
 - [The fleet check writes to an unused store, and then refuses it](bugs/fleet-check-refuses-empty-store.md)
 - [A fleet restore hangs or fails on a volume that has room for the backup](bugs/fleet-restore-fills-its-volume.md)
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
+- [A fleet's snapshot can expire after only three quarters of its timeout without a read](bugs/fleet-snapshot-expires-early.md)
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
 - [A follower answers a position of a discarded timeline with a retryable error](bugs/follower-hides-diverged-feed.md)
 - [On a stream, a follower ignores `expected_store_id`](bugs/follower-ignores-expected-store-id-on-stream.md)
@@ -347,9 +389,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One application's releases expire the ordered IDs of all others](bugs/foreign-releases-expire-ordered-ids.md)
 - [Another application's commit makes a snapshot show an undecided write](bugs/foreign-sibling-exposes-undecided-write.md)
 - [Another application's commit makes a fleet snapshot show half of a booking](bugs/foreign-sibling-splits-snapshot.md)
+- [The outcome of an XID outside a series has no owner](bugs/foreign-xids-outside-a-series.md)
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
+- [A forked Python child that leaves a `with snapshot:` block releases its parent's snapshot](bugs/forked-child-releases-snapshot.md)
 - [Former claimants make a snapshot's messages exceed 32 MiB](bugs/former-claimants-overflow-snapshot.md)
+- [A PostgreSQL primary that freezes before its failover stops Narayana's recovery for good](bugs/frozen-postgresql-login-stops-recovery.md)
+- [An archive whose volume is full is never pruned again, even after a restart with a shorter --retention](bugs/full-archive-is-never-pruned.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
 - [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
 - [A healthy group on equal volumes stops after deletes that large branches follow](bugs/full-follower-stops-group.md)
@@ -358,13 +404,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A full node keeps branches in doubt on healthy nodes](bugs/full-node-blocks-resolution.md)
 - [A node whose volume stays full answers `OVERLOADED`](bugs/full-volume-answers-overloaded.md)
 - [A release of a gap discards an outcome whose ID is a prefix of the gap's end](bugs/gap-release-discards-outcome.md)
+- [`add-member` grew a node that its new members could not connect to, and the group then stopped at a restart](bugs/grown-group-stops-at-restart.md)
 - [A booking that catches H2's deadlock error commits without its earlier rows](bugs/h2-caught-deadlock-splits-booking.md) (closed; another vendor's bug)
+- [The leader's restart with SIGTERM stopped the store if one follower's disk had stalled](bugs/handover-beside-stalled-voter-stops-store.md)
 - [A change of leader makes `xalog backup` report a damaged store](bugs/handover-makes-backup-report-corruption.md)
 - [A node with a hard-linked head segment stops if no file descriptor is free for a moment](bugs/hard-linked-head-exits-without-descriptors.md)
 - [A healthy follower discards its copy under load, and one failure then stops the group](bugs/healthy-follower-discards-its-copy.md)
 - [A brief heap exhaustion blocks the decision log's callers](bugs/heap-exhaustion-blocks-decision-log.md)
+- [On a full volume, heuristic decisions use up the reserve, and then no decision is answered, even after a restart](bugs/heuristic-decisions-exhaust-reserve.md)
 - [After an operator has decided a foreign vote, recovery applies that to the coordinator's branch](bugs/heuristic-foreign-vote-splits-booking.md)
+- [An archiver takes an idle clone of a disk for its store](bugs/idle-clone-is-archived.md)
 - [A store that loses only markers breaks later restores](bugs/idle-revert-breaks-later-restores.md)
+- [After a zone fails, an idle surviving JVM can take 29 s to free the locks, beyond both documented bounds](bugs/idle-survivor-is-late.md)
 - [After a backward step of its clock, a resumed import writes its rows again](bugs/import-clock-step-rewrites-rows.md)
 - [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
 - [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
@@ -378,6 +429,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Import dropped rows and altered values when text followed a closing quote](bugs/import-stray-quote.md)
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
+- [With `autoCommit(false)` and an `initialSql` in the Agroal pool, recovery decides no PostgreSQL branch](bugs/initial-sql-blocks-recovery.md)
+- [Each `REQUIRES_NEW` booking copies all suspended entities, so a batch job times out](bugs/inner-bookings-copy-all-entities.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
 - [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; mirror mode is withdrawn)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
@@ -387,10 +440,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The Java client's error for an Ed25519 key advises a conversion that cannot help](bugs/java-ed25519-key-error-misleads.md)
 - [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
 - [The Java client creates its decision log's directory with the umask's mode](bugs/java-log-directory-follows-umask.md)
+- [The Java client never reaches a node's second IP address while the first is silent](bugs/java-never-tries-second-address.md)
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
+- [After its first connection to a group, a Java client never reaches a name's third address while two are silent](bugs/java-search-never-tries-third-address.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
 - [An authority whose PEM section does not start a line is silently ignored](bugs/joined-ca-file-drops-an-authority.md)
 - [-Dxalog.acceptDataLoss passes an old disk that has accepted no loss](bugs/jta-flag-accepts-unaccepted-old-disk.md)
+- [The starter does not track entities that the rollback of a plain JTA transaction detaches](bugs/jta-rollback-detaches-untracked-entities.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md) (closed; what remains is outside the assumptions)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (closed; what remains is outside the assumptions)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md) (closed; what remains is outside the assumptions)
@@ -445,6 +501,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
 - [A leader exited if it stepped down without a free file descriptor](bugs/leader-exits-at-step-down-without-descriptors.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
+- [A leader whose heartbeats arrived but whose batches did not was never replaced](bugs/leader-without-appends-stays.md)
+- [A member that could not open new connections won an election over its open ones, and the store stopped](bugs/leader-without-new-connections-stays.md)
 - [A start adopted a dropped mirror's log if `--mirror` listed it](bugs/listed-dropped-mirror-skips-the-wait.md)
 - [A transaction listener that needs the DataSource fails the startup](bugs/listener-with-data-source-fails-startup.md)
 - [The starter accepts a pool that enlists a connection without XA](bugs/local-pool-passes-enlistment-check.md)
@@ -458,6 +516,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [An inline sync wrote the manifest, so a lack of file descriptors blocked a request thread](bugs/manifest-write-blocks-request-thread.md)
 - [With MariaDB behind Agroal, a booking that times out can leave a row](bugs/mariadb-statement-commits-after-timeout.md)
+- [Members never try a name's second IP address while the first is silent](bugs/member-never-tries-second-address.md)
 - [A copy that had lost both state files served alone](bugs/member-without-both-replica-files.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [Membership commands act on another store that has one address of the endpoint](bugs/membership-commands-change-another-store.md)
@@ -467,6 +526,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A store stops when the volume of its only mirror has no free inode](bugs/mirror-without-inodes-stops-store.md)
 - [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
+- [A dead coordinator's only vote stays in doubt after its subject moves to another application](bugs/moved-subject-leaves-vote-in-doubt.md)
+- [A moved subject's vote stays in doubt beside another subject's sibling](bugs/moved-subject-mismatches-its-sibling.md)
 - [A suspended import overwrites updates if another run names its progress file with `--progress-file`](bugs/named-progress-file-escapes-marker.md)
 - [The import of a named Narayana store skips an empty commit record](bugs/named-store-import-skips-empty-record.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
@@ -486,12 +547,15 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a transaction's timeout under Narayana, PostgreSQL's half of the booking commits alone](bugs/narayana-timeout-commits-database-half.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
+- [Deploying the new client beside that of 0.3.0 in one JVM unlocks the decision log](bugs/new-deployment-unlocks-old-log.md)
 - [Under `--outcome-retention`, an upgraded JVM never rolls back the orphans of a 0.3.0 JVM once their node has restarted](bugs/new-jvm-leaves-old-orphan-in-doubt.md)
+- [A member exited if it lacked file descriptors just after its election](bugs/new-leader-exits-without-descriptors.md)
 - [A disk from a mirror's first copy served although that mirror had lost its copy](bugs/new-member-skips-lost-copy-check.md)
 - [Values are refused for a moment after a mirror with room begins to count](bugs/new-mirror-with-room-is-noticed-late.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [A client of an abandoned restore stops the current one at each restart](bugs/old-client-stops-restarted-restore.md)
+- [Decision logs of 0.1.0 and 0.2.0 can split or drop a commit after their upgrade](bugs/old-decision-logs-split-commits.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md) (fixed; mirror mode is withdrawn)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
@@ -508,7 +572,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A progress file of 0.2.0 makes `import` panic](bugs/old-progress-file-panics-import.md)
 - [Format 3's `resolve --accept-data-loss` accepts a reverted disk of an upgraded store](bugs/old-resolve-trusts-unaccepted-loss.md)
 - [A survivor of 0.3.0 could not restart beside a silent voter](bugs/old-survivor-has-no-stop-notice.md)
+- [A store that a fleet backup lacks passes if the first check omits it](bugs/omitted-added-store-passes-fleet-check.md)
+- [An export fails once a store omits the former claimant that proves a commit](bugs/omitted-claimants-fail-export.md)
 - [A backup that names one member does not resume when that member stops](bugs/one-address-backup-does-not-resume.md)
+- [After a restart behind a one-way cut, two followers elected no leader](bugs/one-way-cut-blocks-vote.md)
 - [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
 - [With open-in-view, a booking commits on xalog and drops its change to an entity](bugs/open-in-view-splits-booking.md)
 - [Any application can split the transactions of an operator's certificate](bugs/operator-branches-have-no-owner.md)
@@ -517,6 +584,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
 - [Another fleet's archiver prunes an archive](bugs/other-fleets-archiver-prunes-archive.md)
 - [Another manager's old log makes a new log claim the transactions of a lost one](bugs/other-managers-old-log-claims-lost-log.md)
+- [Any other update of the same property lets a booking commit without its entity change](bugs/other-update-hides-dropped-change.md)
 - [A passing OutOfMemoryError ends the network thread of all Java clients](bugs/out-of-memory-ends-network-thread.md)
 - [A passing OutOfMemoryError ends the Java client's sender of decisions](bugs/out-of-memory-stops-decision-sender.md)
 - [Failovers use up an application's claims, and the store then refuses all its bookings](bugs/outages-exhaust-claims.md)
@@ -526,52 +594,70 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An oversized `coordinator_context` waits for locks, uncounted](bugs/oversized-context-waits-for-locks.md)
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
 - [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
+- [An archiver that cannot reach one store keeps a second, healthy archiver from making any time restorable](bugs/partitioned-archiver-starves-the-other.md)
 - [The times of a partly restored fleet are restorable](bugs/partly-restored-fleet-is-archived.md)
 - [A group of three stops after one lost machine, if another member was paused before](bugs/pause-then-loss-stops-group.md)
 - [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
 - [A sole voter's `--peer` can list a sixth voter](bugs/peers-list-a-sixth-voter.md)
+- [A restore refuses one application's bookings if the stores name that application differently](bugs/plan-compares-local-names.md)
 - [A plan from the archive counts another application's vote](bugs/plan-counts-foreign-vote.md)
 - [A plan rolls back a JTA branch whose sibling is not archived](bugs/plan-ignores-unarchived-jta-sibling.md)
 - [A plan misses an operator's commit that precedes a sibling's vote](bugs/plan-misses-early-heuristic-commit.md)
 - [A plan misses an early read-only vote, and refuses `--commit`](bugs/plan-misses-early-read-only-vote.md)
 - [A plan's feed position for an empty store is valid on every store](bugs/plan-prints-position-of-any-empty-store.md)
+- [`plan-restore` fails on a healthy S3 archive, because it leaves its own requests unpolled until they time out](bugs/plan-restore-times-out-own-reads.md)
 - [A plan rolls back a branch whose sibling's commit is archived](bugs/plan-rolls-back-archived-commit.md)
 - [A plan splits a transaction whose last resource commits in one phase](bugs/plan-splits-last-resource-commit.md)
 - [On two paths, a booking that is reported as rolled back leaves a row in PostgreSQL](bugs/postgresql-branch-commits-alone.md)
 - [A group needs the operator if every member stops during a replacement](bugs/power-loss-during-replacement-blocks-election.md)
+- [A power loss just after an import restores its progress file, so the next import of that file writes nothing](bugs/power-loss-revives-import-progress.md)
+- [A voter with `--leader-priority` won elections while it was far behind](bugs/priority-elects-lagging-voter.md)
+- [A healthy leader handed over to a `--leader-priority` voter that had no index yet](bugs/priority-hands-over-without-index.md)
+- [`--leader-priority` kept returning the leadership to a member with a full volume](bugs/priority-returns-to-full-volume.md)
 - [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; mirror mode is withdrawn)
 - [A pruned plan and a wrong directory were reported as damage](bugs/pruned-plan-called-damage.md)
+- [The Python client accepts a node's certificate by its common name, if it has no `subjectAltName`](bugs/python-accepts-common-name.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the assumptions)
+- [A Python client that has followed one move of a single node misses the next, and never reconnects](bugs/python-client-misses-second-move.md)
 - [After a backward step of its clock, Python's `resolve_outcome` reports an expired commit as rolled back](bugs/python-clock-step-hides-expired-commit.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
+- [A Python change feed fails with "the client is closed" as soon as its `Client` is garbage-collected](bugs/python-feed-closed-by-finalizer.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
 - [`Branch.rollback()` leaves a prepared branch in doubt, without an error](bugs/python-prepared-branch-ignores-rollback.md)
 - [Python reports a refused decision as work to be retried](bugs/python-refused-decision-looks-retryable.md)
+- [A signal handler's exception in Python's `run_with_retries` can hang another thread for good, or fail it with `ValueError`](bugs/python-signal-hangs-other-thread.md)
+- [A Python signal handler that creates a snapshot deadlocks the main thread if that was creating one too](bugs/python-snapshot-deadlocks-signal-handler.md)
+- [Python's `create_snapshot` raises `RuntimeError` in an `atexit` handler, and in every thread once the main thread has returned](bugs/python-snapshot-fails-after-main-thread.md)
 - [After `--outcome-retention` is raised, a clock that is ahead overstates `retained_age_ms`](bugs/raised-retention-overstates-retained-age.md)
+- [`read_commits()` returns one response instead of all commits that have arrived, so a batching consumer falls ever further behind](bugs/read-commits-returns-one-response.md)
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A read-only PostgreSQL connection loses its half of a booking](bugs/read-only-pool-splits-booking.md)
 - [In a read-only transaction, a booking commits on xalog and drops its entity](bugs/read-only-transaction-commits-xalog-half.md)
 - [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
 - [After PostgreSQL restarts, recovery reuses a dead pooled connection](bugs/recovery-keeps-a-dead-connection.md)
+- [Recovery's connections skip the Agroal pool's interceptors, so a role that one selects cannot commit](bugs/recovery-skips-pool-interceptor.md)
 - [Bookings that wait for an in-doubt row keep recovery from committing it](bugs/recovery-waits-for-the-blocked-pool.md)
 - [While its own certificate is refused, a process keeps trusting a removed authority](bugs/refused-certificate-keeps-removed-authority.md)
 - [A refused first `backup` leaves a directory that 0.2.0 cannot use](bugs/refused-first-backup-blocks-old-release.md) (no broken promise)
 - [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
 - [One branch that a JVM may not decide stops its recovery of all later ones](bugs/refused-orphan-blocks-the-others.md)
+- [In an imported transaction, a refused pool can commit a statement before its refusal](bugs/refused-pool-commits-in-imported-transaction.md)
 - [A refused forced removal deposed the leader](bugs/refused-removal-deposes-leader.md)
 - [A rollback that a full node refuses blocks its client for the request timeout](bugs/refused-rollback-blocks-clients.md)
 - [A scan can be refused for a minute beside other scans](bugs/refused-scan-starves.md)
 - [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
 - [A client of a rehearsal copy stops a group that was restored in the last 12 days](bugs/rehearsal-stops-recently-restored-group.md)
 - [Below the watermark, `ReleaseOutcomes` ignores open branches](bugs/release-below-watermark-ignores-branches.md)
+- [On a full volume, releases of disjoint ranges use up the reserve, and deletes get `STORAGE_FULL` even after a restart](bugs/releases-exhaust-reserve.md)
 - [`remove-member` succeeds on a leader that has just been cut off](bugs/removal-on-cut-off-leader-is-forgotten.md)
 - [`remove-member` of the leader waits for ever while the other two voters cannot reach each other](bugs/remove-leader-waits-silently.md)
 - [A removed member with an unacknowledged batch keeps the sole voter from starting](bugs/removed-peer-blocks-sole-voter.md)
 - [A new certificate leaves a half-committed booking in doubt](bugs/renamed-application-leaves-commit-in-doubt.md)
+- [A group accepts renewed certificates that cannot authenticate its members to each other, and stops at its next failover](bugs/renewal-without-client-auth-stops-group.md)
 - [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
 - [A node accepted any image of a mirror that it was repairing](bugs/repaired-mirror-loses-its-tip.md)
 - [A node with intact mirrors answered `DATA_CORRUPTED` for a value that was readable](bugs/repaired-read-answers-data-corrupted.md)
@@ -590,56 +676,77 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
 - [After a correct fleet restore, `resolve` calls atomic transactions not atomic](bugs/resolve-calls-restored-fleet-not-atomic.md)
 - [`xalog resolve` blames a node that is down when a running one refuses its requests](bugs/resolve-hides-refusal.md)
+- [After a fleet restore, the printed `xalog resolve` command fails for a coordinator that has not used every store](bugs/resolve-refuses-printed-store-ids.md)
 - [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
 - [A resolver applies one application's list of participants to another's branches](bugs/resolver-obeys-foreign-context.md)
+- [A running resolver refuses its valid renewed certificate because that is no server certificate, and stops resolving](bugs/resolver-refuses-renewed-client-certificate.md)
 - [A foreign vote makes a resolver roll back a claimed series' unused XIDs](bugs/resolver-rolls-back-claimed-xids.md)
 - [With a RESOURCE_LOCAL factory, each booking commits on xalog and reports a failure](bugs/resource-local-factory-splits-booking.md)
 - [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
+- [A follower's restart stopped the store if the leader could not reach the other follower](bugs/restart-beside-cut-link-stops-store.md)
 - [After a restart under `--outcome-retention`, `export --last-committed` fails while any two-phase branch is in doubt](bugs/restart-blocks-last-committed-export.md)
 - [A restarted follower of two voters deletes its copy on a full volume](bugs/restarted-follower-discards-second-copy.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
 - [One unreadable block in a backup's segment makes `restore` copy nothing](bugs/restore-copies-nothing-at-bad-sector.md)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
+- [A restore can lack a booking that was acknowledged just before the printed time](bugs/restore-lacks-booking-before-printed-time.md)
 - [A restored fleet lacks a write that a restored transaction has read through a second Java resource](bugs/restore-lacks-write-that-was-read.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
 - [After an accepted loss, another application's rollback gets the branch's state](bugs/restored-store-shows-state-to-other-application.md)
+- [An upgraded store that needs the fleet check waits for the last store's upgrade, and no error says so](bugs/restored-store-waits-for-last-upgrade.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
+- [A resumed backup refuses the endpoint that it has built, if a former member's address serves another store](bugs/resumed-backup-refuses-own-endpoint.md)
+- [`xalog export --connections 1` writes rows out of key order if it resumes a run with more connections](bugs/resumed-export-ignores-key-order.md)
 - [A follower that returns from a pause counts as caught up for 2 s](bugs/resumed-follower-counts-as-caught-up.md)
 - [A replaced leader's list made `add-member` report a cancellation](bugs/resumed-leader-cancels-command.md)
 - [One heartbeat of a replaced leader stopped a sole voter for 10 s](bugs/resumed-leader-stops-sole-voter.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
+- [`@RetryTransaction` makes half of the bookings fail if they have a `REQUIRES_NEW` step](bugs/retry-annotation-fails-audited-bookings.md)
 - [`@RetryTransaction` commits a booking without its change to a lazily loaded entity](bugs/retry-drops-lazy-entity-change.md)
 - [A retried booking drops or repeats its change to the caller's entity](bugs/retry-drops-or-repeats-entity-change.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (fixed; the rest is outside the fault model)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
 - [A store cannot be restored while its base has a branch in doubt under the XID of an expired outcome](bugs/reused-xid-makes-plan-unrestorable.md)
+- [An open connection keeps its operator's or peer's role after a revocation](bugs/revocation-spares-open-connections.md)
 - [A revoked certificate keeps its coordinator off the store](bugs/revoked-certificate-locks-out-coordinator.md)
 - [After a failover, a revoked application cannot decide its JTA branches](bugs/revoked-jta-branch-stays-locked.md)
 - [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
 - [A one-sync commit reports a rollback after an operator has committed a branch](bugs/rollback-reported-after-operator-commit.md)
+- [With the shipped StatefulSet, an upgrade stopped both surviving members in turn while `inventory-0` was down](bugs/rolling-update-stops-degraded-group.md)
 - [A manifest that root wrote stopped the node](bugs/root-owned-manifest-stops-node.md)
 - [Fast writes fill a smaller mirror past the limit for deletes](bugs/rows-fill-the-mirror-past-the-delete-limit.md)
 - [The runbook's restore leaves the archiver waiting for a removed store](bugs/runbook-omits-retired-store.md)
+- [An abandoned restore that has never stopped serves new clients](bugs/running-abandoned-restore-serves.md)
+- [The Rust client never reaches a group through a name's second IP address while the first is silent](bugs/rust-group-never-tries-second-address.md)
 - [`status --safe-to-stop` approves every node before 0.3.0](bugs/safe-to-stop-approves-old-release.md)
+- [On an idle store, `--safe-to-stop` counted a follower whose volume was frozen](bugs/safe-to-stop-counts-frozen-follower.md)
 - [`--safe-to-stop` counts a follower whose process has exited](bugs/safe-to-stop-counts-stopped-member.md)
 - [`--safe-to-stop` permits stopping the only member that reaches both others](bugs/safe-to-stop-ignores-cut-link.md)
+- [A booking is refused for an entity change that is already saved](bugs/saved-change-refuses-booking.md)
 - [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
 - [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
+- [Only a request's first booking is retried](bugs/second-booking-is-not-retried.md)
+- [With two applications' clients of one store, Narayana replays a commit with the wrong certificate for ever](bugs/second-certificate-blocks-recovery.md)
 - [A refused second deployment in one JVM unlocks the decision log](bugs/second-class-loader-unlocks-log.md)
+- [Narayana's recovery commits through another pool's role, so an acknowledged booking stays half applied](bugs/second-pool-blocks-recovery.md)
 - [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
 - [A second SIGTERM during a catch-up stopped the store beside a silent voter](bugs/second-restart-has-no-stop-notice.md)
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
 - [Reassigning a coordinator's former subject gives its series to another application](bugs/series-follows-its-former-subject.md)
 - [An upgraded JVM fails to start while a JVM of 0.2.0 books in the same directory](bugs/shared-directory-import-fails-under-load.md)
 - [A short catch-up from a mirror drops an accepted loss](bugs/short-catch-up-drops-accepted-loss.md)
+- [Short-lived Java clients still use up an application's claims](bugs/short-jobs-exhaust-claims.md)
+- [One stalled PUT, or a few seconds of 503, discards a whole base upload, so recurring faults leave no time restorable](bugs/short-outage-discards-base.md)
 - [`restore` copies nothing if a short segment has lost only unused bytes](bugs/short-padding-restores-nothing.md)
 - [A short run delivers only the xalog half of its logged commits](bugs/short-run-skips-database-recovery.md)
 - [A node writes into a truncated spare segment, and then never starts again](bugs/short-spare-segment-blocks-restart.md)
+- [After a group has shrunk to one node, a connected client reports another store as a retryable outage](bugs/shrunk-group-hides-wrong-store.md)
+- [The leader's restart with SIGTERM stopped an idle store if one follower's disk had stalled](bugs/shutdown-beside-unnoticed-stall-stops-store.md)
 - [A leader without a handover sometimes panics at SIGTERM](bugs/sigterm-aborts-leader.md)
 - [A SIGTERM during a handover stopped the store beside a silent voter](bugs/sigterm-during-handover-stops-store.md)
 - [SIGTERM closes the pool under running commits, and acknowledged bookings stay half applied](bugs/sigterm-leaves-database-half-prepared.md)
@@ -652,9 +759,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A slow clock during a restore lets a split fleet pass its check](bugs/slow-clock-passes-split-fleet.md)
 - [After a restore with a slow clock, an old client undoes the next `accept-data-loss`](bugs/slow-clock-step-blocks-second-restore.md)
 - [One follower with slow syncs filled the leader's volume](bugs/slow-follower-fills-leader.md)
+- [A slow name server makes `add-member` refuse a healthy member](bugs/slow-lookup-fails-add-member.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [A fleet snapshot shows half of a transaction if a commit expires between its cut and its next step](bugs/slow-snapshot-omits-expired-commit.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
+- [Below about 18 Mbit/s to S3, no base of 64 MiB or more is ever uploaded](bugs/slow-uplink-completes-no-base.md)
 - [Responses with small rows count 5.6 times their size, so committed `Execute` calls get `UNAVAILABLE`](bugs/small-rows-discard-committed-response.md)
 - [A snapshot erased the evidence that a mirror was rolled back](bugs/snapshot-hides-rollback.md)
 - [A fleet snapshot shows a state that no serial order produces](bugs/snapshot-is-not-serializable.md)
@@ -664,13 +773,18 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [A snapshot shows half of a transaction if a store has discarded one branch's commit and has another branch](bugs/snapshot-splits-same-store-siblings.md)
 - [A snapshot takes an operator's commit under 0.1.0 for the manager's](bugs/snapshot-trusts-upgraded-heuristic.md)
+- [After a fleet check has passed, the only store of a cut makes the same fleet's backup exit with 8](bugs/sole-store-check-refuses-new-store.md)
 - [After a group has shrunk to one voter, an expired position is retryable for ever](bugs/sole-voter-never-reports-expiry.md)
+- [After a forced removal, new clients refuse the serving survivor although most of their addresses are members](bugs/sole-voter-reports-no-members.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
 - [The runbook's first option for a stale group never served](bugs/stale-group-runbook-never-serves.md)
 - [The leader hint of an earlier search gives a pinned client a final `STALE_STORE` from a healthy group](bugs/stale-leader-hint-ends-search.md)
 - [The procedures for a stale disk and an accepted loss leave out the other copies](bugs/stale-replicated-store-procedure.md)
+- [An archiver that dies or stalls during a base fills the node's volume, and the node refuses writes with STORAGE_FULL](bugs/stalled-base-fills-node.md)
 - [A follower whose disk stalled during its catch-up filled the leader's volume](bugs/stalled-catch-up-fills-leader.md)
+- [Four paused consumers keep every other consumer of a member from passing a large commit](bugs/stalled-consumers-block-feed.md)
+- [If one leader's disk stalls during a base, the archiver takes no further base of any store, and `xalog backup` never ends](bugs/stalled-disk-stops-all-bases.md)
 - [One stalled follower makes a group refuse values](bugs/stalled-follower-refuses-values.md)
 - [A leader whose `index/` volume stalls stays if its log's volume fills first](bugs/stalled-index-fills-log-and-keeps-leader.md)
 - [A leader whose `index/` volume stalled was never replaced](bugs/stalled-index-volume-keeps-leader.md)
@@ -703,6 +817,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A reload accepts a certificate that has lost its peer role or a name](bugs/tls-renewal-loses-role-or-name.md)
 - [A TLS renewal with unchanged names is refused](bugs/tls-renewal-with-same-names-refused.md)
 - [A torn write of the Java decision log's synced length keeps the JVM from starting](bugs/torn-length-block-refuses-start.md)
+- [A fleet's transaction that starts on a dead stream of a resumed memory image can split](bugs/transaction-in-memory-image-can-split.md)
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a commit after a release on a store that is no participant](bugs/transaction-proves-rollback-after-unrelated-release.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
@@ -711,8 +826,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
 - [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
+- [A plan rolls back a Java branch whose truncated context omits a sibling outside the archive](bugs/truncated-context-hides-unarchived-sibling.md)
 - [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
 - [A fleet restore that is killed twice does not resume](bugs/twice-interrupted-fleet-restore-is-refused.md)
+- [A former leader with only unacknowledged batches is refused as a second history, and never rejoins](bugs/unacknowledged-tail-refused-as-second-history.md)
 - [An image from a mirror's first copy passed the test for a rollback](bugs/unadmitted-mirror-image-hides-successor.md)
 - [A unary call accepts a session and fences nothing](bugs/unary-session-fences-nothing.md)
 - [The starter accepts a plain pool inside a template, or added to a router](bugs/unchecked-data-source-splits-booking.md)
@@ -726,7 +843,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan without locks allocates for every undecided key in its range](bugs/unlocked-scans-keep-observers.md)
 - [Without a store ID, one silent node limits Narayana's recovery to one record in 10 s](bugs/unpinned-silent-node-blocks-recovery.md)
 - [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
+- [`xalog resolve --watch` silently stops resolving once its standard output is no longer read](bugs/unread-output-stops-watcher.md)
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
+- [One unreadable object of a directory archive aborts `verify`, and fails plans for times that do not need it](bugs/unreadable-round-blocks-other-times.md)
 - [An unreadable file that an interrupted backup has staged fails every later run](bugs/unreadable-staged-file-blocks-backups.md)
 - [An unregistered client commits on an old disk](bugs/unregistered-client-accepts-old-disk.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (no broken promise)
@@ -740,10 +859,16 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)
 - [After an upgrade through 0.2.0, `Rollback` proved the rollback of a commit that had expired under 0.1.0](bugs/upgrade-through-0.2.0-proves-rollback-of-commit.md)
 - [A new Narayana log claims the processes of a lost one](bugs/upgraded-narayana-lost-log-rolls-back-database.md)
+- [The new `backup` exits with 8 for a healthy fleet with a store that 0.3.0 restored alone](bugs/upgraded-sole-store-fails-backup.md)
+- [A vote of 0.3.0 loses its owner after `finalize-upgrade` and a failover](bugs/upgraded-vote-loses-owner.md)
 - [`verify` reported an unreadable checkpoint as damage to the log](bugs/verify-calls-unreadable-checkpoint-log-damage.md)
+- [`verify --archive` lists times of 0.3.0 that `plan-restore` refuses](bugs/verify-lists-times-that-plan-refuses.md)
+- [`verify` misses the deletion of an archive's newest round](bugs/verify-passes-deleted-newest-round.md)
+- [`verify` missed some faults of an index](bugs/verify-passes-some-faults.md)
 - [`verify` passed backups that `restore` refuses](bugs/verify-passes-unrestorable-backup.md)
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
 - [A vote whose `new_xid` is in a series loses its owner at a restart](bugs/vote-renamed-into-series-loses-owner.md)
+- [No resolver finishes or reports a one-sync booking that began before its JVM had reconnected to a store with an accepted loss](bugs/vote-with-point-before-loss-is-never-resolved.md)
 - [A waiting `replace-member` undoes the `remove-member` that cancels it](bugs/waiting-command-undoes-cancellation.md)
 - [A `Read` is in memory three times, and is charged once](bugs/waiting-read-has-three-copies.md)
 - [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
@@ -752,3 +877,4 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)
 - [A caught SQL error splits a booking behind an application's wrapper](bugs/wrapper-splits-booking.md)
 - [After a rollback, the request's next booking drops its entity change](bugs/xalog-rollback-detaches-entities.md)
+- [A single voter loses up to 500 ms of commits if a crash is followed by damage to its last batches](bugs/zeroed-tail-loses-commits.md)

@@ -154,6 +154,11 @@ impl Engine {
         &self.get_node().log
     }
 
+    /// Does not block, and so may miss an export.
+    pub fn has_running_export(&self) -> bool {
+        self.get_node().snapshots.has_running_export()
+    }
+
     /// File sets have the mark at once, and the result saves it. The replica's state file must be durable, because the
     /// mark without it prevents a start.
     pub fn mark_replicated(&self) -> impl Future<Output = ()> + use<> {

@@ -1,7 +1,7 @@
 //! The lowest holder of [`crate::pin`]: removed segments that a change feed or an archive may still read.
 //!
 //! It takes over each head segment that no pin keeps any more, and each sealed one with relocated records. The file
-//! gets a name with the time of that, so it survives a restart, and a failover may list the segment again.
+//! gets a name with the time of its removal, so it survives a restart, and a failover may list the segment again.
 //!
 //! Files expire in the order of their removal. The last copy of a prepare record is removed after its commit, so it
 //! stays for as long as that commit is within the retention, however long the branch was in doubt.
@@ -11,7 +11,7 @@ mod reader;
 mod record_finder;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
     ops::RangeInclusive,
     path::PathBuf,
@@ -74,8 +74,8 @@ pub(crate) struct History {
     retention: HistoryRetention,
     /// See [`LogDirectory::limit_history`].
     min_free_bytes: u64,
-    /// Unlisted segments that still have their own names.
-    pending_segments: BTreeSet<SegmentId>,
+    /// Unlisted segments that still have their own names, with their removal times unless those precede the startup.
+    pending_segments: BTreeMap<SegmentId, Option<u64>>,
     /// In the order of their removal.
     files: VecDeque<HistoryFile>,
     /// Strictly ascending, also after `files` was empty, so that names keep the order and no recycled one repeats.
@@ -90,8 +90,12 @@ impl History {
         let is_pending = |segment: &SegmentId| {
             !manifest.segments.contains_key(segment) && manifest.is_history_segment(*segment)
         };
-        let pending_segments =
-            names.iter().filter_map(|name| SegmentId::from_file_name(name)).filter(is_pending).collect();
+        let pending_segments = names
+            .iter()
+            .filter_map(|name| SegmentId::from_file_name(name))
+            .filter(is_pending)
+            .map(|segment| (segment, None))
+            .collect();
         let mut entries = Vec::from_iter(names.iter().filter_map(|name| parse_file_name(name)));
         entries.sort_unstable();
         let to_file = |(removal_time_ms, segment)| HistoryFile {
@@ -114,9 +118,14 @@ impl History {
         manifest.properties.retain(|name, _| {
             let segment = name.strip_prefix(RELOCATED_PROPERTY_PREFIX).and_then(SegmentId::from_file_name);
             segment.is_none_or(|segment| {
-                manifest.segments.contains_key(&segment) || self.pending_segments.contains(&segment)
+                manifest.segments.contains_key(&segment) || self.pending_segments.contains_key(&segment)
             })
         });
+    }
+
+    fn assign_removal_time(&mut self, time_ms: u64) -> u64 {
+        self.last_removal_time_ms = time_ms.max(self.last_removal_time_ms.saturating_add(1));
+        self.last_removal_time_ms
     }
 
     fn pop_oldest_file(&mut self) -> Option<HistoryFile> {
@@ -197,10 +206,11 @@ impl LogDirectory {
     /// Precedes the write of `manifest`, so that a reader finds each of `removed_files` at every moment.
     pub(crate) fn add_pending_segments(&self, manifest: &Manifest, removed_files: &[(SegmentId, u32)]) {
         let segments = removed_files.iter().map(|(segment, _)| *segment);
-        self.history
-            .lock()
-            .pending_segments
-            .extend(segments.filter(|segment| manifest.is_history_segment(*segment)));
+        let mut history = self.history.lock();
+        for segment in segments.filter(|segment| manifest.is_history_segment(*segment)) {
+            let removal_time_ms = history.assign_removal_time(self.get_time_ms());
+            history.pending_segments.insert(segment, Some(removal_time_ms));
+        }
     }
 
     /// Takes over the file of the unlisted `segment`, and returns whether it did. No error fails the log, because
@@ -214,11 +224,10 @@ impl LogDirectory {
         let _guard = self.history_files_lock.lock();
         let (is_needed, removal_time_ms) = {
             let mut history = self.history.lock();
-            history.last_removal_time_ms =
-                self.get_time_ms().max(history.last_removal_time_ms.saturating_add(1));
+            let entry = history.pending_segments.get(&segment).copied();
             (
-                history.retention.is_enabled() && history.pending_segments.contains(&segment),
-                history.last_removal_time_ms,
+                history.retention.is_enabled() && entry.is_some(),
+                entry.flatten().unwrap_or_else(|| history.assign_removal_time(self.get_time_ms())),
             )
         };
         // A sealed segment's number may be used again, and its old batches would then parse.
@@ -234,7 +243,9 @@ impl LogDirectory {
         file.length = length.or_else(|| self.measure_history_file(&file).ok()).unwrap_or(0);
         let mut history = self.history.lock();
         history.byte_count += u64::from(file.length);
-        history.files.push_back(file);
+        // A pin delays the file's arrival, which must not let it displace those that were removed after it.
+        let index = history.files.partition_point(|other| other.removal_time_ms <= removal_time_ms);
+        history.files.insert(index, file);
         history.pending_segments.remove(&segment);
         true
     }
@@ -300,7 +311,7 @@ impl LogDirectory {
     fn list_readable_segments(&self, is_selected: impl Fn(&SegmentId) -> bool) -> Vec<SegmentId> {
         let mut segments = Vec::from_iter(self.get_manifest().segments.keys().copied().filter(&is_selected));
         let history = self.history.lock();
-        segments.extend(history.pending_segments.iter().copied().filter(&is_selected));
+        segments.extend(history.pending_segments.keys().copied().filter(&is_selected));
         segments.extend(history.files.iter().map(|file| file.segment).filter(&is_selected));
         drop(history);
         segments.sort_unstable();

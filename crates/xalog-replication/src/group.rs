@@ -84,6 +84,7 @@ pub struct GroupMember {
     /// These three are for the next [`crate::control::HealthSample`].
     squared_sync_seconds: Mutex<f64>,
     max_starvation: Mutex<Duration>,
+    backup_read_time: Mutex<Option<Instant>>,
     client_hosts: Mutex<ClientHosts>,
     transfer_lock: tokio::sync::Mutex<()>,
     /// Those for whose damage this process has transferred its leadership.
@@ -125,6 +126,7 @@ impl GroupMember {
             next_heartbeats: Mutex::default(),
             squared_sync_seconds: Mutex::default(),
             max_starvation: Mutex::default(),
+            backup_read_time: Mutex::default(),
             client_hosts: Mutex::default(),
             transfer_lock: Default::default(),
             unrepaired_segments: Mutex::default(),
@@ -365,7 +367,12 @@ impl GroupMember {
                 reply
             }
             Directory::Following(follower) => follower.answer_call(call).await,
-            Directory::Leading(store) => store.answer_call(call).await,
+            Directory::Leading(store) => {
+                if matches!(call.request, Request::ReadFile { .. }) {
+                    *self.backup_read_time.lock() = Some(Instant::now());
+                }
+                store.answer_call(call).await
+            }
         }
     }
 

@@ -143,6 +143,10 @@ pub const SLOW_DELAY_FACTOR: u32 = 3;
 pub const MIN_DELAY_DIFFERENCE: Duration = Duration::from_millis(5);
 /// Sending a catch-up can delay a healthy leader by this much, so no smaller delay moves the leadership meanwhile.
 pub const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(50);
+/// A handover ends an export's snapshot and a backup's lease, so no smaller delay moves the leadership during either.
+pub const MAX_BULK_READ_DELAY: Duration = Duration::from_millis(50);
+/// A backup counts as running for this long after its last read.
+pub const BACKUP_IDLE_TIME: Duration = Duration::from_secs(5);
 /// After a heartbeat that took as long as a retransmission, a member sends more of them for a while.
 pub const PROBED_ROUND_TRIP: Duration = Duration::from_millis(190);
 pub const PROBING_DURATION: Duration = Duration::from_secs(1);

@@ -223,6 +223,13 @@ impl SnapshotTable {
         }
     }
 
+    /// Only exports set `is_evictable`. False while another thread has the mutex.
+    pub fn has_running_export(&self) -> bool {
+        let is_running =
+            |lease: &Lease| lease.is_evictable && lease.last_use_time.elapsed() < EVICTABLE_IDLE_TIME;
+        self.leases.try_lock().is_some_and(|leases| leases.by_id.values().any(is_running))
+    }
+
     pub fn get_snapshot_count(&self) -> usize {
         self.leases.lock().by_id.len()
     }

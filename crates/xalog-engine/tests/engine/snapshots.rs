@@ -474,3 +474,16 @@ async fn only_an_idle_evictable_or_unread_snapshot_yields_to_a_new_one_at_the_li
         node.read(Operation::for_renewal(snapshot_id.unwrap())).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_an_evictable_snapshot_in_use_counts_as_a_running_export() {
+    let node = TestNode::create(get_small_options());
+    create_snapshot(&node).await;
+    assert!(!node.engine.has_running_export());
+    let request = CreateSnapshotRequest { is_evictable: true, ..Default::default() };
+    let snapshot_id = start_snapshot(&node, request).await.unwrap().snapshot_id;
+    sleep(Duration::from_secs(16)).await;
+    assert!(!node.engine.has_running_export());
+    node.read(Operation::for_renewal(snapshot_id)).await.unwrap();
+    assert!(node.engine.has_running_export());
+}

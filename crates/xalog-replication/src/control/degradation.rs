@@ -9,8 +9,8 @@ use super::{
 };
 use crate::tuning::{
     CLIENT_MAJORITY_TIMEOUT, DEGRADATION_MEMORY, DELAY_PERIOD, DELAY_PERIOD_COUNT, DEMOTION_TIMEOUT_TICKS,
-    MAX_CATCH_UP_DELAY, MIN_DELAY_DIFFERENCE, PRIORITY_SUSPENSION, REPEATED_TRANSFER_DELAY,
-    SLOW_DELAY_FACTOR, extend_timeout,
+    MAX_BULK_READ_DELAY, MAX_CATCH_UP_DELAY, MIN_DELAY_DIFFERENCE, PRIORITY_SUSPENSION,
+    REPEATED_TRANSFER_DELAY, SLOW_DELAY_FACTOR, extend_timeout,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
@@ -119,8 +119,9 @@ impl Machine {
             true => DELAY_PERIOD * DELAY_PERIOD_COUNT as u32,
             false => health.remaining_catch_up_time.saturating_sub(sample.elapsed),
         };
-        health.slow_time =
-            advance_time(health.slow_time, health.report.is_slow && !health.is_explained_by_catch_up());
+        let is_tolerated = health.is_explained_by_catch_up()
+            || (sample.has_bulk_reader && health.report.sustained_delay.get_total() < MAX_BULK_READ_DELAY);
+        health.slow_time = advance_time(health.slow_time, health.report.is_slow && !is_tolerated);
         health.time_since_transfer += sample.elapsed;
         if health.time_since_transfer > health.get_suspension_time() + DEGRADATION_MEMORY {
             (health.recent_transfer_count, health.report.leader_delay) = (0, None);

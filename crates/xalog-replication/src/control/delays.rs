@@ -54,6 +54,8 @@ pub struct HealthSample {
     pub squared_sync_seconds: f64,
     /// See [`super::HealthReport::client_host_count`].
     pub client_host_count: u32,
+    /// An export or a backup is reading from this leader, and would fail at a handover.
+    pub has_bulk_reader: bool,
 }
 
 struct Link {

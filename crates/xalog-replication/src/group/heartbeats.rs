@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::GroupMember;
+use super::{Directory, GroupMember};
 use crate::{
     condition::Watched,
     control::{Event, HealthSample, Heartbeat, Machine},
     error::{ReplicationError, Result, fail},
     protocol::{Link, Peer},
-    tuning::{MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, RECONNECTION_INTERVAL, TICK_INTERVAL},
+    tuning::{
+        BACKUP_IDLE_TIME, MEMBER_HEARTBEAT_TIMEOUT, PROBE_INTERVAL, RECONNECTION_INTERVAL, TICK_INTERVAL,
+    },
 };
 
 async fn run_with_heartbeat_timeout<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
@@ -35,6 +37,12 @@ impl GroupMember {
         exchange_heartbeats(Ok(peer), heartbeat).await
     }
 
+    fn has_bulk_reader(&self) -> bool {
+        let has_backup = self.backup_read_time.lock().is_some_and(|time| time.elapsed() < BACKUP_IDLE_TIME);
+        has_backup
+            || matches!(&*self.directory.lock(), Directory::Leading(store) if store.engine.has_running_export())
+    }
+
     pub(super) async fn run_ticks(self: Arc<Self>) {
         let mut tick_time = Instant::now();
         while self.check_vm_generation().is_ok() {
@@ -50,6 +58,7 @@ impl GroupMember {
                 starvation,
                 squared_sync_seconds,
                 client_host_count,
+                has_bulk_reader: self.has_bulk_reader(),
             }));
             self.report_event(Event::Tick);
         }

@@ -480,3 +480,53 @@ async fn a_damaged_header_hides_no_later_commit_and_is_not_reported_as_expired()
         assert!(error.contains(&batch.segment.to_string()), "batch {damaged_index}: {error}");
     }
 }
+
+/// Returns a store with a history of 16 segments, and about 30 head segments of live rows.
+async fn create_store_beyond_its_history() -> Store {
+    let store = Store::create(HistoryRetention { max_bytes: 16 * SEGMENT_SIZE, ..UNLIMITED }, 0);
+    for index in 0..180 {
+        let key = format!("old-{index}");
+        store.execute(&key, vec![put(key.as_str(), vec![1; 8_000])], Completion::Commit).await;
+    }
+    store
+}
+
+async fn delete_old_rows(store: &Store) {
+    let operations = (0..180).map(|index| delete(format!("old-{index}"))).collect();
+    store.execute("purge", operations, Completion::Commit).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_release_of_a_snapshot_keeps_the_history_after_its_position() {
+    let mut store = create_store_beyond_its_history().await;
+    let request = Request::CreateSnapshot(Default::default());
+    let response = store.engine.handle_durably(request, &Arc::default()).await;
+    let Ok(Response::CreateSnapshot(snapshot)) = response else { panic!("{response:?}") };
+    let copy = store.load_snapshot().await;
+    delete_old_rows(&store).await;
+    store.engine.clean_log().await.unwrap();
+    store.write_and_clean().await;
+    store.write_and_clean().await;
+    let pinned_bytes = store.engine.get_log().get_retained_bytes();
+    assert!(pinned_bytes > store.retention.max_bytes, "{pinned_bytes} bytes are pinned");
+    let release = xalog_proto::ReleaseSnapshotRequest { snapshot_id: snapshot.snapshot_id };
+    store.run_request(Request::ReleaseSnapshot(release)).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(store.engine.get_log().get_retained_bytes(), 0);
+    assert_eq!(store.check_feed(copy.clone()).await.len(), 49);
+    store.lose_power();
+    assert_eq!(store.check_feed(copy).await.len(), 49);
+}
+
+/// See `journal/bugs/old-segments-displace-history.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Expired")]
+async fn cleaning_old_segments_keeps_the_history_of_later_ones() {
+    let mut store = create_store_beyond_its_history().await;
+    let copy = store.load_snapshot().await;
+    store.write_and_clean().await;
+    store.write_and_clean().await;
+    delete_old_rows(&store).await;
+    store.engine.clean_log().await.unwrap();
+    assert_eq!(store.check_feed(copy).await.len(), 49);
+}

@@ -493,16 +493,21 @@ async fn commit_whose_transfer_outlasts_the_timeouts_arrives_whole() {
     for name in ["first", "second"] {
         commit_in_two_phases(&client, name, vec![put(name, value.clone())]).await;
     }
-    let (options, mut feed) =
-        (ClientOptions { request_timeout: Duration::ZERO, ..build_client_options() }, None);
+    let options = ClientOptions { request_timeout: Duration::ZERO, ..build_client_options() };
+    let read_first_commit = async || {
+        let mut feed = ChangeFeed::subscribe(&endpoint, options.clone(), Some(&position), "").await?;
+        feed.read_commit().await.map(|commit| (feed, commit))
+    };
+    let mut result = None;
     wait_until("the first commit has arrived", async || {
-        feed = ChangeFeed::subscribe(&endpoint, options.clone(), Some(&position), "").await.ok();
-        feed.is_some()
+        result = read_first_commit().await.ok();
+        result.is_some()
     })
     .await;
-    for key in ["first", "second"] {
-        let change = poll_for_commit(feed.as_mut().unwrap()).await.changes.remove(0);
-        assert!(change.key == key.as_bytes() && change.value() == value);
+    let (mut feed, first_commit) = result.unwrap();
+    // Cancellations lose no fragment.
+    for (key, commit) in [("first", first_commit), ("second", poll_for_commit(&mut feed).await)] {
+        assert!(commit.changes[0].key == key.as_bytes() && commit.changes[0].value() == value);
     }
 }
 

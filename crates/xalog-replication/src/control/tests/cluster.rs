@@ -92,6 +92,7 @@ pub struct Node {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Degradation {
+    pub has_bulk_reader: bool,
     /// Of each of its syncs, which follow each other without a pause.
     pub sync_ms: u64,
     /// Added to that while it leads.
@@ -386,6 +387,7 @@ impl Cluster {
             starvation: Duration::from_millis(degradation.starvation_ms),
             squared_sync_seconds: (sync_ms * elapsed_ms) as f64 / 1e6,
             client_host_count: self.client_hosts.iter().filter(is_counted).count() as u32,
+            has_bulk_reader: degradation.has_bulk_reader,
         };
         // Probes would hide the lost messages of the other schedules.
         if degradation.loss_probability > 0.0 && process.machine.needs_probes() {

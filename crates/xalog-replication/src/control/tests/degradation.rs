@@ -11,6 +11,7 @@ use crate::{
 const TICKS_PER_SECOND: u32 = 20;
 const TICKS_PER_MINUTE: u32 = 60 * TICKS_PER_SECOND;
 const HEALTHY: Degradation = Degradation {
+    has_bulk_reader: false,
     sync_ms: 1,
     leader_sync_ms: 0,
     starvation_ms: 0,
@@ -98,6 +99,18 @@ fn a_leader_that_is_slow_while_it_sends_a_catch_up_stays_unless_its_delay_is_far
         (cluster.nodes[0].degradation, cluster.nodes[2].log_phase) = (HEALTHY, None);
         epoch_count += count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND);
         assert_eq!(epoch_count, expected_epoch_count, "{voter_count} voters, sync_ms {sync_ms}");
+    }
+}
+
+#[test]
+fn a_slightly_slow_leader_hands_over_only_after_its_export_or_backup() {
+    for (sync_ms, expected_epoch_counts) in [(20, [0, 1]), (100, [1, 0])] {
+        let mut cluster = start_cluster(1, 3);
+        let epoch_counts = [true, false].map(|has_bulk_reader| {
+            cluster.nodes[0].degradation = Degradation { sync_ms, has_bulk_reader, ..HEALTHY };
+            count_new_epochs(&mut cluster, 10 * TICKS_PER_SECOND)
+        });
+        assert_eq!(epoch_counts, expected_epoch_counts, "sync_ms {sync_ms}");
     }
 }
 

@@ -26,8 +26,7 @@ use tokio::time::sleep;
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In bytes per second, for all uploads together.
 const INITIAL_MIN_UPLOAD_RATE: u64 = 128 << 10;
-/// A timeout beside other uploads halves the assumed rate, at most this many times.
-const MAX_RATE_HALVING_COUNT: u64 = 4;
+const LOWEST_MIN_UPLOAD_RATE: u64 = 8 << 10;
 
 #[derive(Debug)]
 pub(crate) struct TimeoutConnector;
@@ -40,24 +39,31 @@ struct TimeoutService {
     uplink: Uplink,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Uplink {
     /// Has one more reference for each running upload.
     upload_counter: Arc<()>,
-    rate_halving_count: AtomicU64,
+    /// The link's assumed lower bound. A fast upload raises it, and a timeout lowers it.
+    min_rate: AtomicU64,
+}
+
+impl Default for Uplink {
+    fn default() -> Self {
+        Self { upload_counter: Arc::default(), min_rate: INITIAL_MIN_UPLOAD_RATE.into() }
+    }
 }
 
 impl Uplink {
     /// Returns `None` once `upload` has had the time for `byte_count` at its share of the minimum rate, and then
     /// [`INACTIVITY_TIMEOUT`].
     async fn run_upload<T>(&self, byte_count: u64, upload: impl Future<Output = T>) -> Option<T> {
-        let (counter, halving_count) = (self.upload_counter.clone(), self.rate_halving_count.load(Relaxed));
+        let (counter, start_rate) = (self.upload_counter.clone(), self.min_rate.load(Relaxed));
         let count_uploads = || Arc::strong_count(&counter) as u64 - 1;
         let wait_for_timeout = async {
             let mut remaining_bytes = byte_count;
             while remaining_bytes > 0 {
                 sleep(Duration::from_secs(1)).await;
-                let share = (INITIAL_MIN_UPLOAD_RATE >> halving_count).div_ceil(count_uploads());
+                let share = self.min_rate.load(Relaxed).div_ceil(count_uploads());
                 remaining_bytes = remaining_bytes.saturating_sub(share);
             }
             sleep(INACTIVITY_TIMEOUT).await;
@@ -66,15 +72,16 @@ impl Uplink {
         tokio::select! {
             biased;
             result = upload => {
-                if byte_count >= INITIAL_MIN_UPLOAD_RATE * start_time.elapsed().as_secs().max(1) {
-                    self.rate_halving_count.store(0, Relaxed);
+                let half_rate = byte_count / 2 / (start_time.elapsed().as_secs() + 1);
+                if half_rate >= INITIAL_MIN_UPLOAD_RATE {
+                    self.min_rate.store(half_rate, Relaxed);
                 }
                 Some(result)
             }
             () = wait_for_timeout => {
-                if count_uploads() > 1 {
-                    self.rate_halving_count.fetch_max(MAX_RATE_HALVING_COUNT.min(halving_count + 1), Relaxed);
-                }
+                // A single upload has more likely lost its response.
+                let rate = if count_uploads() > 1 { start_rate / 2 } else { start_rate };
+                self.min_rate.fetch_min(rate.clamp(LOWEST_MIN_UPLOAD_RATE, INITIAL_MIN_UPLOAD_RATE), Relaxed);
                 None
             }
         }
@@ -149,5 +156,17 @@ mod tests {
             assert_eq!(uplink.run_upload(byte_count, pending::<()>()).await, None);
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_timeout_follows_a_link_that_becomes_faster_or_slower() {
+        let uplink = Uplink::default();
+        assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
+        let start_time = Instant::now();
+        assert_eq!(uplink.run_upload(PART_SIZE, pending::<()>()).await, None);
+        assert_eq!(start_time.elapsed().as_secs(), 32);
+        assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
+        count_uploaded_parts(&uplink, 2_000_000).await;
+        assert_eq!(count_uploaded_parts(&uplink, 2_000_000).await, 16);
     }
 }

@@ -205,9 +205,15 @@ class NodeChannelTest {
         Subscription subscription = new Subscription(channel, null, SubscribeRequest.getDefaultInstance());
         waitUntil("the window is full", () -> sentCount.get() >= 80);
         TimeUnit.MILLISECONDS.sleep(500);
-        assertTrue(sentCount.get() <= 100, sentCount + " responses were sent");
-        for (int index = 0; index < responseCount; index++) {
-            assertEquals(response, subscription.readResponse(Duration.ofMinutes(1)));
+        // The window of 8 MiB holds 84 responses, and the subscription's buffer of 4 MiB holds 42.
+        assertTrue(sentCount.get() <= 100 + 42, sentCount + " responses were sent");
+        // One read merges the responses that have arrived.
+        SubscribeResponse.Builder received = SubscribeResponse.newBuilder();
+        while (received.getUnknownFields().getField(1000).getLengthDelimitedList().size() < responseCount) {
+            received.mergeFrom(subscription.readResponse(Duration.ofMinutes(1)));
         }
+        List<ByteString> payloads = received.getUnknownFields().getField(1000).getLengthDelimitedList();
+        assertEquals(responseCount, payloads.size());
+        assertTrue(payloads.stream().allMatch(ByteString.copyFrom(new byte[100_000])::equals));
     }
 }

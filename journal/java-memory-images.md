@@ -11,8 +11,8 @@ After CRaC or the clone of a running VM, two JVMs have one series of ordered IDs
 | Event | Rule |
 |---|---|
 | A transaction would start on a stream that is newer than the proven time | The fleet draws a new series |
-| The fleet has never had a stream | The transaction [waits for one](bugs/short-jobs-exhaust-claims.md) |
-| The fleet has no open stream | The transaction gets a random sequence number in a second series, which nobody releases. A series for each [used up the claims](bugs/outages-exhaust-claims.md) |
+| A transaction's first store has never had a stream | The transaction [waits for one](bugs/short-jobs-exhaust-claims.md) |
+| That store has no open stream | The transaction gets a random sequence number in a second series, which nobody releases. A series for each [used up the claims](bugs/outages-exhaust-claims.md) |
 | A release | It ends at the last ID that was drawn before the proven time |
 | A commit on several stores, under an unproven ID | It needs a vote or a response on a proven stream. Otherwise it rolls back retryably, because the other copy may release its evidence |
 | A store refuses a running transaction with `OUTCOME_RELEASED` | The fleet draws a new series, and the error is retryable |
@@ -29,6 +29,6 @@ None of these was built.
 
 ## Cost
 
-Each XID grows by 8 bytes, and each transaction reads the system's random source once; neither was measured. Outcomes without proof stay until the watermark passes them: those of the transactions that ran while the fleet had no connection, or lost all of them. The protocol is unchanged.
+Each XID grows by 8 bytes, and each transaction reads the system's random source once; neither was measured. Outcomes without proof stay until the watermark passes them: those of the transactions that began while their first store had no connection, or during which the fleet lost all of them. The protocol is unchanged.
 
 A manager's own XIDs [are still repeated](bugs/cloned-coordinator-repeats-xids.md).

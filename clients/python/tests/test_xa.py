@@ -1,3 +1,4 @@
+import gc
 import subprocess
 import sys
 import uuid
@@ -173,9 +174,23 @@ def test_operation_after_a_siblings_read_only_vote_is_refused(client, start_node
     reader = client.start_branch(xid)
     reader.get(b"a")
     reader.prepare(allow_read_only=True)
+    del reader
+    gc.collect()
     with pytest.raises(xalog.XalogError, match="voted read-only"), other_client.start_branch(xid) as writer:
         writer.put(b"b", b"1")
     assert other_client.recover().in_doubt == []
+
+
+def test_xid_of_a_closed_clients_read_only_vote_can_be_reused_on_another_store(client, start_node, connect):
+    other_client, xid = connect(start_node().endpoint), create_unique_xid()
+    wait_until(other_client.get_store_id)
+    reader = client.start_branch(xid)
+    reader.get(b"a")
+    reader.prepare(allow_read_only=True)
+    client.close()
+    with other_client.start_branch(xid) as writer:
+        writer.put(b"b", b"1")
+    assert writer.state is BranchState.PREPARED
 
 
 READ_ONLY_VOTE = """

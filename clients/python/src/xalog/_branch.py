@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import operator
 import os
+from collections import deque
 from collections.abc import Callable
 from types import TracebackType
 from typing import Concatenate, ParamSpec, TypeVar
@@ -257,8 +258,11 @@ class Branch(_Session):
     After the block, the caller logs its decision and calls `Client.commit` or `Client.rollback`.
     """
 
-    def __init__(self, channel: Channel, xid: Xid, timeout: float) -> None:
+    def __init__(
+        self, channel: Channel, xid: Xid, timeout: float, read_only_markers: deque[CommitMarker]
+    ) -> None:
         super().__init__(channel, xid, timeout)
+        self._read_only_markers = read_only_markers
         self._commit_marker = CommitMarker.register(xid)
 
     def __enter__(self) -> Branch:
@@ -286,10 +290,11 @@ class Branch(_Session):
 
     @_abort_on_exception
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
-        if self._commit_marker.has_read_only_vote and self.state is BranchState.ACTIVE:
+        if self._commit_marker.has_read_only_vote() and self.state is BranchState.ACTIVE:
             message = (
                 f"a sibling of XID {self.xid} has voted read-only and released its locks; "
-                "run all operations before prepare(allow_read_only=True)"
+                "run all operations before prepare(allow_read_only=True), "
+                "or close the voter's client before another transaction reuses the XID"
             )
             raise XalogError(ErrorCode.INVALID_STATE, message)
         return super()._run_operation(build_operation)
@@ -313,7 +318,9 @@ class Branch(_Session):
             )
             self.state = BranchState.UNKNOWN
             self.state = BranchState(self._send_request(request, proto.PrepareResponse).state)
-            self._commit_marker.has_read_only_vote |= self.state is BranchState.READ_ONLY
+            if self.state is BranchState.READ_ONLY:
+                self._commit_marker.record_read_only_vote(self._channel)
+                self._read_only_markers.append(self._commit_marker)
         else:
             self._send_execute(
                 proto.ExecuteRequest(completion=proto.COMPLETION_PREPARE, coordinator_context=context)

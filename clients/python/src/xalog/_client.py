@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
@@ -22,6 +23,7 @@ from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
 
 _LOCAL_FORMAT_ID = int.from_bytes(b"XLOC", "big")
+_MAX_READ_ONLY_VOTE_COUNT = 10_000
 _Value = TypeVar("_Value")
 
 
@@ -78,6 +80,8 @@ class Client(Reader):
         self._channel = Channel(
             endpoint, store_id, tls, request_timeout, lock_timeout, application_name=application_name
         )
+        # A marker otherwise ends with its last Branch, and a program has no reason to keep a read-only one.
+        self._read_only_markers: deque[CommitMarker] = deque(maxlen=_MAX_READ_ONLY_VOTE_COUNT)
 
     def __enter__(self) -> Client:
         return self
@@ -118,7 +122,7 @@ class Client(Reader):
 
     def start_branch(self, xid: Xid, *, timeout: float = 60.0) -> Branch:
         """Starts a branch with an XID that the node has never seen. timeout applies until it is prepared."""
-        return Branch(self._channel, xid, timeout)
+        return Branch(self._channel, xid, timeout, self._read_only_markers)
 
     def commit(self, xid: Xid) -> None:
         """Commits a prepared branch. Idempotent; after UndeliveredDecisionError, call it again."""

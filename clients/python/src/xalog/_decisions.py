@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import time
 from typing import ClassVar
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, ref
 
 from xalog._channel import Channel
 from xalog._errors import (
@@ -36,8 +36,7 @@ class CommitMarker:
 
     def __init__(self, xid: Xid) -> None:
         self._key = (xid.format_id, xid.global_transaction_id)
-        self.has_read_only_vote = False
-        """A branch has released its locks, so its siblings must acquire no more."""
+        self._read_only_channels: list[ref[Channel]] = []
 
     @classmethod
     def register(cls, xid: Xid) -> CommitMarker:
@@ -47,6 +46,14 @@ class CommitMarker:
     @classmethod
     def mark_commit(cls, xid: Xid) -> None:
         cls._markers.pop(cls(xid)._key, None)
+
+    def record_read_only_vote(self, channel: Channel) -> None:
+        self._read_only_channels.append(ref(channel))
+
+    def has_read_only_vote(self) -> bool:
+        """Whether a branch has released its locks. A closed client's XIDs may be reused on other stores."""
+        channels = (reference() for reference in self._read_only_channels)
+        return any(channel and channel.close.alive for channel in channels)
 
     def has_commit(self) -> bool:
         """Two threads that register at once can make this true too, which only leaves a branch in doubt."""

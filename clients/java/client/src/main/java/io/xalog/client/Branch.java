@@ -80,6 +80,11 @@ final class Branch extends XaBranch {
             return call;
         }
 
+        Request ignoreInterruption() {
+            call.ignoreInterruption();
+            return this;
+        }
+
         /** The results of the request's own operations, without the buffered ones. */
         List<OperationResult> getResults() {
             List<OperationResult> results = getResponse().getExecute().getResultsList();
@@ -101,7 +106,7 @@ final class Branch extends XaBranch {
             }
             reportedState = response.hasExecute() ? response.getExecute().getState() : response.getPrepare().getState();
             if (isReadOnly() && (parent == null || parent.findOneSyncCommit() == null)) {
-                BranchTable.recordReadOnlyVote(getXid());
+                BranchTable.recordReadOnlyVote(client, getXid());
             }
             return response;
         }
@@ -188,13 +193,14 @@ final class Branch extends XaBranch {
     /** Ends the deferral if {@link Retries} is its only reason. */
     private void endDefaultDeferral() {
         if (buffer.defersUnconditionalWrites()) {
-            endDeferral();
+            callWithLock(() -> disableDeferral() ? execute(List::of) : null);
         }
     }
 
-    /** Sends the operations that have no locks yet, and sends later ones at once. */
+    /** Sends the operations that have no locks yet, and sends later ones at once. It is part of a commit. */
     void endDeferral() {
-        callWithLock(() -> disableDeferral() ? execute(List::of) : null);
+        callWithLock(() -> disableDeferral()
+                ? runOperations(() -> startExecute(List.of()).ignoreInterruption().getResponse()) : null);
     }
 
     /** Returns whether the caller has to send the buffered operations. Requires executionLock. */
@@ -379,7 +385,7 @@ final class Branch extends XaBranch {
     /** Requires executionLock, as do the four methods below. */
     void acquireDeferredLocks() {
         if (hasDeferredLocks()) {
-            startExecute(List.of()).getResponse();
+            startExecute(List.of()).ignoreInterruption().getResponse();
         }
     }
 

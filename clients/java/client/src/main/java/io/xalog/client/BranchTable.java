@@ -2,9 +2,11 @@ package io.xalog.client;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,9 +19,15 @@ final class BranchTable {
     /** The lists are never modified after insertion. */
     private static final ConcurrentHashMap<ByteString, List<Branch>> TRANSACTIONS = new ConcurrentHashMap<>();
     private static final int MAX_READ_ONLY_VOTE_COUNT = 10_000;
-    /** The latest branches that have released their locks before their transaction's decision. */
-    private static final Cache<ByteString, XalogXid> READ_ONLY_VOTES =
+    /** The open clients whose branches have released their locks before the decision, for the latest transactions. */
+    private static final Cache<GlobalId, Set<XalogClient>> READ_ONLY_VOTES =
             CacheBuilder.newBuilder().maximumSize(MAX_READ_ONLY_VOTE_COUNT).build();
+
+    private record GlobalId(int formatId, ByteString globalTransactionId) {
+        GlobalId(XalogXid xid) {
+            this(xid.getFormatId(), getKey(xid));
+        }
+    }
 
     private BranchTable() {
     }
@@ -54,6 +62,12 @@ final class BranchTable {
                 .flatMap(List::stream)
                 .filter(branch -> branch.getClient() == client)
                 .forEach(BranchTable::removeBranch);
+        for (GlobalId id : READ_ONLY_VOTES.asMap().keySet()) {
+            READ_ONLY_VOTES.asMap().computeIfPresent(id, (key, voters) -> {
+                Set<XalogClient> others = Sets.difference(voters, Set.of(client)).immutableCopy();
+                return others.isEmpty() ? null : others;
+            });
+        }
     }
 
     /** The branches of the XID's global transaction, in the order of enlistment. */
@@ -80,16 +94,18 @@ final class BranchTable {
         return true;
     }
 
-    static void recordReadOnlyVote(XalogXid xid) {
-        READ_ONLY_VOTES.put(getKey(xid), xid);
+    static void recordReadOnlyVote(XalogClient client, XalogXid xid) {
+        READ_ONLY_VOTES.asMap().merge(
+                new GlobalId(xid), Set.of(client), (voters, addition) -> Sets.union(voters, addition).immutableCopy());
     }
 
-    /** Must precede an operation. An equal XID is no sibling, but a reuse, as in tests on new stores. */
+    /** Must precede an operation. Siblings on different stores may have equal XIDs. */
     static void checkNoReadOnlyVote(XalogXid xid) {
-        XalogXid voter = READ_ONLY_VOTES.getIfPresent(getKey(xid));
-        if (voter != null && voter.getFormatId() == xid.getFormatId() && !voter.equals(xid)) {
-            throw new IllegalStateException("XID " + voter + " has voted read-only and released its locks, so its"
-                    + " sibling " + xid + " can run no further operation; prepare only after all operations");
+        Set<XalogClient> voters = READ_ONLY_VOTES.getIfPresent(new GlobalId(xid));
+        if (voters != null) {
+            throw new IllegalStateException("the transaction of XID " + xid + " has voted read-only on " + voters
+                    + " and released its locks, so it can run no further operation; prepare only after all"
+                    + " operations, or close those clients before another transaction reuses the XID");
         }
     }
 

@@ -27,7 +27,7 @@ final class Call {
      * An interruption ends only the wait for an application's operations. Ending that for a vote or a decision would
      * report a healthy node as failed and its outcome as unknown, so those only keep the interrupt status.
      */
-    private final boolean isInterruptible;
+    private volatile boolean isInterruptible;
     /** Once it is done, the request is not sent again. */
     private final CompletableFuture<MultiplexResponse> result = new CompletableFuture<>();
     /** Null while no node can have acted on the request. */
@@ -59,6 +59,11 @@ final class Call {
             call.sendOnStream(firstStream);
         }
         return call;
+    }
+
+    /** For operations that a commit sends. Must precede the wait. */
+    void ignoreInterruption() {
+        isInterruptible = false;
     }
 
     private void sendToLeader() {

@@ -135,7 +135,7 @@ final class FleetBranch extends XaBranch {
         }
         Branch.callWithLocks(current, () -> ParallelRequests.runRequests(
                 current.stream().filter(Branch::disableDeferral).toList(),
-                branch -> branch.startOperations(List.of())).getAnsweredRequests());
+                branch -> branch.startOperations(List.of()).ignoreInterruption()).getAnsweredRequests());
     }
 
     /** Returns the final list of branches. */
@@ -178,7 +178,7 @@ final class FleetBranch extends XaBranch {
             if (mayRelease) {
                 releaseOrderedId();
             }
-            endCompletion();
+            oneSyncCommit.getRollbackDelivery().thenRun(this::endCompletion);
         });
         return oneSyncCommit;
     }
@@ -258,7 +258,8 @@ final class FleetBranch extends XaBranch {
     void checkSeriesOwnership(List<MultiplexStream> voteStreams) {
         if (!fleet.getSeriesOwnership().tryProveVotes(id.series(), idTime, voteStreams)) {
             throw XalogException.createUnavailable(
-                    "the fleet has lost all its connections since XID " + getXid() + " began", false, null);
+                    "the fleet has lost all its connections to the stores of XID " + getXid() + " since it began",
+                    false, null);
         }
     }
 

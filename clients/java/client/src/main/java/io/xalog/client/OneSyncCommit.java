@@ -43,6 +43,7 @@ final class OneSyncCommit {
     private final XalogXid orderedXid;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
+    private volatile CompletableFuture<Void> rollbackDelivery = CompletableFuture.completedFuture(null);
 
     OneSyncCommit(XalogFleet fleet, XalogXid orderedXid) {
         this.fleet = fleet;
@@ -84,7 +85,15 @@ final class OneSyncCommit {
     }
 
     /**
-     * Returns after every vote or the first failure. The future completes when nothing is left to send, with whether
+     * Completes when each store that may have voted has answered its rollback, if any. Requires that the future of
+     * {@link #commitBranches} is complete.
+     */
+    CompletableFuture<Void> getRollbackDelivery() {
+        return rollbackDelivery;
+    }
+
+    /**
+     * Returns after every vote or the first failure. The future completes when no commit is left to send, with whether
      * the stores may discard the outcome. Requires the execution locks of branches, which are all those of parent.
      */
     CompletableFuture<Boolean> commitBranches(FleetBranch parent, List<Branch> branches) {
@@ -182,6 +191,8 @@ final class OneSyncCommit {
                 CompletableFuture<Boolean> isAcknowledged = response.thenApply(this::checkResponse);
                 if (isCommit) {
                     mayRelease = mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd);
+                } else if (branch.isCompleting()) {
+                    rollbackDelivery = CompletableFuture.allOf(rollbackDelivery, response);
                 }
                 if (isCommit ? hasSlowVotes : branch.isCompleting()) {
                     isSplit = isSplit.thenCombine(

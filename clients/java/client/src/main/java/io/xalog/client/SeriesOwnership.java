@@ -4,11 +4,7 @@ import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import io.xalog.client.TransactionIds.Series;
 import io.xalog.client.TransactionIds.TransactionId;
-import io.xalog.v1.GetStoreInfoRequest;
-import io.xalog.v1.MultiplexRequest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,17 +29,17 @@ final class SeriesOwnership {
     /** For a transaction that starts on firstClient. Replaces a series that only unproven streams would carry. */
     TransactionId createId(XalogClient firstClient) {
         // Otherwise each new fleet would start an unreleased series, which keeps one of its application's claims.
-        if (firstClient.getNode().findLatestStream() == null
-                && clients.stream().allMatch(client -> client.getNode().findLatestStream() == null)) {
+        if (firstClient.getNode().findLatestStream() == null) {
             firstClient.getNode().waitForStream(firstStreamDeadlineNanos.get() - System.nanoTime());
         }
-        Series series = ids.getCurrentSeries();
         MultiplexStream stream = firstClient.getNode().findOpenStream();
-        if (stream == null ? hasProvenStream(series) : isProven(series, stream.getOpenTime())) {
-            return series.createId();
-        }
-        if (clients.stream().allMatch(client -> client.getNode().findOpenStream() == null)) {
+        // The proof would depend on another store, which the transaction may not use and which may be silent.
+        if (stream == null) {
             return ids.createUnreleasedId();
+        }
+        Series series = ids.getCurrentSeries();
+        if (isProven(series, stream.getOpenTime())) {
+            return series.createId();
         }
         ids.replaceSeries(series);
         return ids.createId();
@@ -65,27 +61,7 @@ final class SeriesOwnership {
      * A proven stream that appears open may be dead, so it counts only if a vote needs it, or once it has responded.
      */
     boolean tryProveVotes(Series series, long idTime, List<MultiplexStream> voteStreams) {
-        if (series.isUnreleased() || isProven(series, idTime)
-                || voteStreams.stream().anyMatch(stream -> isProven(series, stream.getOpenTime()))) {
-            return true;
-        }
-        List<CompletableFuture<?>> probes = new ArrayList<>();
-        CompletableFuture<Void> end = new CompletableFuture<>();
-        for (XalogClient client : clients) {
-            MultiplexStream stream = client.getNode().findOpenStream();
-            if (stream != null && isProven(series, stream.getOpenTime())) {
-                MultiplexRequest.Builder probe =
-                        MultiplexRequest.newBuilder().setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance());
-                probes.add(client.getNode().startCall(probe, stream).getResponseAsync()
-                        .thenApply(response -> isProven(series, idTime) && end.complete(null)));
-            }
-        }
-        CompletableFuture.anyOf(end, CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))).join();
-        return isProven(series, idTime);
-    }
-
-    private boolean hasProvenStream(Series series) {
-        return clients.stream().map(client -> client.getNode().findOpenStream())
-                .anyMatch(stream -> stream != null && isProven(series, stream.getOpenTime()));
+        return series.isUnreleased() || isProven(series, idTime)
+                || voteStreams.stream().anyMatch(stream -> isProven(series, stream.getOpenTime()));
     }
 }

@@ -67,8 +67,15 @@ final class SiblingResolver {
     void resolveOrphan(XalogXid xid, boolean hasSeenTransaction, Set<String> unreachableStoreIds) {
         try {
             Vote vote = findVote(xid, hasSeenTransaction);
-            if (vote != null) {
-                sendDecision(xid, findDecision(vote, unreachableStoreIds));
+            if (vote == null) {
+                return;
+            }
+            Decision decision = findDecision(vote, unreachableStoreIds);
+            if (vote.branch().hasInDoubt()) {
+                sendDecision(xid, decision);
+            } else if (decision == Decision.ROLL_BACK) {
+                // The manager never sees an orphan, so it cannot acknowledge the operator's equal decision.
+                node.forget(xid);
             }
         } catch (PermissionDeniedException refusal) {
             // The other orphans must not wait. The manager's next scan repeats the attempt.
@@ -79,7 +86,7 @@ final class SiblingResolver {
     /** For a branch whose fence has refused its manager's commit. The branch may stay in doubt. */
     void resolveFencedBranch(XalogXid xid) {
         Vote vote = findVote(xid, true);
-        if (vote == null) {
+        if (vote == null || !vote.branch().hasInDoubt()) {
             return;
         }
         if (vote.context().siblings().isEmpty()) {
@@ -93,14 +100,15 @@ final class SiblingResolver {
         sendDecision(xid, findDecision(vote, new HashSet<>()));
     }
 
-    /** Returns null unless the branch is in doubt. */
+    /** Returns null unless the branch is in doubt, or an operator's rollback of it is not forgotten. */
     private Vote findVote(XalogXid xid, boolean hasSeenTransaction) {
         CommitTime lookupTime = CommitTime.now();
         GetBranchResponse branch = node.getBranch(xid);
-        if (!branch.hasInDoubt()) {
+        if (!branch.hasInDoubt() && branch.getHeuristic().getState() != BranchState.BRANCH_STATE_ROLLED_BACK) {
             return null;
         }
-        BranchContext context = BranchContext.parseContext(xid, branch.getInDoubt().getCoordinatorContext());
+        BranchContext context = BranchContext.parseContext(xid, branch.hasInDoubt()
+                ? branch.getInDoubt().getCoordinatorContext() : branch.getHeuristic().getCoordinatorContext());
         String doubt = null;
         if (branch.getMayHaveLostRecords()) {
             doubt = "its store has accepted a loss of data, which may include its commit";
@@ -226,6 +234,10 @@ final class SiblingResolver {
 
     /** ageMillis is unsigned. No single clock can make the vote look younger than it is. */
     private boolean mayHaveReachedAge(Vote vote, long ageMillis) {
+        // The node reports the age of a vote only while it is in doubt.
+        if (!vote.branch().hasInDoubt()) {
+            return true;
+        }
         if (vote.branch().hasAgeMs()) {
             return Long.compareUnsigned(vote.branch().getAgeMs() + vote.lookupTime().getAgeMillis(), ageMillis) >= 0;
         }

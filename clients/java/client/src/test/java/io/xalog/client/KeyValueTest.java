@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,7 +140,7 @@ class KeyValueTest extends NodeFixture {
     }
 
     /** The node rolls back every active branch of a JVM whose network thread has stalled for 2.5 s. */
-    private boolean tryIncrementCounter() {
+    private boolean tryIncrementCounter(AtomicInteger rollbackCount) {
         try (LocalTransaction transaction = client.beginTransaction()) {
             int count = ByteBuffer.wrap(transaction.getForUpdate(KEY)).getInt();
             transaction.put(KEY, ByteBuffer.allocate(Integer.BYTES).putInt(count + 1).array());
@@ -147,6 +148,7 @@ class KeyValueTest extends NodeFixture {
             return true;
         } catch (XalogException failure) {
             if (failure.getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED && failure.isRetryable()) {
+                rollbackCount.incrementAndGet();
                 return false;
             }
             throw failure;
@@ -156,9 +158,11 @@ class KeyValueTest extends NodeFixture {
     @Test
     void threadsSharingAClientLoseNoUpdate() throws Exception {
         useClient(configureClient(node.getEndpoint()).setLockTimeout(Duration.ofMinutes(1)));
+        AtomicInteger rollbackCount = new AtomicInteger();
+        long startNanos = System.nanoTime();
         Callable<Void> incrementCounter = () -> {
             for (int index = 0; index < 25; index++) {
-                waitUntil("the increment commits", this::tryIncrementCounter);
+                waitUntil("the increment commits", () -> tryIncrementCounter(rollbackCount));
             }
             return null;
         };
@@ -167,6 +171,8 @@ class KeyValueTest extends NodeFixture {
             thread.get();
         }
         assertEquals(200, ByteBuffer.wrap(client.get(KEY)).getInt());
+        long maxStallCount = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 2;
+        assertTrue(rollbackCount.get() <= 8 * maxStallCount, "stalls cannot explain " + rollbackCount + " rollbacks");
     }
 
     @Test

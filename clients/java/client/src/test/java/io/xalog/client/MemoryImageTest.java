@@ -186,37 +186,36 @@ class MemoryImageTest extends FleetFixture {
         KnownBugs.expectFailure("cloned-coordinator-repeats-xids", () -> assertEquals(List.of(xid), inDoubtXids));
     }
 
-    /** Only the stream of a third store, which the transaction does not use, is older than its ID. */
+    /** Only the stream of a third store is older than the ID. As in a copy, it appears open and never responds. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void commitOnNewStreamsNeedsAResponseOnAnOlderOne(boolean isOlderStreamDead) throws Exception {
+    void commitOnNewStreamsNeitherTrustsNorAwaitsAnUnusedOne(boolean beginsOnOldStream) throws Exception {
         fleet.close();
         proxies.add(closeAfterTest(new RequestProxy(startNode("third").getEndpoint())));
         useFleet(LONG_TIMEOUT);
         stopScans();
+        proxies.get(2).setFault(request -> true, Fault.DELAY_REQUEST);
+        int requestCount = proxies.get(2).listRequests(request -> true).size();
+        resource.start(xid, XAResource.TMNOFLAGS);
+        Runnable drawId = () -> FleetBranch.findBranch(xid).getStoreBranch(fleet.getClients().get(0));
+        if (beginsOnOldStream) {
+            drawId.run();
+        }
         killStore(0);
         killStore(1);
-        resource.start(xid, XAResource.TMNOFLAGS);
-        FleetBranch.findBranch(xid).getStoreBranch(fleet.getClients().get(0));
+        drawId.run();
         for (int storeIndex = 0; storeIndex < 2; storeIndex++) {
             nodes.get(storeIndex).start();
             waitUntilConnected(fleet.getClients().get(storeIndex));
         }
         putOnBoth(getSession(0), getSession(1));
         resource.end(xid, XAResource.TMSUCCESS);
-        if (isOlderStreamDead) {
-            proxies.get(2).setFault(request -> true, Fault.DELAY_REQUEST);
-            int requestCount = proxies.get(2).listRequests(request -> true).size();
-            // As in a copy, the stream appears to be open until it is used.
-            runInBackground(() -> {
-                waitUntil("it is used", () -> proxies.get(2).listRequests(request -> true).size() > requestCount);
-                proxies.get(2).close();
-                return null;
-            });
+        if (beginsOnOldStream) {
             assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.commit(xid, true));
         } else {
             resource.commit(xid, true);
         }
-        assertFinalValue(isOlderStreamDead ? null : VALUE);
+        assertEquals(requestCount, proxies.get(2).listRequests(request -> true).size());
+        assertFinalValue(beginsOnOldStream ? null : VALUE);
     }
 }

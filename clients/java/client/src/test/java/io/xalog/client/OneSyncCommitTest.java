@@ -451,6 +451,25 @@ class OneSyncCommitTest extends FleetFixture {
     }
 
     @Test
+    void closeWaitsForTheRollbackOfAVote() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        stopScans();
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.get(0).setFault(RequestProxy::isVote, Fault.LOSE_REQUEST);
+        proxies.get(1).setFault(MultiplexRequest::hasRollback, Fault.LOSE_REQUEST);
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.commit(xid, true));
+        waitForVote(1);
+        Future<?> closure = runInBackground(() -> {
+            fleet.close();
+            return null;
+        });
+        assertThrows(TimeoutException.class, () -> closure.get(3, TimeUnit.SECONDS));
+        proxies.get(1).endFaults();
+        closure.get();
+        assertEquals(List.of(), listInDoubtXids(1));
+    }
+
+    @Test
     void interruptionDoesNotEndACommit() throws Exception {
         useFleet(LONG_TIMEOUT);
         runWork(xid, FleetFixture::putOnBoth);

@@ -18,6 +18,8 @@ import java.util.concurrent.Future;
 import javax.transaction.xa.XAException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One booking on two nodes. Its manager has logged the commit, and a JVM with an older copy of the log recovers. */
 class SiblingResolverTest extends FleetFixture {
@@ -84,6 +86,18 @@ class SiblingResolverTest extends FleetFixture {
         proxy.endFaults();
         assertFinalValue(null);
         commit.get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void operatorRollbackOfAnOrphanIsForgottenUnlessItsSiblingHasCommitted(boolean hasCommitted) throws Exception {
+        prepareBothBranches();
+        decideAsOperator(0, xids.get(0), false);
+        if (hasCommitted) {
+            commitAsManager(observers.get(1), 1);
+        }
+        resolveOrphan(0);
+        assertEquals(hasCommitted ? List.of(xids.get(0)) : List.of(), listInDoubtXids(0));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,22 @@ class UnlockedReadTest extends NodeFixture {
             }
         }
         assertReadsRenewSnapshot(other, Duration.ofSeconds(30));
+    }
+
+    /** A stall can expire the snapshot, but cannot prevent the request. */
+    @Test
+    void readAfterAQuarterOfTheTimeoutRenewsTheOtherStore() throws Exception {
+        RequestProxy proxy = closeAfterTest(new RequestProxy(startNode("second").getEndpoint()));
+        XalogClient other = closeAfterTest(configureClient(proxy.getEndpoint()).build());
+        waitUntilConnected(other);
+        FleetSnapshot snapshot = closeAfterTest(FleetSnapshot.create(List.of(client, other), Duration.ofSeconds(3)));
+        Thread.sleep(800);
+        try {
+            snapshot.getSnapshot(client).get(KEY);
+        } catch (SnapshotExpiredException expiry) {
+            System.err.println("continuing the test after " + expiry);
+        }
+        waitUntil("the other store gets a renewal", () -> !proxy.listRequests(MultiplexRequest::hasRead).isEmpty());
     }
 
     private void assertReadsRenewSnapshot(XalogClient other, Duration timeout) throws InterruptedException {

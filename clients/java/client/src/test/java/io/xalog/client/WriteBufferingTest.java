@@ -6,13 +6,16 @@ import static javax.transaction.xa.XAResource.XA_OK;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.log.DecisionLog;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
@@ -20,11 +23,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which writes wait for the prepare, and when a read-only vote is safe. */
 class WriteBufferingTest extends NodeFixture {
     /** The manager of these XIDs has only xalog's resources. */
     private static final int DEFERRING_FORMAT_ID = 2;
+    private static final Map<Xid, Runnable> SENDERS = new ConcurrentHashMap<>();
     private static DecisionLog log;
     private static ManagerAdapter adapter;
 
@@ -36,6 +42,7 @@ class WriteBufferingTest extends NodeFixture {
         adapter = new ManagerAdapter(DEFERRING_FORMAT_ID, log) {
             @Override
             protected boolean tryDeferLocks(Xid branchXid, Runnable sender) {
+                SENDERS.put(branchXid, sender);
                 return true;
             }
 
@@ -79,6 +86,24 @@ class WriteBufferingTest extends NodeFixture {
 
     private static XalogXid createDeferringXid() {
         return new XalogXid(createXid().message().toBuilder().setFormatId(DEFERRING_FORMAT_ID).build());
+    }
+
+    /** The manager ends the deferral before the commit if the transaction has a synchronization. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void interruptionDoesNotEndACommitOfDeferredWrites(boolean endsDeferral) throws Exception {
+        useRegisteredClient(node, true);
+        runBranch(deferringXid, branch -> branch.put(KEY, VALUE));
+        Thread.currentThread().interrupt();
+        try {
+            if (endsDeferral) {
+                SENDERS.get(deferringXid).run();
+            }
+            resource.commit(deferringXid, true);
+        } finally {
+            assertTrue(Thread.interrupted());
+        }
+        assertArrayEquals(VALUE, client.get(KEY));
     }
 
     @Test

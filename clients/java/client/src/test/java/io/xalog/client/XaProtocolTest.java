@@ -18,6 +18,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import java.nio.ByteBuffer;
@@ -100,14 +101,37 @@ class XaProtocolTest extends NodeFixture {
         resource.rollback(xid);
     }
 
-    @Test
-    void operationAfterASiblingsReadOnlyVoteIsRefused() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void operationAfterASiblingsReadOnlyVoteIsRefused(boolean hasEqualXid) throws Exception {
         runBranch(xid, branch -> branch.get(KEY));
         assertEquals(XA_RDONLY, resource.prepare(xid));
-        XalogXid sibling = new XalogXid(xid.getFormatId(), xid.getGlobalTransactionId(), encode("sibling"));
+        session = createClient(startNode("second")).createSession();
+        resource = session.getXAResource();
+        Xid sibling = hasEqualXid ? xid : createSiblingXid();
         String message = assertThrows(IllegalStateException.class,
                 () -> runBranch(sibling, branch -> branch.put(OTHER_KEY, VALUE))).getMessage();
         assertTrue(message.contains("has voted read-only"), message);
+    }
+
+    @Test
+    void xidsOfAClosedClientsReadOnlyVotesCanBeReusedOnAnotherStore() throws Exception {
+        List<Xid> xids = List.of(xid, createSiblingXid());
+        for (XalogNode target : List.of(node, startNode("second"))) {
+            useClient(configureClient(target.getEndpoint()));
+            waitUntilConnected(client);
+            for (Xid branchXid : xids) {
+                runBranch(branchXid, branch -> branch.get(KEY));
+            }
+            for (Xid branchXid : xids) {
+                assertEquals(XA_RDONLY, resource.prepare(branchXid));
+            }
+            client.close();
+        }
+    }
+
+    private Xid createSiblingXid() {
+        return new XalogXid(xid.getFormatId(), xid.getGlobalTransactionId(), encode("sibling"));
     }
 
     @Test

@@ -17,7 +17,7 @@ One application ran on Spring Boot 3.5.16 with open-in-view and PostgreSQL: unde
 | The same, or a suspended one, after another update of that property | Drops | Drops | Refuses |
 | Merges it after a rollback, with or without a later flush and clear | Saves | Saves | Saves |
 | Merges one suspended entity in each inner booking | Saves | Saves | Saves |
-| Books other rows by ID or query after one has failed | Saves | Saves | Saves |
+| Books other rows by ID or query after one has failed | Saves | Saves | Refuses |
 | Books after it has saved the inverse side of an association | Saves | Saves | Saves |
 | Retries manually with the same value; only the retry reaches a JPA call | Drops | Saves | Refuses |
 | The same, with a JPA call in both attempts or in neither | Drops | Drops | Refuses |
@@ -34,21 +34,18 @@ A transaction that has written to a store commits only if **it has itself saved*
 
 A property that no flush would write has no changes: a column that is not updatable, or an inverse side without cascade.
 
-A failed transaction's own change stays in the object, and a manual retry that assigns the same value is invisible. So that change counts against a later transaction, unless the events show that this is no retry:
-
-- It writes the same property in a row that the failed one neither loaded nor changed, as for the next item of a batch.
-- The failed one got the unchanged entity from `find`, and the later one does not load that row without writing it.
-
-[The rest is refused](bugs/failed-change-refuses-other-kind-of-booking.md).
+A failed transaction's own change stays in the object, and a manual retry that assigns the same value is invisible. So that change counts against every later booking that does not save it, which [refuses valid ones too](bugs/failed-booking-refuses-later-bookings.md).
 
 In the other direction, a failed inner transaction's change must not be flushed later. The writing outer transaction rolls back; without one, the suspended `EntityManager` is cleared.
 
-`@RetryTransaction` ends its retries once an attempt has changed an earlier entity, or initialized an earlier proxy or collection. Its rollback detaches the request's entities without the caller's knowledge, so after a retry the check also covers transactions that write to no store.
+`@RetryTransaction` [makes one attempt](bugs/second-booking-is-not-retried.md) if the thread has an earlier entity or proxy, whether managed, suspended or detached by a rollback.
 
 ## Options that lost
 
 - **The values at the rollback as the baseline** miss the manual retry that plain JTA saves.
 - **Counting a failed change only against a transaction with the same keys or method** misses a retry on another sailing, and refuses a batch on one sailing.
+- **Excusing a failed change by the later transaction's events** [split manual retries](bugs/excused-change-splits-manual-retry.md). It is in 8ecf2664.
+- **Retrying beside earlier entities that the attempt has not changed** split bookings twice: through [lazy values](bugs/retry-drops-lazy-entity-change.md), and through [the caller's stale instance](bugs/retry-lets-save-undo-booking.md). The second version is in 8ecf2664.
 - **Refusing every write after a rollback** would end all retries under open-in-view.
 - **Keeping entities managed after a rollback that changed none** would keep more programs of 0.3.0 working. But Hibernate clears a joined session itself, and joining late is what [committed an outer transaction's changes](bugs/requires-new-commits-outer-entity.md).
 - **Restoring and reattaching entities** would undo a change that the application merges after the rollback, and Hibernate 7 cannot reattach.

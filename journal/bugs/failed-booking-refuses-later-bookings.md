@@ -1,11 +1,13 @@
 # One sold-out order makes the starter refuse every later booking of the request
 
-Status: fixed
+Status: open
+Rank: 3
 Scripts: entities/failed-booking-refuses-later-bookings
 
 - **Found by:** a model tester, on real processes.
-- **Symptom:** A controller listed five orders and booked each by ID. After the first had rolled back, the other four were refused for its change. A regression of 9c71fdad.
-- **Cause:** A failed transaction's change counted against all later ones, to catch a manual retry that assigns the same value.
-- **Fix:** It no longer counts against a transaction whose [events show that it is no such retry](../spring-entity-changes.md). [One case stays open](failed-change-refuses-other-kind-of-booking.md).
-- **Options that lost:** Comparing the transactions' keys or methods; see the same entry.
-- **Test:** In `EntityChangeTest`, `failedBookingDoesNotRefuseThoseOfOtherRows`, `failedChangeToAFoundEntityDoesNotRefuseAnotherKindOfBooking` and `bookingMayRepeatAFailedCollectionChangeInItsOwnCopy`. `manualRetryThatAssignsTheSameValueIsRefused` and `rollbackDoesNotCancelAChangeThatPrecedesItsTransaction` keep the guard.
+- **Symptom:** Under open-in-view, a controller lists five orders and books each by ID. After the first has changed its order and rolled back, the other four are refused for that change. Nothing is lost. A regression of 9c71fdad.
+- **Cause:** A failed transaction's change counts against all later ones, to catch a manual retry that assigns the same value.
+- **Tried:** 8ecf2664 excused the change if the later transaction wrote that property in another row, or if the failed one had used `find`. Both exemptions [split bookings](excused-change-splits-manual-retry.md), and were removed. [No exemption can be safe](failed-change-refuses-other-kind-of-booking.md) while the failed value stays in the object.
+- **Left to try:** Restoring the baseline in the object when the next transaction begins, and applying the failed value again if the application merges that instance.
+- **Workaround:** Let the controller load only IDs, or disable open-in-view.
+- **Test:** The expected failure `EntityChangeTest.knownBugFailedBookingRefusesThoseOfOtherRows`.

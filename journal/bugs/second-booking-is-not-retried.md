@@ -1,12 +1,13 @@
 # Only a request's first booking is retried
 
-Status: fixed
+Status: open
+Rank: 4
 Scripts: starter/second-booking-is-not-retried
 
 - **Found by:** a model tester, on real processes, while checking [the fix for open-in-view](open-in-view-splits-booking.md).
-- **Symptom:** Under open-in-view, a second `@RetryTransaction` call failed at its first lock conflict, although it loaded its own entity. A regression.
-- **Cause:** Any entity in the request's `EntityManager` disabled the retries.
-- **Fix:** They end only once an attempt has changed an earlier entity, or initialized an earlier proxy or collection. A retry detaches the earlier entities, so every later transaction of the request is refused if it would drop a change to one. A booking of an earlier entity is [still not retried](booking-of-earlier-entity-is-not-retried.md).
-- **Options that lost:** Comparing only the loaded values [split bookings](retry-drops-lazy-entity-change.md), and was undone.
-- **Cost:** After a retry, the earlier entities cannot load lazily. With `hibernate.enable_lazy_load_no_trans` they could, unobserved, so there the old rule applies.
-- **Test:** In `EntityChangeTest`, `bookingIsRetriedBesideAnUnchangedEarlierEntity`. `bookingThatChangesAndMergesADetachedEntityIsNotRetried` and `DatabaseSafetyTest.bookingThatChangesAnEarlierEntityIsNotRetried` keep the guard. This bug's former expected failure initialized an earlier proxy, so it moved to the open bug.
+- **Symptom:** Under open-in-view, a second `@RetryTransaction` call is not retried, although it loads its own entity. It waits for its locks; after a deadlock or a lost connection it rolls back, and the caller gets the failure. The same holds in a hook that follows a commit, where Spring may only log that failure, and beside a suspended transaction's entities. A regression.
+- **Cause:** Any earlier entity of the thread disables the retries, including those of the first call.
+- **Tried:** Ending the retries only once an attempt had changed an earlier entity [missed lazy values](retry-drops-lazy-entity-change.md). Also ending them once it had initialized a proxy or collection (8ecf2664) [left the caller with a stale entity](retry-lets-save-undo-booking.md), and [failed bookings that would have waited](retry-annotation-fails-validated-bookings.md). Both split bookings, and were undone.
+- **Why no comparison suffices:** The failed attempt's rollback detaches the earlier entities. Whether that does harm depends on what the caller does with them after the call.
+- **Workaround:** Let the controller load only IDs, and call `EntityManager.clear` between bookings; or disable open-in-view.
+- **Test:** The expected failure `EntityChangeTest.knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity`.

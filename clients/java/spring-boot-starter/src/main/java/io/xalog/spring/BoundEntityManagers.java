@@ -76,11 +76,10 @@ final class BoundEntityManagers {
                 && !unitCheck.isSkipped(key);
     }
 
-    /** Those of the thread whose EntityManagers are open, including those of skipped factories. */
-    static List<EntityManagerHolder> listOpenHolders() {
+    /** Those of the thread, including those of skipped factories. */
+    static List<EntityManagerHolder> listAllHolders() {
         return TransactionSynchronizationManager.getResourceMap().values().stream()
-                .filter(EntityManagerHolder.class::isInstance).map(EntityManagerHolder.class::cast)
-                .filter(holder -> holder.getEntityManager().isOpen()).toList();
+                .filter(EntityManagerHolder.class::isInstance).map(EntityManagerHolder.class::cast).toList();
     }
 
     /** Whether an argument is or contains an entity. A rollback keeps its changes, so a retry would repeat those. */

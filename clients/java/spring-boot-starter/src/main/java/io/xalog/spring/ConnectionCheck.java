@@ -23,7 +23,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 final class ConnectionCheck implements TransactionSynchronization {
     private final SourceVerdicts verdicts;
     private final TransactionSynchronizationRegistry registry;
-    /** The hooks that follow the commit may use any connection. */
+    /** Spring's completion begins before that of JTA, in which Hibernate flushes and calls entity listeners. */
     private boolean isCompleting;
 
     ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry) {
@@ -43,7 +43,9 @@ final class ConnectionCheck implements TransactionSynchronization {
 
     private void checkBorrow(DataSource source, ConnectionHolder holder) {
         int status = registry.getTransactionStatus();
-        if (isCompleting || status == Status.STATUS_NO_TRANSACTION || status == Status.STATUS_COMMITTED
+        // The hooks that follow the commit or rollback may use any connection.
+        boolean isCompleted = isCompleting && status != Status.STATUS_ACTIVE && status != Status.STATUS_MARKED_ROLLBACK;
+        if (isCompleted || status == Status.STATUS_NO_TRANSACTION || status == Status.STATUS_COMMITTED
                 || verdicts.allowsOtherConnections(source)) {
             return;
         }

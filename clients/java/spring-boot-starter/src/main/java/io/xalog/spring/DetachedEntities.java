@@ -28,7 +28,6 @@ final class DetachedEntities {
     /** What the rollback of a transaction that has no other tracking would detach, or null. */
     private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
     private boolean hasCompletionListener;
-    private boolean hasHiddenRollback;
 
     private DetachedEntities() {
     }
@@ -88,14 +87,5 @@ final class DetachedEntities {
     void clearSavedStates() {
         getMutableStates();
         savedStates.clear();
-    }
-
-    /** A retry has hidden a rollback from the request's code, which therefore expects its entities to be managed. */
-    void recordHiddenRollback() {
-        hasHiddenRollback = true;
-    }
-
-    boolean hasHiddenRollback() {
-        return hasHiddenRollback;
     }
 }

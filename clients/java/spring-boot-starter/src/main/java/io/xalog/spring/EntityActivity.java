@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * What one transaction has loaded, merged and written, as the JPA provider reports it. Only this proves that it saves
+ * What one transaction has merged and written, as the JPA provider reports it. Only this proves that it saves
  * a change: a managed copy may have another transaction's value. Only the transaction's thread may use an instance.
  */
 final class EntityActivity {
@@ -32,8 +32,6 @@ final class EntityActivity {
     /** Both are null before the first event. Events of other types are ignored, so that a batch job uses no memory. */
     private Map<Object, EntityState> statesByEntity;
     private Set<Object> entityTypes;
-    private final Set<Row> loadedRows = new HashSet<>();
-    private final Set<Row> foundRows = new HashSet<>();
     private final Set<Row> writtenRows = new HashSet<>();
     private final Map<Property, Set<Row>> rowsByProperty = new HashMap<>();
     private final List<Supplier<Write>> pendingWrites = new ArrayList<>();
@@ -94,20 +92,6 @@ final class EntityActivity {
         return entityTypes.contains(row.entityType);
     }
 
-    void recordLoad(Row row) {
-        if (isTracked(row)) {
-            loadedRows.add(row);
-        }
-    }
-
-    /** A lookup by ID has returned entity. A change that precedes it came through another reference. */
-    void recordFind(Object entity) {
-        EntityState state = findState(entity);
-        if (state != null && !state.hasChanged()) {
-            foundRows.add(state.getRow());
-        }
-    }
-
     /** write may return null. It is evaluated after the flush, which gives a new collection its role. */
     void recordWrite(Supplier<Write> write) {
         pendingWrites.add(write);
@@ -162,29 +146,5 @@ final class EntityActivity {
     boolean hasSavedChanges() {
         resolveWrites();
         return !writtenRows.isEmpty() || !flushedMerges.isEmpty();
-    }
-
-    boolean hasLoaded(Row row) {
-        return loadedRows.contains(row);
-    }
-
-    /** Describes this transaction, which has rolled back with changes in changedRows. */
-    FailedTransaction describeFailure(Set<Row> changedRows) {
-        Set<Row> usedRows = new HashSet<>(loadedRows);
-        usedRows.addAll(changedRows);
-        return new FailedTransaction(Set.copyOf(foundRows), usedRows);
-    }
-
-    /**
-     * Its changes stay in the Java objects, so a manual retry that assigns the same value changes nothing visible. A
-     * later transaction counts as such a retry, unless its own activity shows that it is none.
-     */
-    record FailedTransaction(Set<Row> foundRows, Set<Row> usedRows) {
-        boolean mayBeRepeatedBy(EntityActivity later, Row row, String propertyName) {
-            boolean writesOtherRow = !usedRows.containsAll(later.listWrittenRows(row.entityType, propertyName));
-            // A retry would look the row up again, and would write it unless it ignored the result.
-            boolean isOwnEntity = foundRows.contains(row) && (!later.hasLoaded(row) || later.hasWritten(row));
-            return !writesOtherRow && !isOwnEntity;
-        }
     }
 }

@@ -5,14 +5,11 @@ import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.TransactionExecution;
@@ -75,6 +72,20 @@ final class EntityChangeCheck {
         }
     }
 
+    /** Whether a bound or suspended EntityManager of the thread may have an entity or proxy, even a detached one. */
+    boolean mayHaveEarlierEntities() {
+        List<EntityManagerHolder> holders = new ArrayList<>(BoundEntityManagers.listAllHolders());
+        for (TransactionEntities outer = suspendedTransaction.get(); outer != null; outer = outer.parent) {
+            holders.addAll(outer.holdersAtSuspension);
+            holders.addAll(outer.listKnownHolders());
+        }
+        return holders.stream().anyMatch(holder -> {
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            return context != null
+                    && (!context.isEmpty() || !DetachedEntities.getInstance(holder).listStates().isEmpty());
+        });
+    }
+
     void recordXalogEnlistment() {
         if (registry.getResource(this) instanceof TransactionEntities entities) {
             entities.hasXalogBranch = true;
@@ -86,14 +97,10 @@ final class EntityChangeCheck {
         private final boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
-        /** Those with a change that precedes the transaction, and that its rollback therefore does not cancel. */
-        private final Set<Object> initiallyChangedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        private final Thread thread = Thread.currentThread();
         private final EntityActivity activity = new EntityActivity(this::listTrackedStates);
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
-        private boolean hasRecordedFailedChanges;
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
         private boolean hasXalogBranch;
         private boolean isCompleting;
@@ -108,8 +115,6 @@ final class EntityChangeCheck {
                 Supplier<List<EntityState>> supplier = context.captureStoredStates();
                 // Only a flush replaces the stored values, so a read-only transaction need not copy them.
                 List<EntityState> states = isReadOnly ? List.of() : supplier.get();
-                states.stream().filter(EntityState::hasChanged).map(EntityState::entity)
-                        .forEach(initiallyChangedEntities::add);
                 initialStates.put(holder, isReadOnly ? supplier : () -> states);
             }
             // A scope without a transaction, as with SUPPORTS, calls no listener, but has its EntityManagers suspended.
@@ -188,10 +193,7 @@ final class EntityChangeCheck {
             for (EntityManagerHolder holder : listKnownHolders()) {
                 DetachedEntities entities = DetachedEntities.getInstance(holder);
                 if (hasWrites) {
-                    checkStates(entities.listStates(), "has written to xalog, and ",
-                            "a rollback earlier in this request has detached");
-                } else if (!isReadOnly && entities.hasHiddenRollback()) {
-                    checkStates(entities.listStates(), "", "a retry earlier in this request has detached");
+                    checkStates(entities.listStates(), "a rollback earlier in this request has detached");
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
@@ -200,8 +202,7 @@ final class EntityChangeCheck {
             }
             for (SuspendedManager manager : suspendedManagers) {
                 if (hasWrites) {
-                    checkStates(manager.listStates(), "has written to xalog, and ",
-                            "belongs to a suspended EntityManager");
+                    checkStates(manager.listStates(), "belongs to a suspended EntityManager");
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());
@@ -215,12 +216,12 @@ final class EntityChangeCheck {
             }
         }
 
-        private void checkStates(List<EntityState> states, String action, String reason) {
+        private void checkStates(List<EntityState> states, String reason) {
             for (EntityState state : states) {
                 String change = activity.getMergedState(state).findDroppedChange(activity);
-                Assert.state(change == null, () -> "this transaction " + action + "would commit without the change to "
-                        + change + ", in an entity that " + reason + "; load the entity inside the transaction that"
-                        + " changes it, or merge it there");
+                Assert.state(change == null, () -> "this transaction has written to xalog, and would commit without the"
+                        + " change to " + change + ", in an entity that " + reason + "; load the entity inside the"
+                        + " transaction that changes it, or merge it there");
             }
         }
 
@@ -236,24 +237,6 @@ final class EntityChangeCheck {
             return savedStates;
         }
 
-        /** Must run on the transaction's thread, before its caller can change the detached entities. */
-        private void recordFailedChanges() {
-            if (hasRecordedFailedChanges || isReadOnly) {
-                return;
-            }
-            hasRecordedFailedChanges = true;
-            initialStates.forEach((holder, supplier) -> {
-                List<EntityState> changedStates = supplier.get().stream().filter(EntityState::hasChanged).toList();
-                Set<Object> changedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
-                changedStates.forEach(state -> changedEntities.add(state.entity()));
-                changedEntities.removeIf(initiallyChangedEntities::contains);
-                EntityActivity.FailedTransaction failure = activity.describeFailure(
-                        changedStates.stream().map(EntityState::getRow).collect(Collectors.toSet()));
-                DetachedEntities.getInstance(holder).replaceStates(state ->
-                        changedEntities.contains(state.entity()) ? state.captureFailedState(failure) : state);
-            });
-        }
-
         @Override
         public void afterCompletion(int status) {
             if (status == STATUS_COMMITTED) {
@@ -261,7 +244,6 @@ final class EntityChangeCheck {
             }
             initialStates.keySet().forEach(
                     holder -> EntityState.getContext(holder.getEntityManager()).completeDelayedRollback());
-            recordFailedChanges();
             for (SuspendedManager manager : suspendedManagers) {
                 PersistenceContext context = EntityState.findOpenContext(manager.holder.getEntityManager());
                 if (context != null && context.isEmpty()) {
@@ -303,9 +285,6 @@ final class EntityChangeCheck {
                     return;
                 }
                 initialStates.forEach((holder, states) -> DetachedEntities.getInstance(holder).addStates(states));
-                if (Thread.currentThread() == thread) {
-                    recordFailedChanges();
-                }
             }
         }
     }

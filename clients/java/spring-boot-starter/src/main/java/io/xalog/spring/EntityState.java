@@ -1,11 +1,9 @@
 package io.xalog.spring;
 
-import io.xalog.spring.EntityActivity.FailedTransaction;
 import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.PersistenceException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -57,11 +55,6 @@ interface EntityState {
             return List.of();
         }
 
-        /** The result tells whether a proxy or collection that is uninitialized now may have been used since. */
-        default BooleanSupplier watchLazyValues() {
-            return () -> true;
-        }
-
         /** Whether it is known to have no entity and no proxy. */
         default boolean isEmpty() {
             return false;
@@ -109,11 +102,6 @@ interface EntityState {
 
     /** The same entity, with the current values of the properties that activity has written as their baseline. */
     default EntityState captureWrittenState(EntityActivity activity) {
-        return this;
-    }
-
-    /** The same baseline, with the current values as those that transaction has left behind. */
-    default EntityState captureFailedState(FailedTransaction transaction) {
         return this;
     }
 

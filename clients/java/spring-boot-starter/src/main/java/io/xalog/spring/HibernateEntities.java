@@ -1,6 +1,5 @@
 package io.xalog.spring;
 
-import io.xalog.spring.EntityActivity.FailedTransaction;
 import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
@@ -12,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.hibernate.Hibernate;
 import org.hibernate.HibernateException;
 import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
@@ -121,8 +118,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             states.add(captureState(managed.persister, () -> {
                 Mapping mapping = mappings.computeIfAbsent(managed.persister, Mapping::new);
                 return new State(managed.entity, managed.identifier, mapping, isManaged == null
-                        ? mapping.copyCurrentValues(managed.entity) : mapping.copyStoredValues(managed, isManaged),
-                        null, null);
+                        ? mapping.copyCurrentValues(managed.entity) : mapping.copyStoredValues(managed, isManaged));
             }));
         }
         return states;
@@ -135,27 +131,6 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         } catch (RuntimeException | LinkageError failure) {
             return new EntityState.Unknown(persister.getEntityName() + ", which is unreadable (" + failure + ")");
         }
-    }
-
-    /** With hibernate.enable_lazy_load_no_trans, a later attempt could initialize and change a detached value. */
-    @Override
-    public BooleanSupplier watchLazyValues() {
-        if (session.getFactory().getSessionFactoryOptions().isInitializeLazyStateOutsideTransactionsEnabled()) {
-            return () -> true;
-        }
-        List<Object> values = new ArrayList<>();
-        try {
-            var holders = session.getPersistenceContextInternal().getEntityHoldersByKey();
-            if (holders != null) {
-                holders.values().forEach(holder -> values.add(holder.getManagedObject()));
-            }
-            session.getPersistenceContextInternal()
-                    .forEachCollectionEntry((collection, entry) -> values.add(collection), false);
-        } catch (LinkageError missingMethod) {
-            return () -> true;
-        }
-        values.removeIf(Hibernate::isInitialized);
-        return () -> values.stream().anyMatch(Hibernate::isInitialized);
     }
 
     @Override
@@ -181,9 +156,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
-    /** failedValues are those at the rollback of failure. Both are null unless that left a change behind. */
-    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline,
-            FailedTransaction failure, Object[] failedValues) implements EntityState {
+    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline) implements EntityState {
         @Override
         public Row getRow() {
             return HibernateEvents.createRow(mapping.persister, identifier);
@@ -196,10 +169,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         @Override
         public String findDroppedChange(EntityActivity activity) {
-            Object[] values = mapping.persister.getValues(entity);
-            return findChange(values, index -> !isWritten(activity, index)
-                    && (failure == null || mapping.isChanged(index, values[index], failedValues[index])
-                            || failure.mayBeRepeatedBy(activity, getRow(), mapping.names[index])));
+            return findChange(mapping.persister.getValues(entity), index -> !isWritten(activity, index));
         }
 
         private String findChange(Object[] values, IntPredicate isIncluded) {
@@ -221,7 +191,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         @Override
         public EntityState captureCurrentState() {
             return captureState(mapping.persister,
-                    () -> new State(entity, identifier, mapping, mapping.copyCurrentValues(entity), null, null));
+                    () -> new State(entity, identifier, mapping, mapping.copyCurrentValues(entity)));
         }
 
         @Override
@@ -229,14 +199,8 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return !activity.hasWritten(getRow()) ? this : captureState(mapping.persister, () -> {
                 Object[] values = mapping.copyCurrentValues(entity);
                 Arrays.setAll(values, index -> isWritten(activity, index) ? values[index] : baseline[index]);
-                return new State(entity, identifier, mapping, values, failure, failedValues);
+                return new State(entity, identifier, mapping, values);
             });
-        }
-
-        @Override
-        public EntityState captureFailedState(FailedTransaction transaction) {
-            return captureState(mapping.persister, () ->
-                    new State(entity, identifier, mapping, baseline, transaction, mapping.copyCurrentValues(entity)));
         }
     }
 

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
-import org.hibernate.Hibernate;
 import org.hibernate.engine.spi.EntityKey;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.event.service.spi.EventListenerRegistry;
@@ -16,8 +15,6 @@ import org.hibernate.event.spi.ClearEventListener;
 import org.hibernate.event.spi.EventType;
 import org.hibernate.event.spi.FlushEvent;
 import org.hibernate.event.spi.FlushEventListener;
-import org.hibernate.event.spi.LoadEvent;
-import org.hibernate.event.spi.LoadEventListener;
 import org.hibernate.event.spi.MergeContext;
 import org.hibernate.event.spi.MergeEvent;
 import org.hibernate.event.spi.MergeEventListener;
@@ -27,16 +24,14 @@ import org.hibernate.event.spi.PostCollectionRemoveEvent;
 import org.hibernate.event.spi.PostCollectionRemoveEventListener;
 import org.hibernate.event.spi.PostCollectionUpdateEvent;
 import org.hibernate.event.spi.PostCollectionUpdateEventListener;
-import org.hibernate.event.spi.PostLoadEvent;
-import org.hibernate.event.spi.PostLoadEventListener;
 import org.hibernate.event.spi.PostUpdateEvent;
 import org.hibernate.event.spi.PostUpdateEventListener;
 import org.hibernate.persister.entity.EntityPersister;
 
 /** Reports a factory's events to the {@link EntityActivity} of the thread's transaction. Requires Hibernate. */
-record HibernateEvents(SessionFactoryImplementor factory) implements LoadEventListener, PostLoadEventListener,
-        MergeEventListener, FlushEventListener, ClearEventListener, PostUpdateEventListener,
-        PostCollectionRecreateEventListener, PostCollectionRemoveEventListener, PostCollectionUpdateEventListener {
+record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventListener, FlushEventListener,
+        ClearEventListener, PostUpdateEventListener, PostCollectionRecreateEventListener,
+        PostCollectionRemoveEventListener, PostCollectionUpdateEventListener {
     private static final Set<SessionFactoryImplementor> FACTORIES = Collections.newSetFromMap(new WeakHashMap<>());
 
     private record EntityType(SessionFactoryImplementor factory, String rootEntityName) {
@@ -52,8 +47,6 @@ record HibernateEvents(SessionFactoryImplementor factory) implements LoadEventLi
     }
 
     private void appendTo(EventListenerRegistry registry) {
-        registry.getEventListenerGroup(EventType.LOAD).appendListener(this);
-        registry.getEventListenerGroup(EventType.POST_LOAD).appendListener(this);
         registry.getEventListenerGroup(EventType.MERGE).appendListener(this);
         registry.getEventListenerGroup(EventType.FLUSH).appendListener(this);
         registry.getEventListenerGroup(EventType.CLEAR).appendListener(this);
@@ -66,22 +59,6 @@ record HibernateEvents(SessionFactoryImplementor factory) implements LoadEventLi
     static Row createRow(EntityPersister persister, Object identifier) {
         return new Row(new EntityType(persister.getFactory(), persister.getRootEntityName()),
                 new EntityKey(identifier, persister));
-    }
-
-    @Override
-    public void onLoad(LoadEvent event, LoadType loadType) {
-        Object entity = event.getResult();
-        if (loadType == GET && entity != null && Hibernate.isInitialized(entity)) {
-            EntityActivity.publishEvent(activity -> activity.recordFind(Hibernate.unproxy(entity)));
-        }
-    }
-
-    @Override
-    public void onPostLoad(PostLoadEvent event) {
-        if (event.getPersister() != null && event.getId() != null) {
-            EntityActivity.publishEvent(
-                    activity -> activity.recordLoad(createRow(event.getPersister(), event.getId())));
-        }
     }
 
     @Override

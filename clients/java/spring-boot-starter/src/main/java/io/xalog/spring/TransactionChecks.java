@@ -90,6 +90,11 @@ final class TransactionChecks implements DisposableBean {
         hasCheckedBeans = true;
     }
 
+    /** Requires JPA. */
+    boolean mayHaveEarlierEntities() {
+        return changeCheck.mayHaveEarlierEntities();
+    }
+
     private void watchRollback() {
         changeCheck.watchRollback();
     }

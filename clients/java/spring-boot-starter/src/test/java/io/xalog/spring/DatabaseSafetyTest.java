@@ -556,6 +556,18 @@ class DatabaseSafetyTest extends DatabaseFixture {
         assertOutcome(0);
     }
 
+    /** Hibernate's flush, with its entity listeners, runs in such a JTA synchronization. */
+    @Test
+    void flushAtTheCommitGetsNoConnectionOfASourceThatIsInNoBean() {
+        var manager = context.getBean(JtaTransactionManager.class).getTransactionManager();
+        assertRefused("DriverManagerDataSource is outside this transaction", () -> bookSlot(context, () -> {
+            manager.getTransaction().registerSynchronization(
+                    new EntityManagerFactoryCheck.BeforeCompletion(() -> plainTemplate.update(INSERT_SQL)));
+            return null;
+        }));
+        assertOutcome(0);
+    }
+
     @Test
     void commitHookMayUseASourceThatIsInNoBean() throws Exception {
         bookSlot(context, Executors.callable(() ->

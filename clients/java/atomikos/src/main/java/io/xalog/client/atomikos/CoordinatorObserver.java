@@ -31,6 +31,8 @@ final class CoordinatorObserver implements FSMEnterListener {
     private final Map<String, BranchResources> coordinators = new ConcurrentHashMap<>();
     /** The transactions that are repeating a commit which a resource other than xalog's has not confirmed. */
     private final Set<String> unconfirmedCommitIds = ConcurrentHashMap.newKeySet();
+    /** An ID stays for ever, because a database may finish a prepare at any time after its call has timed out. */
+    private final Set<String> unconfirmedRollbackIds = ConcurrentHashMap.newKeySet();
 
     CoordinatorObserver(AtomikosLog log) {
         this.log = log;
@@ -71,6 +73,9 @@ final class CoordinatorObserver implements FSMEnterListener {
         findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
         if (event.getState().isOneOf(TxState.HEUR_HAZARD, TxState.HEUR_MIXED)) {
             UnknownCompletion.wrapSynchronizations(coordinator);
+            if (coordinator.getState() == TxState.ABORTING) {
+                unconfirmedRollbackIds.add(coordinator.getCoordinatorId());
+            }
             if (coordinator.isCommitted()
                     && List.copyOf(coordinator.getParticipants()).stream().anyMatch(CoordinatorObserver::isPending)) {
                 unconfirmedCommitIds.add(coordinator.getCoordinatorId());
@@ -108,6 +113,11 @@ final class CoordinatorObserver implements FSMEnterListener {
      */
     boolean hasUnconfirmedCommit(String transactionId) {
         return unconfirmedCommitIds.contains(transactionId);
+    }
+
+    /** Whether the transaction's coordinator has decided to roll back, and a resource has failed in that rollback. */
+    boolean hasUnconfirmedRollback(String transactionId) {
+        return unconfirmedRollbackIds.contains(transactionId);
     }
 
     /** Throws IllegalStateException if participant must not commit. */

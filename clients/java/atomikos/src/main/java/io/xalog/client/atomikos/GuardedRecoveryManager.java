@@ -11,6 +11,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -45,12 +48,17 @@ final class GuardedRecoveryManager extends XARecoveryManager {
     @Override
     public boolean recover(XAResource resource, long startMillis, Collection<PendingTransactionRecord> committing,
             Collection<PendingTransactionRecord> inDoubt, String resourceName) throws XAException, LogReadException {
+        Set<XID> listedXids = new HashSet<>();
         InvocationHandler handler = (proxy, method, arguments) -> {
             if (method.getName().equals("rollback")) {
                 checkRollback(new XID((Xid) arguments[0]), resourceName);
             }
             try {
-                return method.invoke(resource, arguments);
+                Object result = method.invoke(resource, arguments);
+                if (result instanceof Xid[] xids) {
+                    Stream.of(xids).map(XID::new).forEach(listedXids::add);
+                }
+                return result;
             } catch (InvocationTargetException exception) {
                 throw exception.getCause();
             }
@@ -61,11 +69,24 @@ final class GuardedRecoveryManager extends XARecoveryManager {
         synchronized (resource) {
             boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
             try {
-                return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+                boolean isComplete = super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+                listedXids.forEach(xid -> repeatUnconfirmedRollback(guardedResource, xid));
+                return isComplete;
             } finally {
                 if (hasTimeout) {
                     PostgresBranches.clearXaCallTimeout(resource);
                 }
+            }
+        }
+    }
+
+    /** Atomikos would leave the branch and its locks for max_timeout. The next scan repeats a call that fails. */
+    private void repeatUnconfirmedRollback(XAResource guardedResource, XID xid) {
+        if (log.getObserver().hasUnconfirmedRollback(xid.getGlobalTransactionIdAsString())) {
+            try {
+                guardedResource.rollback(xid);
+            } catch (XAException exception) {
+                LOGGER.log(Level.WARNING, "the rollback of " + xid + " failed with XA error " + exception.errorCode);
             }
         }
     }

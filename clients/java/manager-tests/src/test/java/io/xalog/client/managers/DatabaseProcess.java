@@ -194,6 +194,7 @@ final class DatabaseProcess {
             case "disconnect-in-commit" ->
                     transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
             case "commit-with-paused-backend" -> commitWithPausedBackend();
+            case "commit-with-network-timeout" -> commitWithNetworkTimeout();
             case "assert-no-network-timeout" -> assertEquals(0, statement.getConnection().getNetworkTimeout());
             case "print-timeout-in-prepare" -> {
                 Connection physical = statement.getConnection().unwrap(BaseConnection.class);
@@ -462,6 +463,15 @@ final class DatabaseProcess {
         } finally {
             new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
         }
+    }
+
+    /** Returns once Atomikos's coordinator makes no further call. */
+    private void commitWithNetworkTimeout() throws Exception {
+        CoordinatorImp coordinator = (CoordinatorImp)
+                Configuration.getCompositeTransactionManager().getCompositeTransaction().getCompositeCoordinator();
+        statement.getConnection().setNetworkTimeout(Runnable::run, 2000);
+        assertThrows(HeuristicMixedException.class, manager::commit);
+        waitUntil("the coordinator has ended", () -> coordinator.getState().isFinalStateForOltp());
     }
 
     /** Acts as an operator once the earlier participants have voted. */

@@ -72,7 +72,7 @@ enum Manager {
                 throws Exception {
             getRequiredProperties("test/").forEach(System::setProperty);
             Map.of("log_base_dir", logDirectory.toString(),
-                    "max_timeout", ATOMIKOS_TIMEOUT_MILLIS,
+                    "max_timeout", System.getProperty("test.maxTimeoutMillis", ATOMIKOS_TIMEOUT_MILLIS),
                     "default_jta_timeout", ATOMIKOS_TIMEOUT_MILLIS,
                     "recovery_delay", System.getProperty("test.recoveryDelayMillis", "500"))
                     .forEach((name, value) -> System.setProperty("com.atomikos.icatch." + name, value));

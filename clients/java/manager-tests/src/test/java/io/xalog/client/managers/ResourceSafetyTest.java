@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import jakarta.transaction.Status;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,6 +240,27 @@ class ResourceSafetyTest extends DatabaseFixture {
     @Test
     void scanOfAtomikosHasATimeout() throws Exception {
         assertEquals("20000", runSteps(Manager.ATOMIKOS, "wait-for-scan", ""));
+    }
+
+    @Test
+    void atomikosRollsBackAPrepareThatEndsAfterItsTimeout() throws Exception {
+        jvmOptions.add("-Dtest.maxTimeoutMillis=3600000");
+        try (Connection lockHolder = DriverManager.getConnection(postgres.getJdbcUrl())) {
+            lockHolder.createStatement().execute("""
+                    CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+                        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+                    CREATE CONSTRAINT TRIGGER wait_for_lock AFTER INSERT ON increments INITIALLY DEFERRED
+                        FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
+                    SELECT pg_advisory_lock(1)""");
+            String status = runSteps(Manager.ATOMIKOS, "begin write-node borrow-from-atomikos insert"
+                    + " commit-with-network-timeout report-status-and-wait", "");
+            assertTrue(status.matches("\\d+"), status);
+            waitUntil("the prepare is blocked", () -> queryCount("pg_locks WHERE NOT granted") == 1);
+        }
+        waitUntil("the prepare has ended",
+                () -> queryCount("pg_stat_activity WHERE query LIKE 'PREPARE TRANSACTION%'") == 0);
+        waitUntil("the branch is rolled back", () -> queryCount("pg_prepared_xacts") == 0);
+        assertNothingRemains();
     }
 
     @Test

@@ -114,8 +114,8 @@ impl AdmissionRules<'_> {
 
     fn describe_second_copy(&self, source: &StoreSource, store: &StoreEntry) -> ArchiveError {
         ArchiveError::InvalidArgument(format!(
-            "{} serves a copy of store {}, which still serves at its archived endpoint {:?}; give a copy its own \
-             archive. If it has replaced that store, stop the earlier node, or pass {}",
+            "two copies of store {1} serve, at {0} and at the last archived endpoint {2:?}. If {0} has the \
+             production copy, stop the other node, or pass {3}; otherwise give it its own archive",
             source.endpoint,
             store.store_id,
             store.endpoint,

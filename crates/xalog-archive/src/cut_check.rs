@@ -26,13 +26,20 @@ pub(crate) async fn check_live_stores(
     sources: &mut [StoreSource],
     positions: &[(StoreId, CutStart)],
 ) -> Result<Vec<CheckedStore>> {
+    // Timeline 0 has no cut, so such a store's status matters only for another store's cut.
+    let may_have_cut = positions.iter().any(|(_, start)| start.position.timeline_id != 0);
     let queries = sources.iter_mut().zip(positions).map(async |(source, (store_id, start))| {
-        let status = source.read_timeline_status(start.position.timeline_id).await?;
+        let status = match may_have_cut {
+            true => source.read_timeline_status(start.position.timeline_id).await?,
+            false => TimelineStatus::default(),
+        };
         let (endpoint, last_sequence) = (source.endpoint.clone(), start.position.sequence);
         Ok::<_, ArchiveError>(CheckedStore { endpoint, store_id: store_id.0.into(), status, last_sequence })
     });
     let stores = try_join_all(queries).await?;
-    plan_fleet_check(&stores, &[]).map_err(ArchiveError::Store)?;
+    plan_fleet_check(&stores, &[]).map_err(|difference| {
+        ArchiveError::Store(format!("{difference}; see `xalog status --endpoints` and its --waive-store"))
+    })?;
     match stores.iter().find(|store| store.status.phase() == RestorePhase::Unconfirmed) {
         Some(store) => {
             Err(ArchiveError::Store(format!("{} awaits `xalog status --endpoints`", store.endpoint)))

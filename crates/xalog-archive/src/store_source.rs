@@ -99,11 +99,8 @@ impl StoreSource {
         Ok((*self.store_id.insert(parse_store_id(&log_end)?), CutStart { position, oldest_vote_sequence }))
     }
 
-    /// Fails unless the store is still on `timeline_id`. Timeline 0 has no cut, so it needs no call.
+    /// Fails unless the store is still on `timeline_id`.
     pub async fn read_timeline_status(&mut self, timeline_id: u64) -> Result<TimelineStatus> {
-        if timeline_id == 0 {
-            return Ok(TimelineStatus::default());
-        }
         let create_error =
             || ArchiveError::Store(format!("{} has no leader of timeline {timeline_id:x}", self.endpoint));
         let address = self.client.get_leader_address().ok_or_else(create_error)?;

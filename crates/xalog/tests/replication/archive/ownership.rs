@@ -181,6 +181,31 @@ async fn no_time_of_a_partly_restored_fleet_or_of_a_replaced_directory_is_restor
     assert_eq!(archive.list_latest_keys(&nodes).await, ["current first"; 2]);
 }
 
+#[tokio::test]
+async fn no_time_is_restorable_beside_an_added_store_that_the_first_check_has_omitted() {
+    let mut nodes = [TestNode::start(), TestNode::start(), TestNode::start()];
+    let backup_flag = format!("--backup-directory={}", nodes[0].directory.path().join("backup").display());
+    commit_booking(&nodes[..2], "first").await;
+    let endpoints = list_endpoints(&nodes[..2]).join(",");
+    run_xalog(&["backup", &backup_flag, "--endpoints", &endpoints, "--hold-timeout=30s"]).assert_success();
+    commit_booking(&nodes, "second").await;
+    for node in &mut nodes[..2] {
+        let directory_flag = format!("--data-directory={}", node.directory.path().join("restored").display());
+        let store_id = get_store_id(node).to_string();
+        run_xalog(&["restore", &backup_flag, &directory_flag, "--store-id", &store_id, "--accept-data-loss"])
+            .assert_success();
+        serve_directory(node, "restored").await;
+    }
+    run_fleet_check(&nodes[..2], &[]).assert_success();
+
+    let archive = TestArchive::create();
+    let _archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    archive.wait_for_message("is not in that cut").await;
+    assert!(archive.open_reader().find_latest_point().await.ok().flatten().is_none());
+    run_fleet_check(&nodes, &["--waive-store", &get_store_id(&nodes[2]).to_string()]).assert_success();
+    archive.wait_for_restore_point().await;
+}
+
 /// Release 0.3.0 made the same rounds of a waived store as of one that was not restored.
 #[tokio::test]
 async fn a_plan_checks_the_cuts_of_a_round_that_its_archiver_has_not_checked() {
@@ -340,6 +365,9 @@ async fn check_archiver_of_idle_clone(is_original_reachable: bool) {
         nodes[0].process.kill().unwrap();
     }
     let last_number = archive.read_last_round().await.number;
+    if is_original_reachable {
+        archive.assert_archiver_is_refused(&[clone.process.get_endpoint()], "two copies of store").await;
+    }
     let mut archiver = archive.start_archiver(&[clone.process.get_endpoint()], &[]);
     wait_until("the archiver exits or writes rounds", async || {
         archiver.0.try_wait().unwrap().is_some() || archive.read_last_round().await.number > last_number + 10

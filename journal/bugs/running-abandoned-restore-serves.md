@@ -6,5 +6,5 @@ Scripts: none
 - **Found by:** a model, while it fixed the restarted case.
 - **Symptom:** Two restores of one store serve at different addresses. A client of the later one reaches the earlier one, which has run since its first start. That refuses only this client.
 - **Cause:** Its state and the request are the same as when the current restore meets a client of the abandoned one, which is the normal course of a repeated restore.
-- **Fix:** [A timeline's ID has its time](../dated-timelines.md), and a store marks itself stale for a sibling that is dated after the start of its process. [A wrong clock](wrong-clock-hides-later-restore.md) can hide that order.
-- **Test:** `an_abandoned_restore_that_has_never_stopped_stops_serving_once_it_has_seen_the_current_one` and `a_restore_that_first_starts_after_a_later_one_has_served_refuses_only_its_clients` in `end_to_end/fleet/timelines.rs`.
+- **Fix:** [A timeline's ID has its time](../dated-timelines.md), and a store marks itself stale for a sibling that is dated after [its own restore](late-started-abandoned-restore-serves.md). [A wrong clock](wrong-clock-hides-later-restore.md) can hide that order.
+- **Test:** `an_abandoned_restore_that_has_never_stopped_stops_serving_once_it_has_seen_the_current_one` in `end_to_end/fleet/timelines.rs`.

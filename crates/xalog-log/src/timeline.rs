@@ -136,10 +136,10 @@ impl Manifest {
         // Only the last ID counts, because an accepted loss on an abandoned sibling may make that current again.
         let sibling_id = timeline_ids.last()?;
         // A group starts an engine at each election, so neither their number nor the last one's time says anything.
-        let (has_restarted, own_time_unix_ms) = match run.has_members {
-            true => (false, self.get_timeline_time()),
-            false => (starts.count() > 1, Some(run.start_time_unix_ms)),
-        };
+        let has_restarted = !run.has_members && starts.count() > 1;
+        // The start of a process is an upper bound for the time of an undated timeline.
+        let own_time_unix_ms =
+            self.get_timeline_time().or((!run.has_members).then_some(run.start_time_unix_ms));
         // A time in the future shows only that the two clocks differ.
         let is_later = own_time_unix_ms.zip(dated_id::decode_time(self.store_id, *sibling_id)).is_some_and(
             |(own_time, sibling_time)| own_time < sibling_time && sibling_time <= run.current_time_unix_ms,

@@ -12,6 +12,8 @@ struct History {
     losses: Vec<usize>,
     /// The losses whose clients it has refused in the first run of a timeline.
     refused_losses: Vec<usize>,
+    /// The time of the last loss before its last commit, by the clock that accepted that loss.
+    loss_time_unix_ms: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,13 +33,20 @@ impl History {
     }
 }
 
-fn list_expected_answers(copy: &History, client: &History) -> &'static [Answer] {
+/// Whether the clocks put the last loss of `client` between that of `engine` and the present.
+fn is_dated_later(engine: &Engine, client: &History) -> bool {
+    let log = engine.get_log();
+    let times = log.get_manifest().get_timeline_time().zip(client.loss_time_unix_ms);
+    times.is_some_and(|(own_time, time)| own_time < time && time <= log.get_directory().get_unix_time_ms())
+}
+
+fn list_expected_answers(copy: &History, client: &History, is_dated_later: bool) -> &'static [Answer] {
     if copy.commits.starts_with(&client.commits) {
         &[Answer::Served]
     } else if client.losses.starts_with(&copy.losses) {
         &[Answer::MarkedStale]
     } else if !copy.is_sibling_of(client)
-        || !copy.has_served_on_timeline()
+        || !(copy.has_served_on_timeline() || is_dated_later)
         || client.losses.last().is_some_and(|loss| copy.refused_losses.contains(loss))
     {
         &[Answer::LossAccepted]
@@ -45,7 +54,8 @@ fn list_expected_answers(copy: &History, client: &History) -> &'static [Answer] 
         // The client's restore has replaced this copy.
         &[Answer::MarkedStale]
     } else {
-        // The mark is the open bug of `journal/bugs/late-old-client-stops-restarted-restore.md`, which has its own test.
+        // The mark is an open bug with its own test: `journal/bugs/late-old-client-stops-restarted-restore.md`, or in
+        // a first run, `journal/bugs/rejected-restore-stops-current-group.md`.
         &[Answer::LossAccepted, Answer::MarkedStale]
     }
 }
@@ -73,6 +83,7 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
                 if !history.has_served_on_timeline()
                     && history.is_sibling_of(client)
                     && client.losses.last() < history.losses.last()
+                    && !is_dated_later(&engine, client)
                 {
                     let response = present_point(&engine, point.clone()).await;
                     let is_refused = matches!(response, Response::Error(error) if error.is_loss_accepted);
@@ -82,6 +93,7 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             }
             assert!(execute_branch(&engine, step, Completion::Commit).await);
             history.commits.push(step);
+            history.loss_time_unix_ms = engine.get_log().get_manifest().get_timeline_time();
             let Response::GetStoreInfo(info) = present_point(&engine, None).await else {
                 panic!("violation in seed {seed}")
             };
@@ -104,7 +116,8 @@ async fn run_schedule(seed: u64, answer_counts: &mut [usize; 3]) {
             responses => panic!("violation in seed {seed}: {responses:?}"),
         };
         assert!(
-            list_expected_answers(history, client_history).contains(&answer),
+            list_expected_answers(history, client_history, is_dated_later(&engine, client_history))
+                .contains(&answer),
             "violation in seed {seed}: {answer:?} from {history:?}, {client_history:?}"
         );
         answer_counts[answer as usize] += 1;

@@ -153,6 +153,16 @@ impl TimelineRows {
             changes.insert(store_id, OtherTimeline { id: *timeline_id, is_waived: *is_waived });
         }
         changes.retain(|id, timeline| self.known_timelines.get(id).is_none_or(|(own, _)| own != timeline));
+        // A later check takes an entry for a store outside the cut as proof that its creation time has been checked.
+        // The commands of release 0.3.0, which drop the times, do not check it.
+        if let Some(cut) = self.timelines.get_current_cut()
+            && self.timeline_time_unix_ms.is_some()
+            && request.expected_status.as_ref().is_some_and(|status| status.timeline_time_unix_ms.is_none())
+        {
+            changes.retain(|id, timeline| {
+                timeline.is_waived || cut.store_ids.contains(id) || self.known_timelines.contains_key(id)
+            });
+        }
         let added_count = changes.keys().filter(|id| !self.known_timelines.contains_key(id)).count();
         let store_count = self.known_timelines.len() + added_count;
         RequestError::check_limit("number of known_timelines", store_count, MAX_KNOWN_STORE_COUNT)?;

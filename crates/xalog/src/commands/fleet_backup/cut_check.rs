@@ -102,7 +102,8 @@ pub async fn check_restored_cuts<'a>(
     if !plan.missing_store_ids.is_empty() {
         return Err(ExitStatus::Refused.with_message(format!(
             "a restored store refuses votes and commits until it is checked together with {}; pass every store to \
-             `xalog status --endpoints`, with --waive-store for one that is lost",
+             `xalog status --endpoints`, with --waive-store for one that is lost. First upgrade any store of a release \
+             before 0.3.0",
             Vec::from_iter(plan.missing_store_ids.iter().map(|id| format!("store {}", hex::encode(id)))).join(" and ")
         )));
     }

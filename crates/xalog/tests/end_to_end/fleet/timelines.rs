@@ -3,7 +3,10 @@
 use std::{fs, path::Path};
 
 use xalog_client::AdminClient;
-use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RestorePhase, TimelineStatus};
+use xalog_proto::{
+    Completion, ErrorCode, GetStoreInfoRequest, KnownTimeline, RecordTimelinesRequest, RestorePhase,
+    TimelineStatus,
+};
 
 use super::*;
 use crate::support::group::TestGroup;
@@ -67,6 +70,7 @@ async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store
     fleet.run_command(&export_arguments).assert_failure(4, "xalog status --endpoints");
     let result = run_xalog(&["status", "--endpoints", &fleet.cluster.get_endpoints()[..2].join(",")]);
     assert!(result.stdout.contains("awaits the check of its fleet restore"), "{result:?}");
+    assert!(result.stderr.contains("upgrade any store of a release before 0.3.0"), "{result:?}");
     result.assert_failure(4, &format!("together with store {}", fleet.get_store_id(2)));
     fleet.serve_directory(0, "first-0").await;
     assert_writes_are_refused(&fleet, 0).await;
@@ -200,6 +204,32 @@ async fn a_store_that_the_first_check_omits_fails_the_next_one() {
     fleet.run_command(&["status"]);
     let result = check_with_endpoint(&fleet, &added_node.process.get_endpoint());
     assert_eq!(result.exit_code, Some(8), "the split fleet passes");
+}
+
+#[tokio::test]
+async fn a_check_of_the_previous_release_does_not_clear_a_store_that_the_first_check_omits() {
+    let (fleet, added_node) = restore_without_added_store(2).await;
+    fleet.run_command(&["status"]).assert_success();
+    let store_id = added_node.process.read_store_id().unwrap().0.to_vec();
+    for endpoint in fleet.cluster.get_endpoints() {
+        // As release 0.3.0 logs a store that has accepted a loss.
+        let status = get_timeline_status(&endpoint).await;
+        let request = RecordTimelinesRequest {
+            expected_status: Some(TimelineStatus {
+                creation_time_unix_ms: None,
+                timeline_time_unix_ms: None,
+                ..status
+            }),
+            known_timelines: vec![KnownTimeline {
+                store_id: store_id.clone(),
+                timeline_id: 1,
+                is_waived: false,
+            }],
+            confirms_restore: false,
+        };
+        AdminClient::new(&endpoint, build_client_options()).unwrap().record_timelines(request).await.unwrap();
+    }
+    check_with_endpoint(&fleet, &added_node.process.get_endpoint()).assert_failure(8, "is not in that cut");
 }
 
 #[tokio::test]
@@ -413,14 +443,40 @@ async fn an_abandoned_restore_stops_serving_although_the_clock_of_the_current_re
     assert!(!is_serving_after_refusal(&fleet, &request).await, "the abandoned restore serves");
 }
 
-#[tokio::test]
-async fn a_restore_that_first_starts_after_a_later_one_has_served_refuses_only_its_clients() {
+/// Restores `earlier`, which does not start, and then serves `later`. Returns the request of a client of `later`.
+async fn serve_later_of_two_restores() -> (Fleet, GetStoreInfoRequest) {
     let mut fleet = Fleet::start(1, &[]).await;
     fleet.back_up().assert_success();
-    fleet.restore_backup("chosen", &["--store-id", &fleet.get_store_id(0)]).assert_success();
-    fleet.serve_restored_store(0, "rejected").await;
-    let request = commit_on_restore(&fleet, "rejected").await;
-    fleet.serve_directory(0, "chosen").await;
+    fleet.restore_backup("earlier", &["--store-id", &fleet.get_store_id(0)]).assert_success();
+    // A timeline's time has a resolution of 16 ms.
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    fleet.serve_restored_store(0, "later").await;
+    let request = commit_on_restore(&fleet, "later").await;
+    (fleet, request)
+}
+
+#[tokio::test]
+async fn an_abandoned_restore_that_first_starts_after_the_current_one_stops_serving() {
+    let (mut fleet, request) = serve_later_of_two_restores().await;
+    fleet.serve_directory(0, "earlier").await;
+    assert!(!is_serving_after_refusal(&fleet, &request).await, "the abandoned restore serves");
+}
+
+/// `journal/bugs/rejected-restore-stops-current-group.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the chosen restore is stale")]
+async fn a_chosen_restore_serves_although_a_rejected_one_was_restored_later() {
+    let (mut fleet, request) = serve_later_of_two_restores().await;
+    fleet.serve_directory(0, "earlier").await;
+    assert!(is_serving_after_refusal(&fleet, &request).await, "the chosen restore is stale");
+}
+
+#[tokio::test]
+async fn an_earlier_restore_that_accepts_the_loss_of_a_later_one_refuses_only_its_clients() {
+    let (mut fleet, request) = serve_later_of_two_restores().await;
+    run_xalog(&["accept-data-loss", "--data-directory", fleet.get_path("earlier").to_str().unwrap()])
+        .assert_success();
+    fleet.serve_directory(0, "earlier").await;
     assert!(is_serving_after_refusal(&fleet, &request).await);
 }
 

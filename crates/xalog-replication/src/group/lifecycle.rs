@@ -274,6 +274,7 @@ impl GroupMember {
         let store =
             OpenStore::new(engine.clone(), StoreFiles::new(&self.environment, &self.options.data_directory));
         let replicator = self.apply_plan(&store, plan);
+        self.outdated_archivers.lock().start_observation(engine.get_log().get_incarnation());
         self.directory.modify(|directory| *directory = Directory::Leading(store.clone()));
         let member = self.clone();
         self.transport.spawn(Box::pin(async move {

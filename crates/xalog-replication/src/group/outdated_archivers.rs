@@ -9,19 +9,23 @@ use crate::error::{Result, fail};
 
 /// Exceeds the longest `--round-interval`.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
-/// Three default rounds, in which an archiver finds a new leader.
-const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct OutdatedArchivers {
     last_call_time: Option<Instant>,
-    /// The incarnation of the last request to finalize, and the time of its first one.
+    /// This member's last incarnation as the leader, and the time since which an archiver could call it.
     observation_start: Option<(u64, Instant)>,
 }
 
 impl OutdatedArchivers {
     pub fn record_call(&mut self) {
         self.last_call_time = Some(Instant::now());
+    }
+
+    /// Returns the time of the first call with `incarnation`.
+    pub fn start_observation(&mut self, incarnation: u64) -> Instant {
+        self.observation_start.take_if(|(observed_incarnation, _)| *observed_incarnation != incarnation);
+        self.observation_start.get_or_insert((incarnation, Instant::now())).1
     }
 
     /// A refusal is final, because a caller that repeats it would succeed on the next leader.
@@ -34,12 +38,10 @@ impl OutdatedArchivers {
                 get_max_format()
             );
         }
-        self.observation_start.take_if(|(observed_incarnation, _)| *observed_incarnation != incarnation);
-        let (_, start_time) = self.observation_start.get_or_insert((incarnation, Instant::now()));
-        if start_time.elapsed() < OBSERVATION_TIME {
+        if self.start_observation(incarnation).elapsed() < CALL_TIMEOUT {
             fail!(
                 Unreachable,
-                "the leader first waits {OBSERVATION_TIME:?} for a call of an outdated archiver"
+                "a new leader first waits {CALL_TIMEOUT:?} for a call of an outdated archiver"
             );
         }
         Ok(())
@@ -57,8 +59,10 @@ mod tests {
     async fn each_leader_waits_for_an_archiver_and_refuses_after_its_call() {
         let mut archivers = OutdatedArchivers::default();
         for incarnation in [1, 2] {
+            archivers.start_observation(incarnation);
+            advance(Duration::from_secs(10)).await;
             assert!(matches!(archivers.check_finalization(incarnation), Err(Unreachable(_))));
-            advance(OBSERVATION_TIME).await;
+            advance(Duration::from_secs(2)).await;
             archivers.check_finalization(incarnation).unwrap();
         }
         archivers.record_call();

@@ -58,6 +58,29 @@ fn a_number_is_stored_only_with_a_value_type() {
     assert_eq!(node.run_command(&["get", "7"]).assert_success(), "123456789012345678901.10\n");
 }
 
+/// `journal/bugs/csv-import-joins-rows-before-key.md` describes this open bug.
+#[test]
+#[should_panic(expected = "two rows are joined")]
+fn a_missing_quote_after_a_value_of_several_lines_joins_no_rows() {
+    let result = import_file(&TestNode::start(), "value,key\n\"l1\nl2,a\npipe 12\",b\n", &[]);
+    assert_ne!(result.exit_code, Some(0), "two rows are joined");
+}
+
+#[test]
+fn null_of_a_bytea_column_is_refused() {
+    let node = TestNode::start();
+    for (header, flags) in [("key,value", &["--value-type=hex"][..]), ("key,value_hex", &[])] {
+        let result = import_file(&node, format!("{header}\na,\\xff\nb,\n"), flags);
+        assert!(
+            result.exit_code != Some(0) && result.stderr.contains("row 3: the empty value"),
+            "{result:?}"
+        );
+    }
+    assert!(scan_rows(&node).is_empty());
+    import_file(&node, "key,value\na,\\x\n", &["--value-type=hex"]).assert_success();
+    assert_eq!(scan_rows(&node), [r#"{"key":"a","value":""}"#]);
+}
+
 #[test]
 fn columns_are_selected_by_name_and_bytea_is_decoded() {
     let node = TestNode::start();

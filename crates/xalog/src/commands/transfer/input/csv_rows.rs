@@ -259,6 +259,7 @@ pub fn read_rows(
     // The number of the first row with an empty value without quotes.
     let mut null_row = None;
     let mut total_row = None;
+    let is_hex = header.value.is_hex || matches!(arguments.value_type, Some(ValueType::Hex));
     while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
         if quoting.is_ok() && (row_number <= header.row_number || is_blank_row(&record)) {
@@ -266,10 +267,9 @@ pub fn read_rows(
         }
         let row = quoting.and_then(|()| header.parse_row(&record, arguments));
         total_row = None;
-        if let Ok(Row { key, value, .. }) = &row {
-            if value.is_empty()
-                && !header.value.is_hex
-                && arguments.value_type.is_none()
+        if let Ok(Row { key, .. }) = &row {
+            if record.fields[header.value.index].is_empty()
+                && (is_hex || arguments.value_type.is_none())
                 && !record.is_quoted[header.value.index]
             {
                 null_row.get_or_insert(row_number);
@@ -283,6 +283,8 @@ pub fn read_rows(
     }
     let reason = "the last row looks like a spreadsheet's total: delete it, or quote its key to store it";
     total_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))?;
-    let reason = "the empty value may be SQL's NULL: leave such rows out, or pass --value-type text to store them as empty";
-    null_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))
+    let remedy = if is_hex { "write \\x" } else { "pass --value-type text" };
+    let reason =
+        format!("the empty value may be SQL's NULL: leave such rows out, or {remedy} to store them as empty");
+    null_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason)))
 }

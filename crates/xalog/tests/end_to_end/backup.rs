@@ -288,7 +288,8 @@ enum ListedAddresses {
     TwoMembersAndOtherStore,
 }
 
-async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddresses, kills_leader: bool) {
+/// Runs `fault` while a backup is stopped before it copies a file to `store_path`. The backup must then resume.
+async fn interrupt_backup(store_path: &str, arguments: &[&str], fault: impl Future<Output = ()>) {
     use std::{
         io::{BufRead, BufReader},
         process::{Command, Stdio},
@@ -296,6 +297,28 @@ async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddr
 
     use rustix::process::{Pid, Signal, kill_process};
 
+    let mut command = Command::new("strace");
+    // It first reads the volume's free space after it has opened the file set, and before it reads a file.
+    command.args(["--daemonize", "--follow-forks", "--trace=statfs", "--inject=statfs:signal=STOP:when=1"]);
+    command.args(["--trace-path", &format!("{store_path}/log")]);
+    command.args([EXECUTABLE, "backup"]).args(arguments);
+    let mut backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(backup.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("stopped by SIGSTOP")));
+    fault.await;
+    let mut stderr = String::new();
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    for line in lines {
+        // The count of `when` is for each thread.
+        if line.contains("stopped by SIGSTOP") {
+            let _ = kill_process(Pid::from_child(&backup), Signal::CONT);
+        }
+        stderr += &format!("{line}\n");
+    }
+    assert!(backup.wait().unwrap().success() && stderr.contains("has changed its leader"), "{stderr}");
+}
+
+async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddresses, kills_leader: bool) {
     let (mut node, mut group) = (TestNode::start(), group::TestGroup::start().await);
     try_put(&group.create_client(), "key", "value").await.unwrap();
     let store_id = group.members[0].read_store_id().unwrap().to_string();
@@ -310,32 +333,18 @@ async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddr
             .map(|process| process.get_endpoint())
             .join("+"),
     };
-    let mut command = Command::new("strace");
-    // It first reads the volume's free space after it has opened the file set, and before it reads a file.
-    command.args(["--daemonize", "--follow-forks", "--trace=statfs", "--inject=statfs:signal=STOP:when=1"]);
-    command.args(["--trace-path", &format!("{store_path}/log")]);
-    command.args([EXECUTABLE, "backup", "--backup-directory", &backup_path, endpoint_flag, &endpoint]);
-    command.args(is_fleet.then_some("--hold-timeout=30s"));
-    let mut backup = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(backup.stderr.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.contains("stopped by SIGSTOP")));
-    let leader_index = group.wait_for_leader().await;
-    group.transfer_leadership((leader_index + 1) % 3).await;
-    if kills_leader {
-        group.wait_until_redundant().await;
-        group.members[leader_index].kill().unwrap();
-        try_put(&group.create_client(), "other", "value").await.unwrap();
-    }
-    let mut stderr = String::new();
-    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
-    for line in lines {
-        // The count of `when` is for each thread.
-        if line.contains("stopped by SIGSTOP") {
-            let _ = kill_process(Pid::from_child(&backup), Signal::CONT);
+    let mut arguments = vec!["--backup-directory", &backup_path, endpoint_flag, &endpoint];
+    arguments.extend(is_fleet.then_some("--hold-timeout=30s"));
+    interrupt_backup(&store_path, &arguments, async {
+        let leader_index = group.wait_for_leader().await;
+        group.transfer_leadership((leader_index + 1) % 3).await;
+        if kills_leader {
+            group.wait_until_redundant().await;
+            group.members[leader_index].kill().unwrap();
+            try_put(&group.create_client(), "other", "value").await.unwrap();
         }
-        stderr += &format!("{line}\n");
-    }
-    assert!(backup.wait().unwrap().success() && stderr.contains("has changed its leader"), "{stderr}");
+    })
+    .await;
 
     let mut arguments =
         vec!["restore", "--backup-directory", &backup_path, "--data-directory", &restored_path];
@@ -348,6 +357,35 @@ async fn back_up_during_leader_change(endpoint_flag: &str, addresses: ListedAddr
     node.process.kill().unwrap();
     node.process.data_directory = restored_path.into();
     assert_eq!(try_get(&node.crash_and_restart(), "key").await.unwrap().as_deref(), Some("value"));
+}
+
+/// A relay causes the outage, so that its length does not depend on the time that the node takes to start.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root and strace"]
+async fn a_backup_resumes_after_the_restart_of_a_single_node() {
+    use std::time::{Duration, Instant};
+
+    use tokio::net::{TcpListener, TcpStream};
+
+    let (mut node, listener) = (TestNode::start(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    let (endpoint, node_address) = (listener.local_addr().unwrap().to_string(), node.process.get_endpoint());
+    let (end_sender, outage_end) = tokio::sync::watch::channel(Instant::now());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            if Instant::now() >= *outage_end.borrow()
+                && let Ok(mut server) = TcpStream::connect(&node_address).await
+            {
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+            }
+        }
+    });
+    let path = node.directory.path().join("backup").display().to_string();
+    interrupt_backup(&path, &["--backup-directory", &path, "--endpoint", &endpoint], async {
+        node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        end_sender.send_replace(Instant::now() + Duration::from_millis(300));
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -39,6 +39,8 @@ async fn find_store(
     if let Some(KnownStore { point, .. }) = previous {
         (options.expected_store_id, options.known_point) =
             (Some(point.store_id.clone()), Some(point.clone()));
+        // A single node refuses connections while it restarts.
+        options.wait_for_ready = true;
     }
     let connect_timeout = options.connect_timeout;
     let client = Client::new(previous.map_or(endpoint, |store| &store.endpoint), options).ok()?;

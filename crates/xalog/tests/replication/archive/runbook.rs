@@ -60,7 +60,11 @@ async fn bad_writes_are_undone_from_a_side_copy_while_production_keeps_later_wri
         ("STORE", group.get_endpoint()),
         ("STORE_ID", group.members[0].read_store_id().unwrap().to_string()),
     ]);
-    (0..2).for_each(|_| procedure.run_next_block());
+    procedure.run_next_block();
+    // An operator's certificate cannot serve the copy, so step 2 must not read these files.
+    let tls_variables = "export XALOG_TLS_CERTIFICATE=absent XALOG_TLS_KEY=absent XALOG_TLS_CA=absent";
+    let block = procedure.blocks.next().unwrap();
+    procedure.run_block(&format!("{tls_variables}\n{block}"));
     let plan: serde_json::Value =
         serde_json::from_slice(&std::fs::read(procedure.directory.join("plan.json")).unwrap()).unwrap();
     let position = plan["archive"]["feed_positions"][&procedure.variables["STORE_ID"]].as_str().unwrap();

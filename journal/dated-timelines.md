@@ -18,13 +18,13 @@ Each pair of runs differs only in the order of two events on machines that excha
 
 ## Rule
 
-A store also marks itself stale for a sibling that is dated after its own time, and not in the future. A single node's own time is the start of its process, so a directory that was restored earlier and started later serves. A group's is that of its timeline. A date in the future shows that the clocks differ, and the sibling is then listed as abandoned, so its client marks nothing later.
+A store also marks itself stale for a sibling that is dated after its own timeline, and not in the future. A single node on an undated timeline uses the start of its process. At first every single node did, so that a directory that was restored earlier and started later would serve, but [an abandoned one then served too](bugs/late-started-abandoned-restore-serves.md). A date in the future shows that the clocks differ, and the sibling is then listed as abandoned, so its client marks nothing later, [unless a group loses its leader before the next checkpoint](bugs/failover-forgets-refused-sibling.md).
 
-The model in `timelines/ancestry.rs`, whose clocks are up to a day apart, passes unchanged.
+The model in `timelines/ancestry.rs` checks this with clocks that are up to a day apart.
 
 ## Cost
 
 - An ID has 18 random bits instead of 62, beside 16 ms of resolution and one byte of the store's ID. Two restores of one store in the same 16 ms collide once in 262,144.
-- A client of a later copy that was restored without `--rehearsal`, from a backup before a group's own restore, now stops that group. The remedy refills its followers.
+- A client of a later copy that was restored without `--rehearsal`, from a backup before a store's own restore, now [stops that store](bugs/rejected-restore-stops-current-group.md). The remedy refills a group's followers.
 - If the abandoned restore's clock was ahead by more than the time between the restores, and its first client arrives after that time has passed, the current restore is marked once.
 - [A wrong clock](bugs/wrong-clock-hides-later-restore.md) can still hide the later restore.

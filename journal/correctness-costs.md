@@ -139,3 +139,15 @@ a9fe181b against 992e4b68, alternately, on a 32-core AMD EPYC VM with idle syncs
 | Narayana, two phases | 7,637; 7,854; 8,529 | 7,106; 7,285; 6,617 | -10% |
 
 The p99 did not rise by more than its spread. No fix was timed by itself. The likely causes are that a group's commit [waits for the leader's own sync](bugs/last-leaders-disk-lacks-commits.md) again, and that the Java decision log [reserves no numbers](bugs/log-copy-splits-later-booking.md). These loads have no read-only branch and no access rules, so they show neither the cost of [readers that keep their locks](bugs/snapshot-is-not-serializable.md) nor that of [owners](branch-owners.md).
+
+## The second sync of a single node
+
+a9fe181b against 62e7ae23, alternately, on the same kind of VM with idle syncs of 0.18 to 0.34 ms and without LTO. The commands are those under [Method](#method), for 12 s on one node, 5 s with one booking in flight, and 10 s on a group. Every audit passed. In the third turn of 62e7ae23, the vCPUs waited 33 s for the host.
+
+| Workload | Figure | 0.3.0 | With the fixes | Change of the median |
+|---|---|---|---|---|
+| One node | Bookings/s | 157,078; 204,624; 196,847 | 154,568; 157,610; 136,297 | -21% |
+| One node, one booking in flight | p50, ms | 0.76; 0.79; 0.82 | 1.25; 1.43; 1.90 | +81% |
+| One group, interactive | Bookings/s | 42,362; 38,240; 39,534 | 38,826; 35,150; 15,048 | -11% |
+
+The likely cause on one node is [the second sync](synced-position.md), which was not timed by itself. Java was not measured again.

@@ -30,4 +30,4 @@ Take two runs. In one, the power fails before the last batch's sync returns, and
 
 ## Cost
 
-A log without followers takes two syncs for each batch with records, one after the other, and writes 4 KiB more. That is a single node, a sole voter, and the Rust coordinator's decision log. Where the sync dominates, their latency about doubles. A group with two or more voters pays nothing. This was not measured on an idle machine.
+A log without followers takes two syncs for each batch with records, one after the other, and writes 4 KiB more. That is a single node, a sole voter, and the Rust coordinator's decision log. Where the sync dominates, their latency about doubles. A group with two or more voters pays nothing. [The measurement](correctness-costs.md#the-second-sync-of-a-single-node) has 81% more latency, and 21% less throughput at saturation.

@@ -1,12 +1,13 @@
 # The Python client accepts a node's certificate by its common name, if it has no `subjectAltName`
 
-Status: fixed
+Status: open
+Rank: 2
 Scripts: none
 
 - **Found by:** a model developer, who looked for [the Java client's mistake](java-accepts-common-name.md) in the other clients.
-- **Symptom:** A certificate of the same authority with `CN=localhost` and no `subjectAltName` passed for the node `localhost`. Rust and Java refuse it.
+- **Symptom:** A certificate of the same authority with `CN=localhost` and no `subjectAltName` passes for the node `localhost`. Rust and Java refuse it. An application's certificate that is named after a node's machine, and has no extended key usage, would be one.
 - **Cause:** gRPC's core falls back to the common name. Its Python API has no option against that, no callback for verification, and no access to the server's certificate.
-- **Fix:** BoringSSL, which the wheels of `grpcio` contain, refuses a certificate without a `subjectAltName` if its common name looks like a host and an authority of its chain has name constraints. It verifies no signature of a chain's last authority. So the client adds a constraint that excludes no real name to its copy of each such authority. That ran with `grpcio` 1.66.2 and 1.85.1. A `grpcio` that is built against OpenSSL was not tried.
-- **Options that lost:** A check with `ssl` on a connection of its own proves nothing about gRPC's connection. A relay that runs TLS outside gRPC would copy every byte in Python.
-- **Wrong guess:** Constraining only self-signed roots. gRPC also accepts a chain that ends at an intermediate authority.
-- **Test:** `test_common_name_does_not_replace_the_alternative_names` in `clients/python/tests/test_tls.py`.
+- **Tried, and undone:** BoringSSL refuses such a certificate under an authority with name constraints, and verifies no signature of a chain's last authority. So commit 0d330fc7 added a constraint to the client's copy of each such authority. That refused valid deployments that 0.3.0 serves: [a key rollover](python-refuses-rollover-authority.md), an issuer's name in another string type, and [an email address in UTF8String](python-refuses-utf8-email-subject.md). It also missed three kinds of chain. Key identifiers would repair some of these, but the client cannot know which chain BoringSSL will build, and no constraint avoids the last refusal.
+- **Left to try:** A relay behind a private socket that runs TLS outside gRPC, and copies every byte in Python. A check with `ssl` on a connection of its own proves nothing about gRPC's connection.
+- **Workaround:** Give applications' certificates the extended key usage `clientAuth` alone.
+- **Test:** `test_common_name_does_not_replace_the_alternative_names` in `clients/python/tests/test_tls.py` is expected to fail.

@@ -94,6 +94,9 @@ def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, se
     assert connect(node.endpoint, tls=files).get(b"a") is None
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/python-accepts-common-name.md"
+)
 @pytest.mark.parametrize(
     ("root_options", "trusted_names"),
     [
@@ -141,6 +144,35 @@ def test_common_name_does_not_replace_the_alternative_names(
             match=r"(?i)hostname verification|peer name|server name|CERTIFICATE_VERIFY_FAILED",
         ):
             read_from_node(extension)
+
+
+@pytest.mark.parametrize(("has_link", "has_email"), [(True, False), (False, True)])
+def test_link_certificate_and_utf8_email_do_not_prevent_a_connection(
+    start_node, connect, files, tmp_path, has_link, has_email
+):
+    def run_openssl(command):
+        subprocess.run(["openssl", *command.split()], cwd=tmp_path, check=True)
+
+    root_options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=root"
+    for name in ("old", "new"):
+        run_openssl(f"{root_options} -keyout {name}.key -out {name}.pem")
+    run_openssl("req -x509 -key new.key -subj /CN=root -CA old.pem -CAkey old.key -out link.pem")
+    names = ["old", "link", "new"] if has_link else ["new"]
+    (tmp_path / "ca.pem").write_text("".join((tmp_path / f"{name}.pem").read_text() for name in names))
+
+    subject = "/CN=node/emailAddress=a@example.com" if has_email else "/CN=node"
+    run_openssl(f"req -newkey rsa:2048 -nodes -subj {subject} -keyout node.key -outform DER -out csr")
+    # OpenSSL writes the address as IA5String. The tag 0x0c makes it a UTF8String.
+    request = (tmp_path / "csr").read_bytes().replace(b"\x16\x0da@example.com", b"\x0c\x0da@example.com")
+    (tmp_path / "csr").write_bytes(request)
+    run_openssl(
+        "req -x509 -inform DER -in csr -key node.key -CA new.pem -CAkey new.key -out node.pem"
+        " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+    )
+    node = start_node(
+        "--tls-certificate", tmp_path / "node.pem", "--tls-key", tmp_path / "node.key", "--tls-ca", files.ca
+    )
+    assert connect(node.endpoint, tls=replace(files, ca=tmp_path / "ca.pem")).get(b"a") is None
 
 
 @pytest.mark.parametrize("line_count", [1, 100])

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import grpc
 
-from xalog._authorities import constrain_authorities
 from xalog._hosts import HostCache
 from xalog._pem import decode_pem
 
@@ -50,7 +49,7 @@ def _read_pem(tls: TlsFiles, name: str, label: str) -> bytes:
 
 
 def _read_authorities(tls: TlsFiles) -> bytes:
-    return constrain_authorities(_read_pem(tls, "ca", "CERTIFICATE"))
+    return _read_pem(tls, "ca", "CERTIFICATE")
 
 
 def _read_identity(tls: TlsFiles) -> tuple[bytes, bytes]:

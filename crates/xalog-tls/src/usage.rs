@@ -21,8 +21,12 @@ impl CertificateUsage {
         let key_usage = certificate.key_usage().ok().flatten();
         let requirements = [
             (
-                is_client && extended_usage.is_some_and(|usage| !usage.value.client_auth),
+                is_client && extended_usage.as_ref().is_some_and(|usage| !usage.value.client_auth),
                 "the extended key usage clientAuth",
+            ),
+            (
+                is_server && extended_usage.is_some_and(|usage| !usage.value.server_auth),
+                "the extended key usage serverAuth",
             ),
             // Rustls accepts the next two, and BoringSSL does not.
             (

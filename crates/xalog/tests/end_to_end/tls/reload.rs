@@ -309,6 +309,10 @@ async fn renewal_that_peers_or_boringssl_would_reject_does_not_replace_a_working
     let (ecdsa, server_usage) = (&rcgen::PKCS_ECDSA_P384_SHA384, ExtendedKeyUsagePurpose::ServerAuth);
     for (renewal, expected_reason) in [
         (issue_renewal(ecdsa, vec![], vec![server_usage.clone()]), "lacks the extended key usage clientAuth"),
+        (
+            issue_renewal(ecdsa, vec![], vec![ExtendedKeyUsagePurpose::ClientAuth]),
+            "lacks the extended key usage serverAuth",
+        ),
         (issue_renewal(&rcgen::PKCS_ED25519, vec![], vec![]), "lacks an RSA or ECDSA key"),
         (
             issue_renewal(ecdsa, vec![KeyUsagePurpose::KeyAgreement], vec![]),

@@ -12,7 +12,7 @@ Only subjects mean the same on every store, and the manual of 0.3.0 already asks
 |---|---|
 | Equal lists | Different names, a rename, and any later move or revocation |
 | Each the other owner's entry | Different names, with further subjects on one store |
-| One name, and a common entry | A subject that was added or removed between the two |
+| One name, and one has the other owner's entry | A subject that was added or removed between the two |
 
 A node also joins them if its current rules do. Names and `write` lists still tell a store which of its own applications succeeds a revoked subject.
 
@@ -20,6 +20,7 @@ A node also joins them if its current rules do. Names and `write` lists still te
 |---|---|
 | An `id` in the rules | A file without it keeps both errors, and one copied from a template repeats it like a name |
 | A common entry alone | A subject that moves would join its two applications |
+| One name and any common entry | A third subject [joined two applications](bugs/common-entry-joins-equal-names.md) |
 | The other's subject matches an entry | A wide entry such as `{ O = "Acme" }` also matches the subjects of earlier applications |
 | One checksum of the list | A claim from before a subject was added would not match that subject's vote |
 
@@ -27,4 +28,4 @@ A node also joins them if its current rules do. Names and `write` lists still te
 
 - A vote has 18 more bytes, and 8 for each entry up to 16. A longer list is represented by its 16 lowest checksums.
 - Two stores that list no common subject for an application look exactly like two stores with different applications of one name. Their bookings now wait for their manager or an operator. If a resolver is waiting, listing both subjects on both stores lets it finish.
-- The same holds if one edit replaces all subjects of an application, and a dead process has voted on one store while only its successor has claimed the series on the other.
+- The same holds if one edit replaces a subject, and a dead process has voted on one store while only its successor has claimed the series on the other.

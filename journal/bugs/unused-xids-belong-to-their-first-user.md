@@ -8,6 +8,7 @@ Scripts: access/known-b15-foreign-xids-outside-a-series
 - **Symptom:** Under access rules, any certificate can roll back a JTA manager's next XID, whose branch then fails with `DUPLICATE_XID`. An application can also claim or release another's series on a store that this series has not used, which then refuses all of its branches. If it votes there under the XID of a booking whose process has died, resolvers leave that booking to an operator. A series from before the rules likewise goes to its first user, with the right to release its earlier outcomes.
 - **Cause:** An XID does not name its application, so a store can only trust the first one that uses it.
 - **Tried:** Refusing `Rollback` of an unknown XID to certificates without an application. A refused `Execute` records the same rollback, and must, or every misconfigured client would get an unknown outcome.
-- **Why one namespace has no fix:** Take an application that starts a branch under an unused XID of its own manager, and one that starts the same branch under the XID that another's manager will draw next. The node gets the same request over the same state, and must accept only the first.
-- **Left to try:** A namespace of XIDs for each application, with the application as a parameter of resolvers' and operators' requests. A series ID that is a hash of the application's name would cover series, but not existing coordinator logs.
+- **Why one namespace has no fix for starting a branch:** Take an application that starts a branch under an unused XID of its own manager, and one that starts the same branch under the XID that another's manager will draw next. The node gets the same request over the same state, and must accept only the first.
+- **What that does not prove:** It covers neither the rollback of an unknown XID, which the test sends, nor the release of an unclaimed series. Such a rollback needs to stop only its sender's application, and in format 5 an outcome can have an owner.
+- **Left to try:** A rollback of an unknown XID that binds only its owner's application. A namespace of XIDs for each application, with the application as a parameter of resolvers' and operators' requests. A series ID that is a hash of the application's name would cover series, but not existing coordinator logs.
 - **Test:** `another_application_cannot_take_an_unused_xid` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` is expected to fail.

@@ -141,15 +141,36 @@ mod tests {
     fn remote_name_does_not_count_for_a_subject_that_the_local_rules_have() {
         let create_owner =
             |rules, name| Subject::clone(create_permissions(rules, name).get_labeled_subject());
-        let rules = "a:a/:a1 b:b/:b1";
-        let (remote, local) = (create_owner("a:a/:b1 b:b/:a1", "b1"), create_owner(rules, "a1"));
-        assert!(!parse_rules(rules).is_same_owner(&remote, &local));
+        for (remote_rules, local_rules, current_rules) in [
+            ("a:a/:b1 b:b/:a1", "a:a/:a1 b:b/:b1", "a:a/:a1 b:b/:b1"),
+            ("a:a/:b1,c1 b:b/:a1", "a:a/:a1,c1 b:b/:b1", "a:a/:a1,c1 b:b/:b1"),
+            ("a:a/:b1,c1 b:b/:a1", "a:a/:a1,c1 b:b/:b1", "a:a/:a1 b:b/:b1,c1"),
+        ] {
+            let (remote, local) = (create_owner(remote_rules, "b1"), create_owner(local_rules, "a1"));
+            assert!(
+                !parse_rules(current_rules).is_same_owner(&remote, &local),
+                "{remote_rules}, {current_rules}"
+            );
+        }
+    }
+
+    /// An open bug: see `journal/bugs/different-entries-separate-one-application.md`.
+    #[test]
+    #[should_panic(expected = "different entries have separated one application")]
+    fn different_entries_for_the_same_certificates_are_one_application() {
+        let unit_rules =
+            RuleSet::parse(b"application = [{ name = 'a', subjects = [{ OU = 'a' }] }]").unwrap();
+        let [first, second] = [(unit_rules.into(), "a1"), (parse_rules(RULES), "a2")].map(|(rules, name)| {
+            let subject = Subject::from_attributes([("CN", name), ("OU", "a")]);
+            Permissions::new(rules, subject.into()).get_labeled_subject().decode_application().unwrap()
+        });
+        assert!(first.is_same_application(&second), "different entries have separated one application");
     }
 
     #[test]
     fn remote_name_does_not_count_for_a_subject_that_the_local_rules_lack() {
-        let local = create_permissions("writer:b/:b1", "b1");
-        for remote_rules in ["writer:a/:a1", "writer:b/:a1", "other:b/:a1"] {
+        let local = create_permissions("writer:b/:b1,c1", "b1");
+        for remote_rules in ["writer:a/:a1", "writer:b/:a1", "other:b/:a1", "writer:a/:a1,c1"] {
             let remote = create_permissions(remote_rules, "a1");
             let [remote_owner, local_owner] = [&remote, &local].map(Permissions::get_labeled_subject);
             assert!(!local.is_same_owner(remote_owner, local_owner), "{remote_rules}");

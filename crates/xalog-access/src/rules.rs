@@ -12,7 +12,7 @@ use xalog_proto::ApplicationIdentity;
 
 use crate::{
     prefix_set::PrefixSet,
-    subject::{ATTRIBUTE_NAMES, MAX_SUBJECT_CHECKSUM_COUNT, Subject},
+    subject::{ATTRIBUTE_NAMES, Subject},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -224,7 +224,11 @@ impl RuleSet {
             let checksums = subjects.iter().map(|subject| subject.get_ref().0.compute_checksum());
             rules.applications.push(Application {
                 name: name.into_inner(),
-                subject_checksums: checksums.sorted().dedup().take(MAX_SUBJECT_CHECKSUM_COUNT).collect(),
+                subject_checksums: checksums
+                    .sorted()
+                    .dedup()
+                    .take(ApplicationIdentity::MAX_SUBJECT_CHECKSUM_COUNT)
+                    .collect(),
                 subjects: subjects.into_iter().map(|subject| subject.into_inner().0).collect(),
                 read: Grant::new(read.iter().chain(&write)),
                 write: Grant::new(write.iter()),

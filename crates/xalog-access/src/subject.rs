@@ -15,8 +15,6 @@ const APPLICATION_NAME_LABEL: &str = "application";
 const SUBJECT_CHECKSUMS_LABEL: &str = "subjects";
 const WRITE_CHECKSUM_LABEL: &str = "write";
 const MAX_LABEL_LENGTH: usize = 256;
-/// Each vote logs them. A larger application is identified by its lowest ones, which few changes of the list replace.
-pub(crate) const MAX_SUBJECT_CHECKSUM_COUNT: usize = 16;
 /// A certificate with this attribute has a role, so no application has this subject.
 const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
 
@@ -73,8 +71,15 @@ impl Subject {
         Some(ApplicationIdentity {
             name,
             owner_checksum,
-            subject_checksums: checksums.take(MAX_SUBJECT_CHECKSUM_COUNT).collect(),
+            subject_checksums: checksums.take(ApplicationIdentity::MAX_SUBJECT_CHECKSUM_COUNT).collect(),
         })
+    }
+
+    /// Whether `other` is this subject, or was in this owner's application when the owner was logged.
+    pub fn is_logged_with(&self, other: &Self) -> bool {
+        self.has_same_attributes(other)
+            || (self.decode_application().zip(other.decode_application()))
+                .is_some_and(|(own, other)| own.may_list_owner_of(&other))
     }
 
     /// For an entry of `subjects` in the rules. The result is part of the log's format.

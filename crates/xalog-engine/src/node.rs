@@ -173,15 +173,7 @@ impl Node {
 
     pub fn get_writer(&self) -> RecordWriter<'_> {
         let Self { log, state, locks, contention, admission, space, xid_claims, .. } = self;
-        RecordWriter {
-            log,
-            state,
-            locks,
-            contention,
-            admission,
-            space,
-            outcome_owners: &xid_claims.outcome_owners,
-        }
+        RecordWriter { log, state, locks, contention, admission, space, xid_claims }
     }
 
     pub fn get_value_reader(&self) -> ValueReader<'_> {

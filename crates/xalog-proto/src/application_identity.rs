@@ -3,15 +3,25 @@
 use crate::ApplicationIdentity;
 
 impl ApplicationIdentity {
+    /// Each vote logs them. A larger application is identified by its lowest ones, which few changes of the list replace.
+    pub const MAX_SUBJECT_CHECKSUM_COUNT: usize = 16;
+
+    /// Whether the application had the entry of `other`'s owner, or that entry may be among the omitted checksums.
+    pub fn may_list_owner_of(&self, other: &Self) -> bool {
+        let last_retained = self.subject_checksums.get(Self::MAX_SUBJECT_CHECKSUM_COUNT - 1);
+        self.subject_checksums.contains(&other.owner_checksum)
+            || last_retained.is_some_and(|checksum| *checksum < other.owner_checksum)
+    }
+
     /// A name is local to one store's rules, so it never suffices. Nor does a common subject, which may have moved from
-    /// one application to the other.
+    /// one application to the other. Both together suffice only if that subject is one of the two owners.
     pub fn is_same_application(&self, other: &Self) -> bool {
         let lists_owner_of =
             |first: &Self, second: &Self| first.subject_checksums.contains(&second.owner_checksum);
         let has_common_subject =
             self.subject_checksums.iter().any(|checksum| other.subject_checksums.contains(checksum));
-        let has_same_description =
-            self.name == other.name || self.subject_checksums == other.subject_checksums;
+        let has_same_description = self.subject_checksums == other.subject_checksums
+            || (self.name == other.name && (self.may_list_owner_of(other) || other.may_list_owner_of(self)));
         (has_common_subject && has_same_description)
             || (lists_owner_of(self, other) && lists_owner_of(other, self))
     }

@@ -115,15 +115,19 @@ fn is_manager_outcome(branch: &TransactionBranch, state: BranchState) -> bool {
 }
 
 impl BranchRecords {
-    /// `event` is within the cut. `base_branches` are those of a base that precedes it.
-    fn add_event(&mut self, event: &Event, transaction: &Transaction, base_branches: &[TransactionBranch]) {
-        self.vote_owners.extend(event.owner.clone().map(|owner| (event.xid.clone(), owner)));
+    fn record_owner_number(&mut self, event: &Event) {
         if event.owner_number != 0 {
             self.owner_numbers.entry(event.xid.clone()).or_insert(event.owner_number);
         }
         if matches!(event.action, Action::Finish(_)) {
             self.outcome_sequences.entry(event.xid.clone()).or_insert(event.batch_end.sequence);
         }
+    }
+
+    /// `event` is within the cut. `base_branches` are those of a base that precedes it.
+    fn add_event(&mut self, event: &Event, transaction: &Transaction, base_branches: &[TransactionBranch]) {
+        self.vote_owners.extend(event.owner.clone().map(|owner| (event.xid.clone(), owner)));
+        self.record_owner_number(event);
         match event.action {
             // A start barrier is no use of its XID, and may follow an expired commit.
             Action::Finish(Outcome::RolledBackUnknown) => return,
@@ -337,12 +341,15 @@ impl<S: EventSource> Planner<'_, S> {
         heuristic_branches.into_iter().for_each(&mut add_branch);
         store.votes.values().for_each(|vote| add_branch(vote.branch.clone()));
         // The owner of a marked transaction may have withdrawn a vote, and reported the rollback, by the round's time.
-        for event in store
+        let later_rollbacks = store
             .later_events
             .iter()
-            .filter(|event| matches!(event.action, Action::Finish(Outcome::RolledBack)))
-        {
-            add_branch(event.to_branch());
+            .filter(|event| matches!(event.action, Action::Finish(Outcome::RolledBack)));
+        later_rollbacks.clone().for_each(|event| add_branch(event.to_branch()));
+        for event in later_rollbacks.filter(|event| event.owner_number != 0) {
+            if let Some(index) = indexes.get(&event.xid.to_transaction_xid()) {
+                evidence.records.entry(*index).or_default().record_owner_number(event);
+            }
         }
         self.add_outcome_owners(store, transactions, &mut evidence).await?;
         Ok(evidence)
@@ -359,14 +366,16 @@ impl<S: EventSource> Planner<'_, S> {
         let (mut outcomes, mut claimed_branches) = (Vec::new(), Vec::new());
         for (_, records) in evidence.records.iter_mut().filter(|(index, _)| transactions[**index].has_owner) {
             for (xid, branch) in &mut records.branches {
-                if !branch.application_name.is_empty() || is_manager_outcome(branch, BranchState::RolledBack)
+                let is_in_series = get_series_id_length(xid.format_id).is_some();
+                if !branch.application_name.is_empty()
+                    || (is_in_series && is_manager_outcome(branch, BranchState::RolledBack))
                 {
                     continue;
                 } else if let Some(owner) = records.vote_owners.get(xid) {
                     set_owners(branch, &[owner.as_ref()]);
                 } else if let Some(claimed_xid) =
                     (records.owner_numbers.get(xid).copied().map(ClaimChange::create_owner_xid))
-                        .or_else(|| get_series_id_length(xid.format_id).map(|_| xid.clone()))
+                        .or_else(|| is_in_series.then(|| xid.clone()))
                 {
                     outcomes.push((
                         claimed_xid,

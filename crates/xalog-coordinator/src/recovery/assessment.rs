@@ -170,8 +170,22 @@ impl TransactionDescription {
         }
     }
 
-    /// Returns the store's answers, each with a predicate that describes it.
-    fn list_answers(&self, response: &GetTransactionResponse) -> Vec<(Answer, &'static str)> {
+    /// Any application can roll back a branch of its own under another manager's global transaction ID. Under xalog's
+    /// coordinator, that takes the XID of the participant, which then cannot vote.
+    fn is_foreign_rollback(&self, branch: &TransactionBranch, votes: &[&TransactionBranch]) -> bool {
+        !is_coordinator_format(self.format_id)
+            && branch.state() == BranchState::RolledBack
+            && !branch.is_heuristic
+            && !branch.application_name.is_empty()
+            && votes.iter().any(|vote| !vote.application_name.is_empty() && !has_same_owner(vote, branch))
+    }
+
+    /// Returns the store's answers, each with a predicate that describes it. `votes` are those in doubt on all stores.
+    fn list_answers(
+        &self,
+        response: &GetTransactionResponse,
+        votes: &[&TransactionBranch],
+    ) -> Vec<(Answer, &'static str)> {
         const LOSS_PREDICATE: &str = "is an old or restored copy, and may have lost records";
         let may_have_lost_records = self.may_have_lost_records(response);
         let convert_branch = |branch: &TransactionBranch| {
@@ -199,7 +213,9 @@ impl TransactionDescription {
             };
             (Answer { evidence, is_listed: branch.in_doubt.is_some(), may_have_lost_records }, predicate)
         };
-        let mut answers: Vec<_> = list_started_branches(response).map(convert_branch).collect();
+        let branches =
+            list_started_branches(response).filter(|branch| !self.is_foreign_rollback(branch, votes));
+        let mut answers: Vec<_> = branches.map(convert_branch).collect();
         let voter_count =
             self.voters.iter().filter(|voter| Some(voter.store) == get_store_key(response)).count();
         if answers.len() < voter_count.max(1) {
@@ -255,7 +271,7 @@ fn has_same_owner(vote: &TransactionBranch, other: &TransactionBranch) -> bool {
 
 /// Describes two branches that may belong to different transactions. Under access rules, another application can
 /// vote under the XID on a store that the series has not used. Any other manager's transaction may span
-/// applications, and only a commit decides it, so only a commit conflicts.
+/// applications, and another application's rollback is no evidence, so only a commit conflicts.
 fn describe_owner_conflict(format_id: i32, answers: &[StoreAnswer<'_>]) -> Option<String> {
     let list_owned_branches = || {
         let branches = answers.iter().flat_map(|(name, response)| {
@@ -275,9 +291,10 @@ fn describe_owner_conflict(format_id: i32, answers: &[StoreAnswer<'_>]) -> Optio
         })?;
         let has_same_name = vote.application_name == other.application_name;
         let detail = if has_same_name { " with other subjects" } else { "" };
+        let state = if other.state() == BranchState::Committed { "; the latter has committed" } else { "" };
         Some(format!(
             "the branch on {vote_store} belongs to the application {:?}, and that on {other_store} to {:?}{detail}, so \
-             they may be different transactions",
+             they may be different transactions{state}",
             vote.application_name, other.application_name
         ))
     })
@@ -311,7 +328,8 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         match response {
             Some(response) if description.may_use_store(response) => {
                 let add_name = |(answer, predicate)| (Some(answer), format!("{name} {predicate}"));
-                described_answers.extend(description.list_answers(response).into_iter().map(add_name));
+                described_answers
+                    .extend(description.list_answers(response, &votes).into_iter().map(add_name));
             }
             None if description.participants.is_empty() => {
                 described_answers.push((None, format!("{name} has not answered")));

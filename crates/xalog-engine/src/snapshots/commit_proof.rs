@@ -101,10 +101,10 @@ impl Node {
         store_count: usize,
     ) -> Result<Vec<u8>, StoreError> {
         let (mut report, mut owner_offsets, mut owner_byte_count) = (Vec::new(), HashMap::new(), 0);
+        append_item(&mut report, &ReportItem::SupportsLateVotes);
         if !self.options.has_access_rules {
             return Ok(report);
         }
-        append_item(&mut report, &ReportItem::SupportsLateVotes);
         for (question_index, question) in questions.iter().enumerate() {
             if evidence[question_index] != Evidence::Committed {
                 continue;

@@ -51,7 +51,7 @@ impl Node {
         let owner = owner.cloned().or_else(|| self.xid_claims.outcome_owners.find_owner(owner_number));
         let owners = owner.map_or_else(|| self.xid_claims.list_claimants(id), |owner| vec![owner]);
         let expected_context = &expected.coordinator_context;
-        let field = if !self.is_expected_owner(expected, permissions, &owners)? {
+        let field = if !self.is_expected_owner(expected, permissions, &owners, lookup)? {
             "owner"
         } else if !expected_context.is_empty() && context.is_some_and(|context| context != expected_context) {
             "coordinator_context"
@@ -72,6 +72,7 @@ impl Node {
         expected: &ExpectedVote,
         permissions: CallerPermissions,
         owners: &[Arc<Subject>],
+        lookup: &BranchLookup,
     ) -> Result<bool, RequestError> {
         let Some((permissions, (owner, former_owners))) = permissions.zip(owners.split_last()) else {
             return Ok(true);
@@ -84,7 +85,11 @@ impl Node {
         let expected_owner: Subject = postcard::from_bytes(&expected.owner).map_err(|_| {
             RequestError::from_invalid_argument("expected_vote.owner is not one that a store returned")
         })?;
-        Ok(permissions.is_same_owner(&expected_owner, owner)
-            || former_owners.iter().any(|former| permissions.is_former_owner(&expected_owner, former)))
+        // An application that a former claimant had left before the vote has no right to the unused XIDs.
+        let is_former_owner = |former: &Arc<Subject>| {
+            permissions.is_former_owner(&expected_owner, former)
+                && (!matches!(lookup, BranchLookup::Unknown) || expected_owner.is_logged_with(former))
+        };
+        Ok(permissions.is_same_owner(&expected_owner, owner) || former_owners.iter().any(is_former_owner))
     }
 }

@@ -15,7 +15,7 @@ use crate::{
         branches::{BranchShard, PreparedBranch},
         workspace::HeldIncrement,
     },
-    xa::outcome_owners::OutcomeOwners,
+    xa::xid_claims::XidClaims,
 };
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ pub struct RecordWriter<'a> {
     pub contention: &'a ContentionPolicy,
     pub admission: &'a Admission,
     pub space: &'a DiskSpace,
-    pub outcome_owners: &'a OutcomeOwners,
+    pub xid_claims: &'a XidClaims,
 }
 
 impl RecordWriter<'_> {
@@ -69,7 +69,7 @@ impl RecordWriter<'_> {
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
         let Update { mut decision, mut writes, values, large_payload, increments, sync_mode } = update;
         if let Some(decision) = &mut decision {
-            decision.owner_number = self.outcome_owners.assign_number(*self, shard, decision);
+            decision.owner_number = self.xid_claims.outcome_owners.assign_number(*self, shard, decision);
         }
         // Holders of one counter commit under different shards. Each counter stays locked until its new
         // value is in the index, so that the log, the index and the counter have the commits in one order.
@@ -116,6 +116,7 @@ impl RecordWriter<'_> {
                 self.space.record_rollback();
             }
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
+                self.xid_claims.record_decision(&decision.id);
                 if decision.outcome.is_committed() {
                     branch
                         .start_time

@@ -17,7 +17,7 @@ use std::{
 };
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use xalog_access::{Ownership, Permissions, Subject};
 use xalog_index::Key;
 use xalog_log::Log;
@@ -152,8 +152,9 @@ impl ClaimTable {
 /// Every new branch under access rules reads it. A shard is locked before it.
 pub struct XidClaims {
     table: ShardedLock<ClaimTable>,
-    /// The series that had a vote without an owner when the node started, as release 0.3.0 logs them.
-    ownerless_vote_series: HashSet<Key>,
+    /// The votes in a series that had no owner when the node started, as release 0.3.0 logs them. Each has whether it
+    /// is still in doubt.
+    ownerless_votes: BTreeMap<BranchId, AtomicBool>,
     pub outcome_owners: OutcomeOwners,
 }
 
@@ -260,12 +261,28 @@ impl XidClaims {
                 false,
             );
         }
-        let mut ownerless_vote_series = HashSet::default();
+        let mut ownerless_votes = BTreeMap::new();
         for shard in state.branches.lock_each_shard() {
-            let votes = shard.prepared.iter().filter(|(_, branch)| branch.vote.owner.is_none());
-            ownerless_vote_series.extend(votes.filter_map(|(id, _)| get_series(id)).map(Key::from));
+            let votes = shard
+                .prepared
+                .iter()
+                .filter(|(id, branch)| branch.vote.owner.is_none() && get_series(id).is_some());
+            ownerless_votes.extend(votes.map(|(id, _)| (id.clone(), AtomicBool::new(true))));
         }
-        Ok(Self { table: table.into(), ownerless_vote_series, outcome_owners })
+        Ok(Self { table: table.into(), ownerless_votes, outcome_owners })
+    }
+
+    /// The decision of the vote `id` must be in the log, so that it precedes the row of a later claimant.
+    pub(super) fn record_decision(&self, id: &BranchId) {
+        if let Some(is_in_doubt) = self.ownerless_votes.get(id) {
+            is_in_doubt.store(false, Ordering::Release);
+        }
+    }
+
+    fn has_ownerless_vote(&self, series: &[u8]) -> bool {
+        let votes = self.ownerless_votes.range(to_first_id(series)..);
+        let mut votes = votes.take_while(|(id, _)| id.get_transaction_key().starts_with(series));
+        votes.any(|(_, is_in_doubt)| is_in_doubt.load(Ordering::Acquire))
     }
 
     fn read_table(&self) -> ShardedLockReadGuard<'_, ClaimTable> {
@@ -303,7 +320,7 @@ impl XidClaims {
         let Some(series) = get_series(id) else { return Ok(true) };
         let subject = get_logged_owner(writer.log, permissions);
         let has_labels = writer.log.get_active_format() >= MIN_LABEL_FORMAT;
-        let covers_ownerless_vote = || self.ownerless_vote_series.contains(series);
+        let covers_ownerless_vote = || self.has_ownerless_vote(series);
         // Returns the result if the claim stays as it is.
         let check_claim = |table: &ClaimTable| {
             let claim = table.claims.get(series)?;

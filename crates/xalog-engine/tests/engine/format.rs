@@ -71,7 +71,7 @@ async fn write_fixture() {
     fs::write(get_fixture_path(FORMAT_VERSION), bytes).unwrap();
 }
 
-fn open_fixture(version: u32) -> TestNode {
+pub fn open_fixture(version: u32) -> TestNode {
     TestNode::open(load_fixture(version).into(), get_options())
 }
 

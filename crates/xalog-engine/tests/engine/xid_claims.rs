@@ -247,3 +247,52 @@ async fn snapshots_of_another_application_leave_room_for_one() {
     }
     assert_eq!(send_request(&node, "a", request).await, None, "another application has taken every snapshot");
 }
+
+/// In format 4, the subject "old" has claimed a series with a vote without an owner, and "new" then commits in it.
+/// Returns the refusal of another application's request, after the rules have lost "old".
+async fn replace_subject_in_format_4(is_vote_decided_first: bool) -> Option<ErrorCode> {
+    let format_rules = |subjects: &str| {
+        format!(
+            "application = [{{ name = 'a', subjects = [{subjects}], write = [''] }}, \
+             {{ name = 'b', subjects = [{{ CN = 'b' }}], write = [''] }}]"
+        )
+    };
+    let rules = format_rules("{ CN = 'old' }, { CN = 'new' }");
+    let node = crate::format::open_fixture(4);
+    let owner = node.create_owner(1);
+    let create_request = |index: u64, completion: Completion| {
+        Request::Execute(ExecuteRequest {
+            xid: owner.create_xid(index),
+            operations: vec![put(&format!("series/{index}"), "value")],
+            completion: completion.into(),
+            ..Default::default()
+        })
+    };
+    let request = create_request(0, Completion::Commit);
+    assert_eq!(send_under_rules(&node, rules.as_bytes(), "old", request).await, None);
+    let reply = node.engine.handle_request(create_request(1, Completion::Prepare), &Arc::default()).await;
+    node.engine.wait_until_sendable(&reply).await.unwrap();
+    let node = node.lose_power().await;
+
+    let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
+    let mut requests = [decision, create_request(2, Completion::Commit)];
+    requests.rotate_left(usize::from(!is_vote_decided_first));
+    for request in requests {
+        assert_eq!(send_under_rules(&node, rules.as_bytes(), "new", request).await, None);
+    }
+    let request = Request::GetBranch(GetBranchRequest { xid: owner.create_xid(2) });
+    send_under_rules(&node, format_rules("{ CN = 'new' }").as_bytes(), "b", request).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_passes_to_a_new_subject_in_format_4_after_the_decision_of_a_vote_without_an_owner() {
+    assert_eq!(replace_subject_in_format_4(true).await, Some(ErrorCode::PermissionDenied));
+}
+
+/// An open bug: see `journal/bugs/upgraded-vote-delays-handover.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the series has lost its owner")]
+async fn claim_passes_to_a_new_subject_in_format_4_beside_a_vote_without_an_owner() {
+    let refusal = replace_subject_in_format_4(false).await;
+    assert_eq!(refusal, Some(ErrorCode::PermissionDenied), "the series has lost its owner");
+}

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xalog_client::{AdminClient, Client, ClientError, ClientOptions};
 use xalog_proto::{GetTransactionResponse, Xid};
 
-const CONCURRENT_QUERY_COUNT: usize = 16;
+pub const CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// `TransactionBranch::age_ms` of each branch that is in doubt on one store.
 type VoteAges = HashMap<Option<Xid>, Option<u64>>;

@@ -19,6 +19,7 @@ use super::{
     check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
     in_doubt::assess_in_doubt_transactions,
+    later_commits::LiveStores,
 };
 use crate::{
     commands::backup::{print_backup_warnings, run_with_progress_bar},
@@ -192,16 +193,22 @@ pub async fn back_up_fleet(
         anyhow::Ok((
             pause,
             cut_time,
-            (ages, time_until_cut),
+            (ages, inspection_time, time_until_cut),
             run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?,
         ))
     }
     .await;
     join_all(backups.into_iter().map(StoreBackup::close)).await;
-    let (pause, cut_time, (ages, time_until_cut), reports) = result?;
+    let (pause, cut_time, (ages, inspection_time, time_until_cut), reports) = result?;
     paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
     let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
+    let clients = stores.iter().map(|store| AdminClient::new(&store.leader_address, transport.0.clone()));
+    let live_stores = LiveStores {
+        clients: clients.collect::<Result<_, _>>()?,
+        inspection_time,
+        deadline: inspection_time + time_until_cut + fleet.connection.timeout,
+    };
     let entries = stores.into_iter().zip(&summaries).map(|(store, summary)| StoreEntry {
         endpoint: store.endpoint.into(),
         store_id: store.store_id,
@@ -209,7 +216,8 @@ pub async fn back_up_fleet(
         last_record: summary.last_sequence,
     });
     let stores: Vec<_> = entries.collect();
-    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths, &ages, time_until_cut).await?;
+    let in_doubt_transactions =
+        assess_in_doubt_transactions(&stores, &paths, &ages, time_until_cut, &live_stores).await?;
     let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions, archive: None };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();

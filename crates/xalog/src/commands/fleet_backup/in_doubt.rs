@@ -6,13 +6,13 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_coordinator::assessment::assess_transaction;
 use xalog_engine::{Environment, StoreError, offline::OfflineStore};
 use xalog_proto::{GetTransactionResponse, Xid};
 
 use super::{
-    ages::FleetAges,
+    ages::{CONCURRENT_QUERY_COUNT, FleetAges},
     directory::{BranchEntry, InDoubtTransaction, StoreEntry},
+    later_commits::{LiveStores, assess_responses},
 };
 
 /// Each open store holds its log's tail in memory, and may take a quarter of the file descriptors.
@@ -53,6 +53,7 @@ pub async fn assess_in_doubt_transactions(
     paths: &[PathBuf],
     ages: &FleetAges,
     time_until_cut: Duration,
+    live_stores: &LiveStores,
 ) -> Result<Vec<InDoubtTransaction>> {
     let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
     for (store, xids) in stores.iter().zip(read_stores(paths, |_, store| store.list_in_doubt_xids()).await?) {
@@ -69,7 +70,7 @@ pub async fn assess_in_doubt_transactions(
         collect_responses(store, &xids, expiry_timestamps.get(store_index).copied().flatten())
     };
     let responses = read_stores(paths, read_responses).await?;
-    let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
+    let assess = async |(index, (xid, branches)): (usize, (Xid, _))| {
         let add_ages = |(store_index, responses): (usize, &Vec<Arc<GetTransactionResponse>>)| {
             ages.add_to_response(
                 store_index,
@@ -78,12 +79,12 @@ pub async fn assess_in_doubt_transactions(
             )
         };
         let responses: Vec<_> = responses.iter().enumerate().map(add_ages).collect();
-        let answers: Vec<_> = stores
-            .iter()
-            .zip(&responses)
-            .map(|(store, response)| (&store.endpoint[..], Some(response)))
-            .collect();
-        InDoubtTransaction { xid: xid.to_string(), assessment: assess_transaction(&xid, &answers), branches }
+        let mut assessment = assess_responses(&xid, stores, &responses);
+        if assessment.decision.is_none() {
+            assessment = live_stores.prove_commit(&xid, stores, responses).await.unwrap_or(assessment);
+        }
+        InDoubtTransaction { xid: xid.to_string(), assessment, branches }
     };
-    Ok(transactions.into_values().enumerate().map(assess).collect())
+    let transactions = stream::iter(transactions.into_values().enumerate());
+    Ok(transactions.map(assess).buffered(CONCURRENT_QUERY_COUNT).collect().await)
 }

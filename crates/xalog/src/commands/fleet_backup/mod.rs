@@ -5,6 +5,7 @@ mod backup;
 mod cut_check;
 mod directory;
 mod in_doubt;
+mod later_commits;
 mod plan;
 mod restore;
 

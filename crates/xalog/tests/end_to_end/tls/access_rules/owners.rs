@@ -574,6 +574,65 @@ async fn plan_takes_the_owner_of_a_one_phase_commit_outside_a_series_from_its_nu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_the_own_applications_rollback_outside_a_series_proves_the_decision() {
+    for name in ["inventory", "billing-2"] {
+        let (fleet, xid) = (Fleet::<2>::start_nodes(), create_xid("manager"));
+        let ([billing, _], [_, sibling]) = (fleet.connect_clients("billing"), fleet.connect_clients(name));
+        prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
+        prepare_xid(&sibling, &xid, operation::put(format!("{}/1", name.trim_end_matches("-2")), ""), &[])
+            .await;
+        roll_back_xid(&sibling, &xid).await.unwrap();
+        let advice = fleet.inspect_transaction(&xid);
+        assert!(advice.contains("Decision: rollback"), "{advice}");
+        assert_eq!(advice.contains("not proven"), name == "inventory", "{advice}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_takes_only_the_own_applications_rollback_outside_a_series_for_a_proof() {
+    let state = BranchState::RolledBack;
+    tokio::join!(check_plan("inventory", state, false), check_plan("billing-2", state, false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_commits_a_transaction_of_two_applications_unless_it_has_a_vote_after_the_cut() {
+    for has_late_vote in [false, true] {
+        let fleet = Fleet::<2>::start_nodes();
+        let (billing, xid) = (fleet.connect_clients("billing"), commit_foreign_sibling(&fleet).await);
+        let store_id = billing[0].get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
+        let (directory, tls_flags) = write_files(&fleet.deployment.issue_certificate("operator"));
+        let backup_path = directory.path().join("backup");
+        let mut command = Command::new(EXECUTABLE);
+        command.args([
+            "backup",
+            "--timeout=120s",
+            "--hold-timeout=5s",
+            "--endpoints",
+            &fleet.endpoints.join(","),
+        ]);
+        command.arg("--backup-directory").arg(&backup_path).args(tls_flags).stdout(Stdio::null());
+        let mut backup = spawn_dependent_child(command).unwrap();
+        let index_path = backup_path.join("cut-1").join(hex::encode(store_id)).join("index");
+        let has_copied_file =
+            async || fs::read_dir(&index_path).is_ok_and(|mut files| files.next().is_some());
+        wait_until("the copy that follows the cut has started", has_copied_file).await;
+        if has_late_vote {
+            prepare_xid(&billing[1], &xid, operation::put("billing/1", ""), &[]).await;
+            commit_xid(&billing[1], &xid).await.unwrap();
+        }
+        commit_xid(&billing[0], &xid).await.unwrap();
+
+        assert!(backup.wait().unwrap().success());
+        let manifest = fs::read_to_string(backup_path.join("fleet.json")).unwrap();
+        let expected_reason = match has_late_vote {
+            true => "may be different transactions; the latter has committed",
+            false => "its manager has committed since the cut",
+        };
+        assert!(manifest.contains(expected_reason), "{manifest}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
     for is_claim_in_base in [false, true] {
         let state = BranchState::ReadOnly;
@@ -622,7 +681,7 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     wait_until("both stores have a base", async || create_plan().contains("The plan restores")).await;
 
     let (context, xid) = match state {
-        BranchState::Active => (Vec::new(), create_xid("manager")),
+        BranchState::Active | BranchState::RolledBack => (Vec::new(), create_xid("manager")),
         _ => (create_marked_context(&billing).await, create_id(0)),
     };
     // In a real transaction the commit follows the vote.
@@ -632,12 +691,18 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     match state {
         BranchState::Active => commit_in_one_phase("manager").await,
         BranchState::ReadOnly => send_read_only_vote(xid.clone()).await,
+        BranchState::RolledBack => {
+            let key = format!("{}/1", name.trim_end_matches("-2"));
+            prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
+            prepare_xid(&sibling, &xid, operation::put(key, ""), &context).await;
+            roll_back_xid(&sibling, &xid).await.unwrap();
+        }
         _ => prepare_xid(&sibling, &xid, operation::put("inventory/1", ""), &context).await,
     }
     if state == BranchState::Committed {
         commit_xid(&sibling, &xid).await.unwrap();
     }
-    if state != BranchState::Active {
+    if ![BranchState::Active, BranchState::RolledBack].contains(&state) {
         prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     }
     let vote_positions =
@@ -653,5 +718,9 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
     wait_until("the plan has both votes", has_both_votes).await;
     archiver.kill().and_then(|()| archiver.wait()).unwrap();
     let output = create_plan();
+    if state == BranchState::RolledBack {
+        let plan = fs::read_to_string(&plan_path).unwrap();
+        return assert_eq!(plan.contains("has rolled back"), name != "inventory", "{name}: {plan}");
+    }
     assert_eq!(output.contains("1 committed"), name != "inventory", "{name}, {state:?}: {output}");
 }

@@ -73,3 +73,31 @@ async fn commit_counts_under_another_name_and_not_under_an_equal_name_without_a_
         assert_eq!(get_state(&first, &xids[1].0).await, expected_state);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn former_application_of_a_claimant_lets_no_resolver_roll_back_its_unused_xid() {
+    let fleet = Fleet::<2>::start_nodes();
+    let replace_rules = async |applications: &str| {
+        let rules = format!("application = [{applications}]");
+        fleet.deployment.replace_rules(&fleet.nodes.each_ref().map(|node| &node.process), &rules).await;
+    };
+    let ([inventory, _], [_, billing]) =
+        (fleet.connect_clients("inventory"), fleet.connect_clients("billing"));
+    let (context, create_id) =
+        (create_marked_context(&fleet.connect_clients("operator")).await, create_series(1));
+    let shared_rules =
+        "{ name = 'shared', subjects = [{ CN = 'billing' }, { CN = 'inventory' }], write = [''] }";
+    let separate_rules = "{ name = 'shared', subjects = [{ CN = 'inventory' }], write = [''] }, \
+                          { name = 'billing', subjects = [{ CN = 'billing' }], write = [''] }";
+    for (index, rules) in (0..).zip([shared_rules, separate_rules]) {
+        replace_rules(rules).await;
+        prepare_xid(&billing, &create_id(index), operation::put("billing/0", ""), &[]).await;
+        commit_xid(&billing, &create_id(index)).await.unwrap();
+    }
+    prepare_xid(&inventory, &create_id(2), operation::put("inventory/1", ""), &context).await;
+
+    let (mut watcher, _files) = fleet.deployment.start_watcher("operator", &fleet.endpoints);
+    fleet.wait_for_resolver(1, &create_id(2)).await;
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+    prepare_xid(&billing, &create_id(2), operation::put("billing/1", ""), &[]).await;
+}

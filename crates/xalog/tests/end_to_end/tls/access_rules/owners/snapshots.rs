@@ -12,10 +12,14 @@ async fn has_row(client: &Client, snapshot_id: u64, key: &str) -> Result<bool, C
 
 /// Billing's branch is in doubt at the first store's cut, and inventory has committed a sibling on the second. After
 /// the cuts, billing leaves its own sibling there in `late_state`, and commits on the first store.
-async fn read_branch_beside_foreign_commit(late_state: BranchState) -> Result<bool, ClientError> {
+async fn read_branch_beside_foreign_commit(
+    late_state: BranchState,
+    idle_clients: &[Client],
+) -> Result<bool, ClientError> {
     let (fleet, xid) = (Fleet::<2>::start_nodes(), create_xid("manager"));
     let [billing, inventory, operator] =
         ["billing", "inventory", "operator"].map(|name| fleet.connect_clients(name));
+    let operator = [&operator, idle_clients].concat();
     let sibling = Xid { branch_qualifier: "inventory".into(), ..xid.clone() };
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &[]).await;
     prepare_xid(&inventory[1], &sibling, operation::put("inventory/1", ""), &[]).await;
@@ -56,10 +60,17 @@ async fn read_branch_beside_foreign_commit(late_state: BranchState) -> Result<bo
 
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshot_shows_a_transaction_of_two_applications_unless_it_has_a_vote_after_the_cuts() {
-    assert!(read_branch_beside_foreign_commit(BranchState::Unspecified).await.unwrap());
+    assert!(read_branch_beside_foreign_commit(BranchState::Unspecified, &[]).await.unwrap());
     for late_state in [BranchState::Prepared, BranchState::Committed] {
-        assert_refused(read_branch_beside_foreign_commit(late_state).await, ErrorCode::LockConflict);
+        assert_refused(read_branch_beside_foreign_commit(late_state, &[]).await, ErrorCode::LockConflict);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_shows_a_transaction_of_two_applications_beside_a_store_without_rules() {
+    let node = TestNode::start_with(&[]);
+    let idle_client = Client::new(&node.process.get_endpoint(), build_client_options()).unwrap();
+    assert!(read_branch_beside_foreign_commit(BranchState::Unspecified, &[idle_client]).await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]

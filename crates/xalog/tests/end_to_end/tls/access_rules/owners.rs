@@ -643,9 +643,26 @@ async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
     }
 }
 
-/// Billing's booking has voted on the first store. The certificate `name` has a branch in `state` on the second.
-/// `Active` stands for a one-phase commit outside a series.
+/// An open bug: see `journal/bugs/plan-across-applications-needs-decisions.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the plan has ignored the later commit")]
+async fn plan_commits_a_transaction_of_two_applications_that_a_later_round_shows_whole() {
+    check_plan_before_decision("inventory", BranchState::Active, false, true).await;
+}
+
 async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
+    check_plan_before_decision(name, state, is_claim_in_base, false).await;
+}
+
+/// Billing's booking has voted on the first store. The certificate `name` has a branch in `state` on the second.
+/// `Active` stands for a one-phase commit outside a series. With `commits_later`, the archive has billing's commit in a
+/// round after the plan's.
+async fn check_plan_before_decision(
+    name: &str,
+    state: BranchState,
+    is_claim_in_base: bool,
+    commits_later: bool,
+) {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, sibling], create_id) =
         (fleet.connect_clients("billing"), fleet.connect_clients(name), create_series(1));
@@ -716,6 +733,24 @@ async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
         })
     };
     wait_until("the plan has both votes", has_both_votes).await;
+    if commits_later {
+        let plan: serde_json::Value = serde_json::from_slice(&fs::read(&plan_path).unwrap()).unwrap();
+        commit_xid(&billing[0], &xid).await.unwrap();
+        let has_commit = async || {
+            create_plan();
+            fs::read_to_string(&plan_path).is_ok_and(|plan| !plan.contains("different transactions"))
+        };
+        wait_until("the archive has billing's commit", has_commit).await;
+        archiver.kill().and_then(|()| archiver.wait()).unwrap();
+        fs::remove_file(&plan_path).unwrap();
+        let until_flag = format!("--until={}", plan["cut_time"].as_str().unwrap());
+        let result = run_xalog(&["plan-restore", &archive_flag, &until_flag, plan_path.to_str().unwrap()]);
+        assert!(fs::read_to_string(&plan_path).unwrap().contains("1:manager:"), "{result:?}");
+        return assert!(
+            result.stdout.contains("1 committed"),
+            "the plan has ignored the later commit: {result:?}"
+        );
+    }
     archiver.kill().and_then(|()| archiver.wait()).unwrap();
     let output = create_plan();
     if state == BranchState::RolledBack {

@@ -62,6 +62,8 @@ struct StoreState<'a> {
     votes: HashMap<Xid, Vote>,
     /// Operators' commits. They may long precede a sibling's vote.
     heuristic_commits: Vec<Event>,
+    /// Why `heuristic_commits` may lack one of a retained round.
+    heuristic_commit_damage: Option<ArchiveError>,
     /// The base may have further ones.
     has_records_before_base: bool,
     /// After the cut, up to the horizon.
@@ -110,22 +112,26 @@ impl<'a, S: EventSource> Planner<'a, S> {
         Ok(())
     }
 
-    /// Returns the operators' commits in the store's retained rounds before `end_number`, the forgotten ones too.
+    /// Returns the operators' commits in the store's retained rounds before `end_number`, the forgotten ones too, and
+    /// the damage at which that list ends.
     async fn list_earlier_heuristic_commits(
         &self,
         store: &StoreEntry,
         end_number: u64,
-    ) -> Result<Vec<Event>> {
+    ) -> Result<(Vec<Event>, Option<ArchiveError>)> {
         let (mut commits, mut end_number) = (Vec::new(), end_number.min(self.round.number + 1));
+        let mut last_read_number = 0;
         let read_rounds = async {
             while end_number > store.chain_round_number {
-                let checks = self.archive.read_round(end_number - 1).await?.checks;
+                last_read_number = end_number - 1;
+                let checks = self.archive.read_round(last_read_number).await?.checks;
                 let number = checks.heuristic_round_numbers.get(&store.store_id).copied();
                 let Some(number) =
                     number.filter(|number| (store.chain_round_number..end_number).contains(number))
                 else {
                     break;
                 };
+                last_read_number = number;
                 let round = self.archive.read_round(number).await?;
                 let Some(entry) = round.find_store(store.store_id) else { break };
                 for index in 0..entry.chunk_count {
@@ -136,9 +142,9 @@ impl<'a, S: EventSource> Planner<'a, S> {
             }
             Ok(())
         };
-        // The list ends at a pruned round. Damage since the base fails the restore itself.
-        let _ = catch_damage(read_rounds.await)?;
-        Ok(commits)
+        let Err(damage) = catch_damage(read_rounds.await)? else { return Ok((commits, None)) };
+        let is_retained = last_read_number >= *self.archive.find_round_numbers().await?.start();
+        Ok((commits, is_retained.then_some(damage)))
     }
 
     /// Returns the store at its start. Reads back only as far as its oldest branch in doubt.
@@ -157,6 +163,7 @@ impl<'a, S: EventSource> Planner<'a, S> {
             cut: position,
             votes: HashMap::new(),
             heuristic_commits: Vec::new(),
+            heuristic_commit_damage: None,
             has_records_before_base: first_number.is_none(),
             later_events: Vec::new(),
         };
@@ -171,7 +178,8 @@ impl<'a, S: EventSource> Planner<'a, S> {
             }
         }
         let first_number = first_number.unwrap_or(base.round_number + 1);
-        store.heuristic_commits = self.list_earlier_heuristic_commits(entry, first_number).await?;
+        (store.heuristic_commits, store.heuristic_commit_damage) =
+            self.list_earlier_heuristic_commits(entry, first_number).await?;
         self.scan_events(base, first_number, |event| store.apply_event(event)).await?;
         Ok(store)
     }
@@ -231,6 +239,11 @@ impl<'a, S: EventSource> Planner<'a, S> {
         let mut stores: Vec<_> = loads.buffered(CONCURRENT_STORE_COUNT).try_collect().await?;
         self.advance_cuts(&mut stores).await?;
         let transactions = self.assess_transactions(&stores).await?;
+        if transactions.iter().any(|transaction| !transaction.assessment.is_proven)
+            && let Some(damage) = stores.iter_mut().find_map(|store| store.heuristic_commit_damage.take())
+        {
+            return Err(damage);
+        }
         Ok(RestorePlan { cuts: stores.iter().map(|store| store.cut).collect(), transactions })
     }
 }

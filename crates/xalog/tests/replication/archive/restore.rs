@@ -116,6 +116,29 @@ async fn an_operators_commit_long_before_a_vote_needs_a_flag() {
 }
 
 #[tokio::test]
+async fn a_plan_presumes_no_rollback_if_it_cannot_read_an_operators_commit() {
+    let (nodes, archive, archiver) = start_archived_nodes().await;
+    prepare_branch(&nodes[0].create_client(), "booking", vec![put("booking", "")]).await;
+    nodes[0].run_command(&["commit", "1:booking:", "--reason=the manager hangs"]).assert_success();
+    nodes[0].run_command(&["forget", "1:booking:"]).assert_success();
+    for _ in 0..3 {
+        archive.wait_for_restore_point().await;
+    }
+    let time_before_vote = archive.wait_for_restore_point().await.round.unix_time_ms;
+    let chunks_directory = format!("{}/stores/{}", archive.url, nodes[0].process.read_store_id().unwrap());
+    prepare_branch(&nodes[1].create_client(), "booking", vec![put("booking", "")]).await;
+    archive.wait_for_restore_point().await;
+    let time_after_vote = archive.wait_for_restore_point().await.round.unix_time_ms;
+    drop(archiver);
+
+    let mut command = std::process::Command::new("find");
+    command.args([&chunks_directory, "-name", "*.chunk", "-exec", "truncate", "--size=1", "{}", "+"]);
+    assert!(command.status().unwrap().success());
+    archive.run_plan(time_after_vote).assert_failure(8, ".chunk");
+    archive.run_plan(time_before_vote).assert_success();
+}
+
+#[tokio::test]
 async fn a_vote_whose_sibling_is_not_in_the_archive_needs_a_flag() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;
     let java_context = format!("{} {}/00:01", "f".repeat(32), "ab".repeat(16));

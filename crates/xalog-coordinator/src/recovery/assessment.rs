@@ -339,7 +339,10 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     }
     let contexts = votes.iter().flat_map(|vote| &vote.in_doubt).map(|vote| &vote.coordinator_context);
     let contexts = contexts.filter(|_| !is_coordinator_format(xid.format_id));
-    if contexts.clone().any(|context| context.ends_with(TRUNCATION_MARKER)) {
+    if contexts
+        .clone()
+        .any(|context| context.ends_with(TRUNCATION_MARKER) && list_sibling_stores(context).next().is_some())
+    {
         described_answers.push((None, "a vote names only some of the participants".into()));
     }
     let sibling_stores = contexts.flat_map(|context| list_sibling_stores(context));
@@ -530,6 +533,13 @@ mod tests {
                 assert_eq!(assess_transaction(&Xid::default(), &answers).decision, expected, "{context}");
             }
         }
+    }
+
+    #[test]
+    fn an_ellipsis_in_a_foreign_context_hides_no_store() {
+        let response = build_response(0, "prepared", b"booking 17 for Aurora Shipping ...").unwrap();
+        let assessment = assess_transaction(&Xid::default(), &[("node", Some(&response))]);
+        assert_eq!(assessment.decision, Some(Decision::Rollback));
     }
 
     #[test]

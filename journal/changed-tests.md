@@ -312,3 +312,4 @@ A model that wrote none of them read each change to an existing test, checker or
 | `NodeChannelTest.concurrentMessagesOfAnySizeCrossFramesAndWindows` | The test's server shrinks the window to 10,000 bytes. If the client has sent more before it sees that, Netty's server may never send a `WINDOW_UPDATE`. A first message of 16,350 bytes hung 2 of 10 connections, and one of 1 byte none. A node only enlarges the window | A small message comes first, as a client's handshake does |
 | `a_later_backup_copies_the_difference_and_follows_the_cleaner` | It read `was_rebuilt` from the log's last line, and failed once on a loaded machine. By inference, another line had followed | It reads the last `was_rebuilt`, and prints the log |
 | `snapshots_show_one_instant_and_whole_transactions` | One rare event was in none of its 40 seeds, after changes that alter every schedule | The same seeds run, and up to 160 more while an event is missing |
+| `values_are_accepted_while_the_first_file_set_to_one_of_two_followers_stalls` | If a follower won the first election, the stall also hit the file set for the test's leader, to which no leader hands over without an index any more | The stall spares that member. Its own file set to one follower stalls as before |

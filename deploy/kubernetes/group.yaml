@@ -36,7 +36,8 @@ spec:
   # No member is ready without the others.
   podManagementPolicy: Parallel
   # A rolling update would stop a member while one with a lower ordinal is down. Run replace-pods instead.
-  updateStrategy: {type: OnDelete}
+  # The null removes the default that the API server has added to an existing StatefulSet.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app.kubernetes.io/name: xalog, app.kubernetes.io/instance: inventory}
   template:

@@ -17,7 +17,8 @@ esac
 
 
 def test_the_controller_replaces_no_running_pod() -> None:
-    assert read_manifest("group.yaml")["StatefulSet"]["spec"].get("updateStrategy") == {"type": "OnDelete"}
+    strategy = read_manifest("group.yaml")["StatefulSet"]["spec"].get("updateStrategy")
+    assert strategy == {"type": "OnDelete", "rollingUpdate": None}
 
 
 def test_each_pod_is_deleted_once_it_is_safe_to_stop_and_the_previous_one_is_ready(tmp_path: Path) -> None:

@@ -73,6 +73,8 @@ pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A connection that answers nothing for this long is replaced.
 pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// For which a forced admission waits for the first answer of each other member.
+pub const CLAIM_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each attempt of a damaged member without a leader reads its log from the checkpoint on.
 pub const TAIL_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// Between the lookups of a name at which an unexpected directory answers. Each costs a TLS handshake.

@@ -168,6 +168,25 @@ async fn a_wrongly_forced_admission_does_not_overwrite_the_acknowledged_records(
 }
 
 #[tokio::test]
+async fn a_forced_admission_lasts_although_it_precedes_the_first_answer_of_a_member() {
+    // The order of two claims can depend on the random process IDs.
+    for _ in 0..3 {
+        let (mut group, [_, old, lagging]) = roll_back_only_copy().await;
+        group.members[lagging].pause().unwrap();
+        group.members[old].restart().unwrap();
+        group.wait_for_state(old, NodeState::Joining).await;
+        let endpoint = group.members[old].get_endpoint();
+        let command = tokio::task::spawn_blocking(move || {
+            run_xalog(&[&ADMIT_COMMAND[..], &["--endpoint", &endpoint]].concat())
+        });
+        sleep(Duration::from_millis(300)).await;
+        group.members[lagging].resume().unwrap();
+        command.await.unwrap().assert_success();
+        assert_eq!(try_get(&group.connect_to_leader().await, "row").await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
 async fn an_old_disk_and_a_lagging_follower_elect_nobody() {
     let (mut group, [leader, old, lagging]) = roll_back_only_copy().await;
     sleep(OBSERVATION_TIME).await;

@@ -171,10 +171,8 @@ impl Machine {
     /// failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
         if self.has_stalled_log(member) {
-            // Every disk may be that slow, so only an announced shutdown demotes it.
-            let has_stop_request = self.is_stop_requested
-                || self.list_responsive_peers().any(|peer| peer.is_stop_requested == Some(true));
-            return has_stop_request && self.lacks_restart_witnesses();
+            // Every disk may be that slow, so only the leader's shutdown demotes it, which needs a new epoch.
+            return self.is_stop_requested && self.lacks_restart_witnesses();
         }
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
             && self.is_silent_for_other_voters(member)

@@ -75,6 +75,12 @@ impl Machine {
         followers.into_iter().map(|(_, process_id)| process_id).collect()
     }
 
+    /// Whether each other member has answered this process, or its own has ended.
+    pub fn has_claims_of_all_members(&self) -> bool {
+        self.list_other_members()
+            .all(|member| self.peers.find_latest(member).is_some() || self.peers.has_lost_admission(member))
+    }
+
     /// Precedes each admission for which no leader has made a claim.
     pub(super) fn claim_own_process(&mut self) {
         if !self.is_admitted {

@@ -22,10 +22,13 @@ impl Machine {
     }
 
     fn has_restart_witnesses(&self, is_counted: impl Fn(&Heartbeat) -> bool) -> bool {
+        let needs_new_epoch = self.is_stop_requested && self.is_leader();
         self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
             true => !self.is_stop_requested,
             false => self.find_responsive_peer(id).is_some_and(|peer| {
-                peer.is_stop_requested == Some(false) && !peer.has_stalled_log() && is_counted(peer)
+                peer.is_stop_requested == Some(false)
+                    && !(needs_new_epoch && peer.has_stalled_log())
+                    && is_counted(peer)
             }),
         })
     }
@@ -61,7 +64,7 @@ impl Machine {
         };
         let awaits_demotion = |member: &Member| {
             membership.is_voter(member.id)
-                && (is_silent(member) || self.has_stalled_log(member))
+                && (is_silent(member) || (self.is_leader() && self.has_stalled_log(member)))
                 && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
         };
         self.awaits_disk_probes()

@@ -7,13 +7,15 @@ use xalog_log::SegmentId;
 
 use super::{Directory, GroupMember};
 use crate::{
-    control::{Command, Event, Heartbeat, MemberList, MemberPhase, MemberSummary, Successor, TransferCause},
+    control::{
+        Command, Event, Heartbeat, Machine, MemberList, MemberPhase, MemberSummary, Successor, TransferCause,
+    },
     error::{ReplicationError, Result, fail},
     protocol::{ControlRequest, Replacement},
     replicator::LeaderReplicator,
     tuning::{
-        DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT, SHUTDOWN_DEMOTION_TIMEOUT,
-        SUCCESSOR_POLL_INTERVAL,
+        CLAIM_WAIT_TIMEOUT, DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT,
+        SHUTDOWN_DEMOTION_TIMEOUT, SUCCESSOR_POLL_INTERVAL,
     },
 };
 
@@ -78,7 +80,13 @@ impl GroupMember {
                 address,
                 new_id: self.environment.scheduler.generate_random(),
             }),
-            ControlRequest::ForceAdmission(()) => Event::Command(Command::ForceAdmission),
+            ControlRequest::ForceAdmission(()) => {
+                // A claim for the previous process would end the admission if it arrived afterwards.
+                let _ =
+                    timeout(CLAIM_WAIT_TIMEOUT, self.machine.wait_until(Machine::has_claims_of_all_members))
+                        .await;
+                Event::Command(Command::ForceAdmission)
+            }
             ControlRequest::StepDownWithoutQuorum(()) => Event::Command(Command::StepDownWithoutQuorum),
             ControlRequest::FinalizeUpgrade(()) => Event::Command(Command::FinalizeUpgrade),
         };

@@ -294,6 +294,19 @@ fn a_leader_restarts_after_a_shutdown_beside_a_voter_with_a_stalled_disk() {
 }
 
 #[test]
+fn the_shutdown_of_a_follower_does_not_demote_a_voter_with_a_stalled_disk() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let node = &mut cluster.nodes[1];
+    (node.is_log_blocked, node.log_phase, node.remaining_write_count) =
+        (true, Some(LogPhase::Syncing), Some(0));
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    stop_node(&mut cluster, 2);
+    let node = &mut cluster.nodes[1];
+    (node.is_log_blocked, node.log_phase, node.remaining_write_count) = (false, None, None);
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
+#[test]
 fn a_follower_restarts_while_only_the_leader_cannot_reach_the_other_follower() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.cut_links = vec![(0, 2), (2, 0)];

@@ -15,13 +15,16 @@ use xalog_simulation::group::{
     network::{Host, refuse_heartbeat},
 };
 
+use super::fixture::LEADER_ADDRESS;
+
 #[derive(Default)]
 pub struct NetworkState {
     /// By address.
     pub processes: BTreeMap<String, MemberProcess>,
     /// Of the requests of a file transfer, and not of batches.
     pub file_delay: Duration,
-    /// The follower to which `file_delay` does not apply.
+    /// The follower to which `file_delay` does not apply. Nor does it then apply to the usual leader, which needs a
+    /// file set before an interim leader hands over to it.
     pub undelayed_index: Option<usize>,
     /// The rate in bytes a second at which the first follower takes batches and files.
     pub first_follower_rate: Option<f64>,
@@ -112,8 +115,10 @@ impl Peer for Connection {
         if is_recipient(stalled_index) {
             return Box::pin(std::future::pending());
         }
+        let is_undelayed = is_recipient(state.undelayed_index)
+            || (state.undelayed_index.is_some() && self.address == LEADER_ADDRESS);
         let delay = match call.request {
-            _ if self.is_for_files && !is_recipient(state.undelayed_index) => state.file_delay,
+            _ if self.is_for_files && !is_undelayed => state.file_delay,
             Request::GetStatus => state.handshake_delay,
             _ => Duration::ZERO,
         };

@@ -278,3 +278,34 @@ assert len(os.listdir("/proc/self/task")) > 1
 def test_grpc_does_not_shut_down_in_the_background(node):
     """A fork during that shutdown hangs a later fork, or its child, about once in 500 times."""
     run_script(GRPC_AFTER_CLOSE, node)
+
+
+def test_exception_at_any_function_call_of_subscribe_propagates_without_a_deadlock(node):
+    script = """
+import faulthandler, gc, itertools, sys, xalog
+client = xalog.Client(sys.argv[1])
+client.subscribe().close()
+# The address is cached now. Without further lookups, the sequence of calls is deterministic.
+xalog._hosts._Host.wait_for_result = lambda host: None
+for call_index in itertools.count():
+    faulthandler.dump_traceback_later(60, exit=True)
+    call_indexes, interruptions, feed = itertools.count(), [], None
+    def trace_call(frame, event, argument):
+        if next(call_indexes) == call_index:
+            interruptions.append(frame.f_code.co_name)
+            raise KeyboardInterrupt
+    sys.settrace(trace_call)
+    try:
+        feed = client.subscribe()
+    except KeyboardInterrupt:
+        pass
+    else:
+        sys.settrace(None)
+        assert feed.position
+        feed.close()
+    gc.collect()
+    if not interruptions:
+        break
+assert call_index > 10
+"""
+    run_script(script, node)

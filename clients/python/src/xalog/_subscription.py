@@ -5,9 +5,11 @@ gRPC cannot tell whether a message has arrived without waiting for it, so a thre
 
 from __future__ import annotations
 
+import _thread
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from queue import Empty, SimpleQueue
 
 import grpc
@@ -26,12 +28,14 @@ _BACKLOG_TIMEOUT = 0.0005
 
 
 def _receive_messages(
-    messages: Iterator[bytes], events: SimpleQueue[bytes | proto.Error], credits: SimpleQueue[int | None]
+    start_call: Callable[[], Iterator[bytes]],
+    events: SimpleQueue[bytes | proto.Error],
+    credits: SimpleQueue[int | None],
 ) -> None:
     """credits has the bytes that the consumer has taken, and then None."""
     buffered_bytes, error = 0, create_unavailable("the node has ended the change feed")
     try:
-        for message in messages:
+        for message in start_call():
             events.put(message)
             buffered_bytes += len(message) + _MESSAGE_OVERHEAD_BYTES
             while buffered_bytes >= _MAX_BUFFERED_BYTES or not credits.empty():
@@ -41,13 +45,17 @@ def _receive_messages(
     except grpc.RpcError as failure:
         if failure.code() is not grpc.StatusCode.CANCELLED:
             error = extract_error(failure)
+    except ValueError as failure:
+        # gRPC raises this if the channel was closed before the call started.
+        error = create_unavailable(f"cannot start the Subscribe call: {failure}")
     finally:
         events.put(error)
 
 
-def _stop_thread(call: grpc.Call, credits: SimpleQueue[int | None]) -> None:
+def _stop_thread(channel: grpc.Channel, credits: SimpleQueue[int | None]) -> None:
     credits.put(None)
-    call.cancel()
+    # close blocks, and the garbage collector may run this on a thread that holds one of gRPC's locks.
+    _thread.start_new_thread(channel.close, ())
 
 
 class Subscription:
@@ -59,17 +67,20 @@ class Subscription:
             "/xalog.v1.ChangeFeed/Subscribe"
         )
         metadata = (("xalog-store-id", store_id.hex()),) if store_id else ()
-        call = subscribe(request.SerializeToString(), metadata=metadata)
+        # A signal handler's exception during the start of a call would deadlock the channel's close.
+        start_call = partial(subscribe, request.SerializeToString(), metadata=metadata)
         self._events: SimpleQueue[bytes | proto.Error] = SimpleQueue()
         self._credits: SimpleQueue[int | None] = SimpleQueue()
         self._fragments = bytearray()
         # Follows the responses of the last read.
         self._error: proto.Error | None = None
         # The thread has no reference to self, so a feed that is dropped ends its call.
-        self._finalizer = weakref.finalize(self, _stop_thread, call, self._credits)
+        self._finalizer = weakref.finalize(self, _stop_thread, self._channel, self._credits)
         self._finalizer.atexit = False
-        arguments = (call, self._events, self._credits)
-        threading.Thread(target=_receive_messages, args=arguments, name="xalog-feed", daemon=True).start()
+        arguments = (start_call, self._events, self._credits)
+        thread = threading.Thread(target=_receive_messages, args=arguments, name="xalog-feed", daemon=True)
+        # Thread.start waits on a condition, which turns an interruption into a RuntimeError.
+        _thread.start_new_thread(thread.start, ())
 
     def read_response(self, timeout: float) -> feed_pb2.SubscribeResponse:
         """Waits for one response, and merges those that have arrived after it.
@@ -105,3 +116,4 @@ class Subscription:
     def close(self) -> None:
         self._credits.put(None)
         self._channel.close()
+        self._finalizer.detach()

@@ -224,3 +224,31 @@ def test_dropped_feed_ends_its_thread(client):
     ]
     del feed
     wait_until(lambda: not thread.is_alive())
+
+
+def test_catch_up_without_a_timeout_receives_no_fragment(node, connect, monkeypatch):
+    # A loaded machine must not cause the timeout that enables fragments.
+    monkeypatch.setattr("xalog._change_feed._RESPONSE_TIMEOUT", 60.0)
+    client = connect(node.endpoint, request_timeout=120)
+    with client.subscribe() as feed:
+        position = feed.position
+    value, messages, receive_messages = os.urandom(64 << 10), [], xalog._subscription._receive_messages
+    for _ in range(32):
+        put_row(client, b"document", value)
+
+    def record_messages(start_call, *queues):
+        receive_messages(lambda: (messages.append(message) or message for message in start_call()), *queues)
+
+    monkeypatch.setattr("xalog._subscription._receive_messages", record_messages)
+    with client.subscribe(position) as feed:
+        assert [next(feed).changes for _ in range(32)] == [[RowChange(b"document", value)]] * 32
+    assert max(map(len, messages)) > 256 << 10
+    assert not any(feed_pb2.SubscribeResponse.FromString(message).commits_fragment for message in messages)
+
+
+def test_response_timeout_enables_fragments(client, proxy, connect):
+    with connect(proxy.endpoint, request_timeout=120).subscribe() as feed:
+        proxy.discard("responses")
+        put_row(client, b"key", b"value")
+        assert next(feed).changes == [RowChange(b"key", b"value")]
+        assert feed._request.accepts_fragments

@@ -13,7 +13,7 @@ from xalog._connection import CLOSED_ERROR
 from xalog._errors import ConnectError, decode_error
 from xalog._feed_failures import FeedFailures
 from xalog._members import LeaderSearch
-from xalog._subscription import Subscription
+from xalog._subscription import ResponseTimeoutError, Subscription
 from xalog._xid import Xid, decode_xid
 from xalog.v1 import feed_pb2
 
@@ -81,7 +81,6 @@ class ChangeFeed:
             position=position,
             key_prefix=key_prefix,
             prefers_leader=len(self._configured_addresses) > 1,
-            accepts_fragments=True,
         )
         self._reset_failures()
         self._consumed_position = ""
@@ -210,11 +209,17 @@ class ChangeFeed:
             if self._connection.is_closed:
                 self._end_subscription()
                 raise decode_error(CLOSED_ERROR, self._address)
+            timeout = _RESPONSE_TIMEOUT + failure_duration
+            # Each fragment waits for the GIL on three threads, so a subscription requests fragments only
+            # after a response timeout, or if such a timeout would exhaust the request timeout.
+            if self._subscription is None and failure_duration + timeout >= self._timeout:
+                self._request.accepts_fragments = True
             try:
-                self._read_from_member(_RESPONSE_TIMEOUT + failure_duration)
+                self._read_from_member(timeout)
                 return
             except ConnectError as failure:
                 error = failure.error
+                self._request.accepts_fragments |= isinstance(failure, ResponseTimeoutError)
             failures.record_failure(self._address, error)
             self._record_members(error.members.voter_addresses)
             self._address = self._find_next_address(failures)

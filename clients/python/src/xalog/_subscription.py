@@ -27,6 +27,10 @@ _MESSAGE_OVERHEAD_BYTES = 256
 _BACKLOG_TIMEOUT = 0.0005
 
 
+class ResponseTimeoutError(ConnectError):
+    """No response or fragment has arrived within the timeout of `Subscription.read_response`."""
+
+
 def _receive_messages(
     start_call: Callable[[], Iterator[bytes]],
     events: SimpleQueue[bytes | proto.Error],
@@ -108,9 +112,9 @@ class Subscription:
             merged.MergeFromString(bytes(self._fragments) + event)
             self._fragments, has_response = bytearray(), True
         if not has_response:
-            raise ConnectError(
-                self._error or create_unavailable(f"no response arrived within {timeout:.1f} s")
-            )
+            if self._error is not None:
+                raise ConnectError(self._error)
+            raise ResponseTimeoutError(create_unavailable(f"no response arrived within {timeout:.1f} s"))
         return merged
 
     def close(self) -> None:

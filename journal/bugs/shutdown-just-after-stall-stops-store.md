@@ -4,8 +4,8 @@ Status: open
 Rank: 3
 Scripts: none
 
-- **Found by:** the model that fixed [the bug for an earlier stall](shutdown-beside-unnoticed-stall-stops-store.md), by reading.
+- **Found by:** the model that worked on [the bug for an idle store](shutdown-beside-unnoticed-stall-stops-store.md), by reading.
 - **Symptom:** If the disk stalls less than 2 s before the shutdown, or during it, the former leader is not admitted until that disk recovers. `--safe-to-stop` has the same window.
 - **Cause:** A write within the last 2 s counts as evidence. The stalled voter cannot store the successor's epoch, and so is no witness.
-- **Tried:** The disk probe, which shortened the window to those 2 s. Untried: requiring a write after the request. That narrows it further, but a disk can stall after any evidence, and then this is [a crash beside a silent voter](crash-beside-silent-voter-stops-group.md).
+- **Tried:** Demoting a voter whose append has blocked for 2 s, which leaves this window. Untried: requiring a write after the request. That narrows it further, but a disk can stall after any evidence, and then this is [a crash beside a silent voter](crash-beside-silent-voter-stops-group.md).
 - **Test:** `a_leader_restarts_after_a_shutdown_just_after_the_disk_of_a_voter_has_stalled` in `crates/xalog-replication/src/control/tests/silent_members.rs`, expected to fail.

@@ -379,7 +379,7 @@ impl Machine {
             Event::SessionFailed { follower_id } => self.record_session_failure(follower_id),
             Event::ResourcesExhausted => self.step_down_and_abstain("it lacks file descriptors or memory"),
             Event::StateStored { stored, log } if self.pending_state.as_ref() == Some(&stored) => {
-                self.disk_probe.record_write();
+                self.disk_probe.idle_tick_count = 0;
                 self.set_stored_state(stored);
                 log.into_iter().for_each(|log| self.set_log(log));
                 self.forced_removal.take_if(|removal| removal.new_id == self.stored.id);
@@ -506,10 +506,9 @@ impl Machine {
             is_stop_requested: Some(self.is_stop_requested),
             is_log_stalled: Some(
                 matches!(self.phase, Phase::Follower)
-                    && (self.timers.unobserved_tick_count > STALLED_FOLLOWER_TICKS
-                        || self.disk_probe.is_overdue()),
+                    && self.timers.unobserved_tick_count > STALLED_FOLLOWER_TICKS,
             ),
-            requests_disk_probe: self.disk_probe.request_tick_count > 0 || self.awaits_disk_probes(),
+            requests_disk_probe: self.disk_probe.request_tick_count > 0,
             has_recent_write: Some(self.disk_probe.has_recent_write()),
             unready_ids: self.get_unready_ids().into(),
             has_caught_up: self.has_caught_up(),

@@ -1,5 +1,4 @@
-//! An idle voter keeps up although its disk has stalled. So it stores its state again when a member
-//! asks whether it may stop, or the leader stops.
+//! An idle voter keeps up although its disk has stalled. So it stores its state again when a member asks whether it may stop.
 
 use super::{Heartbeat, Machine, Phase, Tip};
 use crate::tuning::{DISK_PROBE_TICKS, STALLED_FOLLOWER_TICKS};
@@ -9,9 +8,7 @@ pub(super) struct DiskProbe {
     /// Until this member's heartbeats no longer request a probe.
     pub request_tick_count: u32,
     /// Since the last write that it has completed.
-    idle_tick_count: u32,
-    /// Since the first probe after that write.
-    probe_tick_count: Option<u32>,
+    pub idle_tick_count: u32,
     /// At the last tick.
     tip: Option<Tip>,
 }
@@ -19,19 +16,8 @@ pub(super) struct DiskProbe {
 impl DiskProbe {
     pub fn advance_tick(&mut self, tip: Option<Tip>) {
         self.request_tick_count = self.request_tick_count.saturating_sub(1);
-        self.idle_tick_count = self.idle_tick_count.saturating_add(1);
-        self.probe_tick_count = self.probe_tick_count.map(|count| count.saturating_add(1));
-        if std::mem::replace(&mut self.tip, tip) != tip {
-            self.record_write();
-        }
-    }
-
-    pub fn record_write(&mut self) {
-        (self.idle_tick_count, self.probe_tick_count) = (0, None);
-    }
-
-    pub fn is_overdue(&self) -> bool {
-        self.probe_tick_count > Some(STALLED_FOLLOWER_TICKS)
+        let has_new_batch = std::mem::replace(&mut self.tip, tip) != tip;
+        self.idle_tick_count = if has_new_batch { 0 } else { self.idle_tick_count.saturating_add(1) };
     }
 
     /// A voter under load counts for as long after its disk has stalled.
@@ -54,7 +40,6 @@ impl Machine {
             && self.stored.membership.is_voter(self.stored.id)
             && self.can_store_state()
         {
-            self.disk_probe.probe_tick_count.get_or_insert(0);
             self.store_state(self.stored.clone());
         }
     }

@@ -203,7 +203,7 @@ pub struct Heartbeat {
     /// `STOP_REQUEST`: the sender exits soon. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 62)]
     pub is_stop_requested: Option<bool>,
-    /// The sender is a follower, and an append or a disk probe has not succeeded for seconds. `None` from release 0.3.0.
+    /// The sender is a follower, and one write has blocked its log for seconds. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 63)]
     pub is_log_stalled: Option<bool>,
     /// From a leader. See [`super::Event::FollowersObserved`].

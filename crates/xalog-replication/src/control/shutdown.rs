@@ -18,29 +18,13 @@ impl Machine {
     /// Whether the responsive voters that keep running are too few to readmit those that stop. A voter of release 0.3.0
     /// announces no shutdown, so it counts as one that stops. One with a stalled log cannot store the next leader's epoch.
     pub(super) fn lacks_restart_witnesses(&self) -> bool {
-        !self.has_restart_witnesses(|_| true)
-    }
-
-    fn has_restart_witnesses(&self, is_counted: impl Fn(&Heartbeat) -> bool) -> bool {
         let needs_new_epoch = self.is_stop_requested && self.is_leader();
-        self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
+        !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
             true => !self.is_stop_requested,
             false => self.find_responsive_peer(id).is_some_and(|peer| {
-                peer.is_stop_requested == Some(false)
-                    && !(needs_new_epoch && peer.has_stalled_log())
-                    && is_counted(peer)
+                peer.is_stop_requested == Some(false) && !(needs_new_epoch && peer.has_stalled_log())
             }),
         })
-    }
-
-    /// Whether this stopping leader relies on an idle witness, which has yet to show that it could store the next epoch.
-    pub(super) fn awaits_disk_probes(&self) -> bool {
-        let is_idle = |peer: &Heartbeat| peer.has_caught_up && peer.has_recent_write == Some(false);
-        self.is_stop_requested
-            && self.is_leader()
-            && self.stored.membership.can_spare(self.stored.id)
-            && !self.lacks_restart_witnesses()
-            && !self.has_restart_witnesses(|peer| !is_idle(peer))
     }
 
     /// Whether this member's next process needs a demotion, for which the leader needs this process.
@@ -67,10 +51,9 @@ impl Machine {
                 && (is_silent(member) || (self.is_leader() && self.has_stalled_log(member)))
                 && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
         };
-        self.awaits_disk_probes()
-            || (membership.is_voter(self.stored.id)
-                && self.lacks_restart_witnesses()
-                && self.list_other_members().any(awaits_demotion))
+        membership.is_voter(self.stored.id)
+            && self.lacks_restart_witnesses()
+            && self.list_other_members().any(awaits_demotion)
     }
 
     pub(super) fn has_stalled_log(&self, member: &Member) -> bool {

@@ -319,6 +319,19 @@ fn a_follower_restarts_while_only_the_leader_cannot_reach_the_other_follower() {
 }
 
 #[test]
+fn the_shutdown_of_an_idle_leader_does_not_demote_a_voter_whose_writes_take_three_seconds() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.is_idle = true;
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    cluster.nodes[1].remaining_write_count = Some(0);
+    cluster.step_machine(0, Event::StopRequested).unwrap();
+    cluster.run_ticks(60);
+    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
+}
+
+/// `journal/bugs/shutdown-beside-unnoticed-stall-stops-store.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 200 ticks")]
 fn a_leader_restarts_after_a_shutdown_beside_an_idle_voter_with_a_stalled_disk() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.is_idle = true;
@@ -328,16 +341,6 @@ fn a_leader_restarts_after_a_shutdown_beside_an_idle_voter_with_a_stalled_disk()
     cluster.restart_node(0);
     cluster.is_idle = false;
     cluster.wait_for_commit(10 * FAILOVER_TICKS);
-}
-
-#[test]
-fn the_shutdown_of_an_idle_leader_waits_only_for_one_write_of_each_follower() {
-    let mut cluster = Cluster::new(1, 3, 3);
-    cluster.is_idle = true;
-    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
-    cluster.step_machine(0, Event::StopRequested).unwrap();
-    cluster.wait_until(2, |cluster| !cluster.get_machine(0).should_delay_shutdown());
-    assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
 }
 
 /// `journal/bugs/shutdown-just-after-stall-stops-store.md`

@@ -30,6 +30,7 @@ use crate::{
     cut_check::check_live_stores,
     error::catch_damage,
     pruning::Pruner,
+    round_watch::RoundWatch,
     store_source::StoreSource,
 };
 
@@ -87,6 +88,7 @@ struct Archiver<'a> {
     /// that store, because the winner may reach it, and would lose each race in which it copies a backlog.
     race_backoff: Option<(Instant, Duration)>,
     has_silent_store: bool,
+    round_watch: RoundWatch,
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -251,7 +253,8 @@ impl Archiver<'_> {
         let previous_start_time = std::mem::replace(&mut self.round_start_time, Instant::now());
         let (starts, clock_time_ms) = (self.read_positions().await?, get_unix_time_ms());
         self.has_silent_store = starts.contains(&None);
-        self.race_backoff.take_if(|_| !self.has_silent_store);
+        self.race_backoff
+            .take_if(|_| !self.has_silent_store || self.round_watch.has_writer_stopped(previous));
         if self.race_backoff.is_some_and(|(start_time, delay)| start_time.elapsed() < delay) {
             return Ok(None);
         }
@@ -278,11 +281,9 @@ impl Archiver<'_> {
             }
         }
         let mut round = Round { number, id: rand::random(), stores, ..Round::default() };
-        round.set_times(
-            previous,
-            clock_time_ms,
-            (self.round_start_time - previous_start_time).as_millis() as u64,
-        );
+        let elapsed =
+            (self.round_start_time - previous_start_time).max(self.round_watch.get_full_storage_duration());
+        round.set_times(previous, clock_time_ms, elapsed.as_millis() as u64);
         let (context, shared_round) = ((self.archive, self.metrics), &round);
         let answers =
             self.sources.iter_mut().zip(&positions).filter_map(|(source, answer)| Some((source, (*answer)?)));
@@ -373,6 +374,7 @@ impl Archiver<'_> {
                 (last_number, previous)
             }
         };
+        self.round_watch.observe_round(last_number);
         // Before the positions are read, because a restore needs a base that precedes its round on every store.
         self.finish_base_job().await;
         let Some(round) = self.build_round(last_number + 1, &previous).await? else { return Ok(None) };
@@ -473,7 +475,10 @@ impl Archiver<'_> {
                 Err(error @ (ArchiveError::InvalidArgument(_) | ArchiveError::UnsupportedVersion { .. })) => {
                     return Err(error);
                 }
-                Err(error) => self.report_error("cannot write a round".into(), &error),
+                Err(error) => {
+                    self.round_watch.is_storage_full |= error.is_storage_full();
+                    self.report_error("cannot write a round".into(), &error);
+                }
             }
         }
     }
@@ -526,6 +531,7 @@ pub async fn run_archiver(
         future_round: None,
         race_backoff: None,
         has_silent_store: false,
+        round_watch: RoundWatch::new(0),
     };
     tokio::select! {
         result = archiver.write_rounds() => result,

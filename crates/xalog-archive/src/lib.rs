@@ -18,6 +18,7 @@ mod point_search;
 mod pruning;
 mod request_timeout;
 mod round;
+mod round_watch;
 mod storage;
 mod store_source;
 #[cfg(test)]

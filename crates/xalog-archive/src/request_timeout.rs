@@ -25,7 +25,7 @@ use tokio::time::sleep;
 
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In bytes per second, for all uploads together.
-const INITIAL_MIN_UPLOAD_RATE: u64 = 128 << 10;
+const INITIAL_MIN_UPLOAD_RATE: u64 = 4 << 20;
 const LOWEST_MIN_UPLOAD_RATE: u64 = 8 << 10;
 
 #[derive(Debug)]
@@ -43,7 +43,7 @@ struct TimeoutService {
 struct Uplink {
     /// Has one more reference for each running upload.
     upload_counter: Arc<()>,
-    /// The link's assumed lower bound. A fast upload raises it, and a timeout lowers it.
+    /// The link's assumed lower bound. A fast upload raises it, and a timeout halves it.
     min_rate: AtomicU64,
 }
 
@@ -73,15 +73,15 @@ impl Uplink {
             biased;
             result = upload => {
                 let half_rate = byte_count / 2 / (start_time.elapsed().as_secs() + 1);
-                if half_rate >= INITIAL_MIN_UPLOAD_RATE {
-                    self.min_rate.store(half_rate, Relaxed);
-                }
+                self.min_rate.fetch_max(half_rate, Relaxed);
                 Some(result)
             }
             () = wait_for_timeout => {
-                // A single upload has more likely lost its response.
-                let rate = if count_uploads() > 1 { start_rate / 2 } else { start_rate };
-                self.min_rate.fetch_min(rate.clamp(LOWEST_MIN_UPLOAD_RATE, INITIAL_MIN_UPLOAD_RATE), Relaxed);
+                // Fewer bytes fit into `INACTIVITY_TIMEOUT` at the lowest rate, so their response was lost.
+                if byte_count * count_uploads() > LOWEST_MIN_UPLOAD_RATE * INACTIVITY_TIMEOUT.as_secs() {
+                    let rate = (start_rate / 2).clamp(LOWEST_MIN_UPLOAD_RATE, INITIAL_MIN_UPLOAD_RATE);
+                    self.min_rate.fetch_min(rate, Relaxed);
+                }
                 None
             }
         }
@@ -143,6 +143,9 @@ mod tests {
     async fn concurrent_uploads_complete_on_a_slow_link() {
         let uplink = Uplink::default();
         assert_eq!(count_uploaded_parts(&uplink, 14_000_000).await, 16);
+        for _ in 0..5 {
+            count_uploaded_parts(&uplink, 1_100_000).await;
+        }
         assert_eq!(count_uploaded_parts(&uplink, 1_100_000).await, 16);
         count_uploaded_parts(&uplink, 600_000).await;
         assert_eq!(count_uploaded_parts(&uplink, 600_000).await, 16);
@@ -151,11 +154,34 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_upload_without_a_response_times_out() {
         let uplink = Uplink::default();
-        for (byte_count, expected_seconds) in [(100, 31), (PART_SIZE, 62), (PART_SIZE, 62)] {
+        for (byte_count, expected_seconds) in [(100, 31), (PART_SIZE, 31), (PART_SIZE, 32)] {
             let start_time = Instant::now();
             assert_eq!(uplink.run_upload(byte_count, pending::<()>()).await, None);
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_chunk_without_a_response_times_out_soon_beside_parts_without_one() {
+        let uplink = Uplink::default();
+        // Neither a small upload's timeout nor its success lowers the rate.
+        uplink.run_upload(100, pending::<()>()).await;
+        uplink.run_upload(256 << 10, async {}).await;
+        let start_time = Instant::now();
+        tokio::select! {
+            _ = join_all((0..16).map(|_| uplink.run_upload(PART_SIZE, pending::<()>()))) => {}
+            _ = uplink.run_upload(1 << 20, pending::<()>()) => {}
+        }
+        assert_eq!(start_time.elapsed().as_secs(), 35);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_single_upload_completes_on_a_slow_link() {
+        let uplink = Uplink::default();
+        for _ in 0..7 {
+            uplink.run_upload(3 << 20, sleep(Duration::from_secs(79))).await;
+        }
+        assert_eq!(uplink.run_upload(3 << 20, sleep(Duration::from_secs(79))).await, Some(()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -164,9 +190,11 @@ mod tests {
         assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
         let start_time = Instant::now();
         assert_eq!(uplink.run_upload(PART_SIZE, pending::<()>()).await, None);
-        assert_eq!(start_time.elapsed().as_secs(), 32);
+        assert_eq!(start_time.elapsed().as_secs(), 31);
         assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
-        count_uploaded_parts(&uplink, 2_000_000).await;
+        for _ in 0..3 {
+            count_uploaded_parts(&uplink, 2_000_000).await;
+        }
         assert_eq!(count_uploaded_parts(&uplink, 2_000_000).await, 16);
     }
 }

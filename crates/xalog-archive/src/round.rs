@@ -116,7 +116,7 @@ impl Round {
         RoundTime { number: self.number, unix_time_ms: self.unix_time_ms }
     }
 
-    /// `elapsed_ms` is the monotonic time since this archiver began its previous round.
+    /// `elapsed_ms` is the monotonic time since this archiver began its previous round, or has waited for space.
     pub(crate) fn set_times(&mut self, previous: &Self, clock_time_ms: u64, elapsed_ms: u64) {
         // Two archivers' clocks may differ a little. After a larger step back, holding the time would hide these rounds.
         (self.unix_time_ms, self.clock_round_number) =

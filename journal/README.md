@@ -186,6 +186,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A proxy around PostgreSQL's resource hides a caught SQL error, and the booking splits](bugs/aop-proxy-hides-aborted-branch.md)
 - [The archiver continues from an old disk](bugs/archiver-accepts-reverted-disk.md)
 - [The archiver of a restored copy takes over `latest`](bugs/archiver-of-copy-takes-over-latest.md)
+- [The archiver makes a fleet restorable that fails its check](bugs/archiver-passes-omitted-added-store.md)
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
@@ -217,7 +218,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [During Atomikos's shutdown, commit() returns normally for a booking that has rolled back](bugs/atomikos-shutdown-acknowledges-rolled-back-booking.md)
 - [After Atomikos's shutdown, a running booking commits its PostgreSQL half alone](bugs/atomikos-shutdown-commits-database-half.md)
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
+- [Under Atomikos, a prepare of over 20 s keeps PostgreSQL's rows locked for 5 minutes](bugs/atomikos-timeout-leaves-prepared-branch.md)
 - [Under Atomikos, a timed-out transaction of one fleet starts a two-phase commit, which no other resolver finishes](bugs/atomikos-timeout-prepares-two-phase.md)
+- [Nearly every fleet backup needs manual decisions if one manager uses two applications](bugs/backup-across-applications-needs-decisions.md)
+- [A backup does not resume after a single node's restart](bugs/backup-does-not-resume-after-restart.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
 - [A fleet backup ignores a sibling's commit during the second half of its retention](bugs/backup-omits-unexpired-commit.md)
@@ -251,6 +255,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
 - [With two JVMs from one memory image, commit() returns without writing](bugs/clone-reports-unwritten-commits.md)
 - [A second JVM from one memory image splits the first one's commits](bugs/cloned-jvm-splits-commit.md)
+- [fleet.close() does not wait for the rollback of a running commit, and leaves its vote locked](bugs/close-abandons-rollback.md)
 - [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
 - [A booking commits without its entities once Hibernate's factory is closed](bugs/closed-hibernate-factory-splits-booking.md)
 - [`RecordRestores` could replace the manifest of a closed log](bugs/closed-log-records-restores.md)
@@ -260,6 +265,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A one-sync commit returns although an operator rolled back a vote while another store was paused](bugs/commit-returns-over-operator-rollback.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
+- [One common entry joins two applications of one name](bugs/common-entry-joins-equal-names.md)
 - [Concurrent jobs removed each other's staging directories](bugs/concurrent-plans-remove-staging-directory.md)
 - [Conditional rollbacks fill a nearly full only mirror, and the store stops](bugs/conditional-rollbacks-fill-the-mirror.md)
 - [The Spring context's close never ends if a bean removes its recovery helper](bugs/context-close-hangs-removing-recovery-helper.md)
@@ -273,6 +279,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Keys that were crafted to collide slowed the memtable and the lock table](bugs/crafted-keys-slow-the-memtable.md)
 - [After a crash during a renaming vote, the repeated `Prepare` denies a vote that has survived](bugs/crash-splits-rename.md)
 - [A CSV import joins rows silently if a later quote closes a missing one](bugs/csv-import-joins-rows.md)
+- [A CSV import stores `NULL` of a `bytea` column as an empty value](bugs/csv-stores-null-bytea.md)
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A store that once had an accepted loss passes the check of every later fleet restore](bugs/cut-check-skips-store-with-earlier-loss.md)
 - [A new leader could not repair a segment that its followers had already cleaned](bugs/damage-in-segment-that-others-cleaned.md)
@@ -316,8 +323,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [If `log/manifest` is damaged, no tool shows the writes of the branches that `salvage` lists as in doubt](bugs/dump-refuses-salvaged-store.md)
 - [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
 - [`DUPLICATE_XID` reports an expired commit as rolled back, without `has_unproven_rollback`](bugs/duplicate-start-reports-unproven-rollback.md)
+- [`admit-member` exits with 0 just after a start, but the admission ends and no leader is elected](bugs/early-forced-admission-ends.md)
 - [A node accepts a renewed Ed25519 certificate, with which no Java or Python client can connect](bugs/ed25519-renewal-locks-out-clients.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
+- [Any context that ends with " ..." makes a fleet restore ask for a decision](bugs/ellipsis-context-blocks-restore.md)
 - [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md) (fixed; the rest is outside the fault model)
@@ -331,6 +340,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Equal names or write lists join two applications where no rule has both subjects](bugs/equal-names-without-a-common-subject.md)
 - [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
 - [An application evicts another's claim, and then splits its committed booking](bugs/evicted-claim-splits-booking.md)
+- [The exemptions for a failed transaction's change let a manual retry commit without it](bugs/excused-change-splits-manual-retry.md)
 - [Recovery rolls back a restored vote of 0.1.0 whose sibling's commit has expired](bugs/expired-0.1.0-commit-is-rolled-back.md)
 - [A feed reports `HISTORY_EXPIRED` without asking a learner in its endpoint](bugs/expired-feed-skips-learner.md)
 - [An expired outcome decides a later transaction with the same XID](bugs/expired-outcome-decides-reused-xid.md)
@@ -345,7 +355,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A booking loses its Hibernate entities if the context closes without an event](bugs/factory-check-misses-context-close.md)
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
 - [A failed `backup` makes a backup of 0.2.0 unreadable for 0.2.0](bugs/failed-backup-upgrades-old-backup.md)
-- [One sold-out order makes the starter refuse every later booking of the request](bugs/failed-booking-refuses-later-bookings.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A few failed exports refuse every application's snapshots for an hour, and no command releases them](bugs/failed-exports-block-snapshots.md)
@@ -376,9 +385,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
 - [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
 - [A fleet's snapshot can expire after only three quarters of its timeout without a read](bugs/fleet-snapshot-expires-early.md)
+- [An entity listener's statement on a hidden `DataSource` commits alone, and the booking succeeds](bugs/flush-listener-commits-alone.md)
 - [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
 - [A follower answers a position of a discarded timeline with a retryable error](bugs/follower-hides-diverged-feed.md)
 - [On a stream, a follower ignores `expected_store_id`](bugs/follower-ignores-expected-store-id-on-stream.md)
+- [A follower's SIGTERM during a short stall of the other follower's disk stops the store until that follower returns](bugs/follower-stop-demotes-stalled-voter.md)
 - [An upgraded follower votes for a copy of a member of 0.3.0, and two leaders acknowledge commits](bugs/follower-votes-for-copy-of-old-member.md)
 - [A forced removal during a membership change lost a record, and was then refused](bugs/forced-removal-during-change.md)
 - [A forced removal does not force if the other voter has only just gone silent](bugs/forced-removal-just-after-failure-does-not-force.md)
@@ -387,13 +398,16 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A follower of another group sends clients to the wrong store](bugs/foreign-leader-hint.md)
 - [Another application's vote makes recovery release a commit whose sibling is in doubt](bugs/foreign-participants-release-commit.md)
 - [One application's releases expire the ordered IDs of all others](bugs/foreign-releases-expire-ordered-ids.md)
+- [Another application's rollback proves the rollback of a JTA branch](bugs/foreign-rollback-decides-jta-branch.md)
 - [Another application's commit makes a snapshot show an undecided write](bugs/foreign-sibling-exposes-undecided-write.md)
 - [Another application's commit makes a fleet snapshot show half of a booking](bugs/foreign-sibling-splits-snapshot.md)
 - [The outcome of an XID outside a series has no owner](bugs/foreign-xids-outside-a-series.md)
 - [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
 - [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
 - [A forked Python child that leaves a `with snapshot:` block releases its parent's snapshot](bugs/forked-child-releases-snapshot.md)
+- [After an application is split, the other part can make a resolver roll back its claimed XIDs](bugs/former-application-rolls-back-claimed-xids.md)
 - [Former claimants make a snapshot's messages exceed 32 MiB](bugs/former-claimants-overflow-snapshot.md)
+- [Fragments make a Python feed four times slower beside CPU-bound threads](bugs/fragments-slow-python-catch-up.md)
 - [A PostgreSQL primary that freezes before its failover stops Narayana's recovery for good](bugs/frozen-postgresql-login-stops-recovery.md)
 - [An archive whose volume is full is never pruned again, even after a restart with a shorter --retention](bugs/full-archive-is-never-pruned.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
@@ -414,6 +428,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On a full volume, heuristic decisions use up the reserve, and then no decision is answered, even after a restart](bugs/heuristic-decisions-exhaust-reserve.md)
 - [After an operator has decided a foreign vote, recovery applies that to the coordinator's branch](bugs/heuristic-foreign-vote-splits-booking.md)
 - [An archiver takes an idle clone of a disk for its store](bugs/idle-clone-is-archived.md)
+- [An idle leader's SIGTERM demotes a slow but working voter, and the store stops although `--safe-to-stop` succeeded](bugs/idle-leader-stop-demotes-slow-voter.md)
 - [A store that loses only markers breaks later restores](bugs/idle-revert-breaks-later-restores.md)
 - [After a zone fails, an idle surviving JVM can take 29 s to free the locks, beyond both documented bounds](bugs/idle-survivor-is-late.md)
 - [After a backward step of its clock, a resumed import writes its rows again](bugs/import-clock-step-rewrites-rows.md)
@@ -432,8 +447,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With `autoCommit(false)` and an `initialSql` in the Agroal pool, recovery decides no PostgreSQL branch](bugs/initial-sql-blocks-recovery.md)
 - [Each `REQUIRES_NEW` booking copies all suspended entities, so a batch job times out](bugs/inner-bookings-copy-all-entities.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
+- [An interrupt rolls back a commit on healthy nodes if the transaction has deferred writes](bugs/interrupt-rolls-back-commit.md)
+- [An interrupt rolls back the one-phase commit of one store's resource](bugs/interrupt-rolls-back-one-phase-commit.md)
 - [After a power loss, an interrupted `add-mirror` can need an empty directory](bugs/interrupted-add-mirror-cannot-be-repeated.md) (fixed; mirror mode is withdrawn)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
+- [A signal handler's exception during a subscription's start hangs the Python process](bugs/interrupted-subscription-hangs-python.md)
 - [The Java client accepts a node's certificate by its common name](bugs/java-accepts-common-name.md)
 - [The Java and Python clients silently drop some authorities of a CA file](bugs/java-and-python-drop-authorities.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
@@ -441,6 +459,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
 - [The Java client creates its decision log's directory with the umask's mode](bugs/java-log-directory-follows-umask.md)
 - [The Java client never reaches a node's second IP address while the first is silent](bugs/java-never-tries-second-address.md)
+- [Java accepts a write after a sibling's read-only vote if both have the same XID](bugs/java-permits-skew-under-equal-xids.md)
+- [Java refuses XIDs that a read-only transaction has used on other stores](bugs/java-refuses-reused-xids.md)
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [After its first connection to a group, a Java client never reaches a name's third address while two are silent](bugs/java-search-never-tries-third-address.md)
 - [A second open of the Java decision log in one JVM leaks a descriptor of its lock file](bugs/java-second-open-leaks-lock-descriptor.md)
@@ -496,6 +516,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A last resource's one-phase commit evades the fleet check](bugs/last-resource-commit-evades-fleet-check.md)
 - [The fleet check accepts an added store that answers only after the restored ones](bugs/late-added-store-passes-fleet-check.md)
 - [A late duplicate hides a commit from a plan](bugs/late-duplicate-hides-archived-commit.md)
+- [An abandoned restore that first starts after its replacement serves old rows](bugs/late-started-abandoned-restore-serves.md)
 - [A late worker thread writes into a reused session's next transaction](bugs/late-worker-writes-into-next-transaction.md)
 - [A process aborted if it first needed a replication runtime without a free file descriptor](bugs/lazy-runtime-aborts-without-descriptors.md)
 - [One crash of the leader during a replacement stops the group](bugs/leader-crash-during-replacement-blocks-election.md)
@@ -514,7 +535,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
+- [The API server rejects the new `group.yaml` for every store that was created with that of 0.3.0](bugs/manifest-update-is-rejected.md)
 - [An inline sync wrote the manifest, so a lack of file descriptors blocked a request thread](bugs/manifest-write-blocks-request-thread.md)
+- [A JVM that returns never acknowledges an operator's rollback of its undecided branch](bugs/manual-rollback-is-never-acknowledged.md)
 - [With MariaDB behind Agroal, a booking that times out can leave a row](bugs/mariadb-statement-commits-after-timeout.md)
 - [Members never try a name's second IP address while the first is silent](bugs/member-never-tries-second-address.md)
 - [A copy that had lost both state files served alone](bugs/member-without-both-replica-files.md)
@@ -553,7 +576,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A disk from a mirror's first copy served although that mirror had lost its copy](bugs/new-member-skips-lost-copy-check.md)
 - [Values are refused for a moment after a mirror with room begins to count](bugs/new-mirror-with-room-is-noticed-late.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
+- [A node whose CA file has only the clients' authority accepts a renewal without `serverAuth`](bugs/node-accepts-renewal-without-server-auth.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
+- [One fleet check of 0.3.0 makes the new check accept an added store](bugs/old-check-clears-added-store.md)
 - [A client of an abandoned restore stops the current one at each restart](bugs/old-client-stops-restarted-restore.md)
 - [Decision logs of 0.1.0 and 0.2.0 can split or drop a commit after their upgrade](bugs/old-decision-logs-split-commits.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
@@ -616,7 +641,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`--leader-priority` kept returning the leadership to a member with a full volume](bugs/priority-returns-to-full-volume.md)
 - [The successor of a node that is lost during `add-mirror` takes the new mirror for a dropped one](bugs/promotion-takes-new-mirror-for-dropped.md) (fixed; mirror mode is withdrawn)
 - [A pruned plan and a wrong directory were reported as damage](bugs/pruned-plan-called-damage.md)
-- [The Python client accepts a node's certificate by its common name, if it has no `subjectAltName`](bugs/python-accepts-common-name.md)
 - [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
 - [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md) (closed; what remains is outside the assumptions)
@@ -624,16 +648,20 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a backward step of its clock, Python's `resolve_outcome` reports an expired commit as rolled back](bugs/python-clock-step-hides-expired-commit.md)
 - [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
 - [A Python change feed fails with "the client is closed" as soon as its `Client` is garbage-collected](bugs/python-feed-closed-by-finalizer.md)
+- [Python accepts a write after a sibling's read-only vote once the reader is unreferenced](bugs/python-forgets-read-only-vote.md)
 - [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
 - [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
 - [`Branch.rollback()` leaves a prepared branch in doubt, without an error](bugs/python-prepared-branch-ignores-rollback.md)
 - [Python reports a refused decision as work to be retried](bugs/python-refused-decision-looks-retryable.md)
+- [The Python client cannot connect if its CA file has a key rollover's link certificate](bugs/python-refuses-rollover-authority.md)
+- [The Python client refuses a node whose subject has an emailAddress in UTF8String](bugs/python-refuses-utf8-email-subject.md)
 - [A signal handler's exception in Python's `run_with_retries` can hang another thread for good, or fail it with `ValueError`](bugs/python-signal-hangs-other-thread.md)
 - [A Python signal handler that creates a snapshot deadlocks the main thread if that was creating one too](bugs/python-snapshot-deadlocks-signal-handler.md)
 - [Python's `create_snapshot` raises `RuntimeError` in an `atexit` handler, and in every thread once the main thread has returned](bugs/python-snapshot-fails-after-main-thread.md)
 - [After `--outcome-retention` is raised, a clock that is ahead overstates `retained_age_ms`](bugs/raised-retention-overstates-retained-age.md)
 - [`read_commits()` returns one response instead of all commits that have arrived, so a batching consumer falls ever further behind](bugs/read-commits-returns-one-response.md)
 - [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
+- [A read error during `plan-restore` hides an operator's commit](bugs/read-error-hides-operator-commit.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [A read-only PostgreSQL connection loses its half of a booking](bugs/read-only-pool-splits-booking.md)
 - [In a read-only transaction, a booking commits on xalog and drops its entity](bugs/read-only-transaction-commits-xalog-half.md)
@@ -694,7 +722,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [`restore` cannot override an operator's decision in a fleet backup of 0.2.0](bugs/restore-refuses-override-of-0.2.0-backup.md)
 - [After an accepted loss, another application's rollback gets the branch's state](bugs/restored-store-shows-state-to-other-application.md)
-- [An upgraded store that needs the fleet check waits for the last store's upgrade, and no error says so](bugs/restored-store-waits-for-last-upgrade.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
 - [A resumed backup refuses the endpoint that it has built, if a former member's address serves another store](bugs/resumed-backup-refuses-own-endpoint.md)
 - [`xalog export --connections 1` writes rows out of key order if it resumes a run with more connections](bugs/resumed-export-ignores-key-order.md)
@@ -704,9 +731,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [`@RetryTransaction` makes half of the bookings fail if they have a `REQUIRES_NEW` step](bugs/retry-annotation-fails-audited-bookings.md)
+- [`@RetryTransaction` fails two thirds of the bookings whose order the controller has loaded](bugs/retry-annotation-fails-validated-bookings.md)
 - [`@RetryTransaction` commits a booking without its change to a lazily loaded entity](bugs/retry-drops-lazy-entity-change.md)
 - [A retried booking drops or repeats its change to the caller's entity](bugs/retry-drops-or-repeats-entity-change.md)
+- [After a retry, the controller's `save` overwrites the booking's committed row](bugs/retry-lets-save-undo-booking.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
+- [A retry inside `NOT_SUPPORTED` repeats its change to a suspended entity](bugs/retry-repeats-suspended-change.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md) (fixed; the rest is outside the fault model)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
 - [A store cannot be restored while its base has a branch in doubt under the XID of an expired outcome](bugs/reused-xid-makes-plan-unrestorable.md)
@@ -730,7 +760,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
-- [Only a request's first booking is retried](bugs/second-booking-is-not-retried.md)
 - [With two applications' clients of one store, Narayana replays a commit with the wrong certificate for ever](bugs/second-certificate-blocks-recovery.md)
 - [A refused second deployment in one JVM unlocks the decision log](bugs/second-class-loader-unlocks-log.md)
 - [Narayana's recovery commits through another pool's role, so an acknowledged booking stays half applied](bugs/second-pool-blocks-recovery.md)
@@ -746,12 +775,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A short run delivers only the xalog half of its logged commits](bugs/short-run-skips-database-recovery.md)
 - [A node writes into a truncated spare segment, and then never starts again](bugs/short-spare-segment-blocks-restart.md)
 - [After a group has shrunk to one node, a connected client reports another store as a retryable outage](bugs/shrunk-group-hides-wrong-store.md)
-- [The leader's restart with SIGTERM stopped an idle store if one follower's disk had stalled](bugs/shutdown-beside-unnoticed-stall-stops-store.md)
 - [A leader without a handover sometimes panics at SIGTERM](bugs/sigterm-aborts-leader.md)
 - [A SIGTERM during a handover stopped the store beside a silent voter](bugs/sigterm-during-handover-stops-store.md)
 - [SIGTERM closes the pool under running commits, and acknowledged bookings stay half applied](bugs/sigterm-leaves-database-half-prepared.md)
 - [A silent PostgreSQL primary stops commits and Narayana's recovery](bugs/silent-postgresql-failover-stops-recovery.md)
 - [A second archiver's slow clock puts later writes into a restore](bugs/slow-archiver-clock-restores-later-writes.md)
+- [After a change of leader, `finalize-upgrade` succeeds beside a slow archiver of 0.3.0](bugs/slow-archiver-misses-finalize.md)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)
 - [A slow clock at an upgrade makes an expired commit look rolled back](bugs/slow-clock-at-upgrade-proves-rollback.md)
 - [An old decision log that has run with a slow clock splits a commit of a lost run](bugs/slow-clock-hides-lost-run.md)
@@ -762,6 +791,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A slow name server makes `add-member` refuse a healthy member](bugs/slow-lookup-fails-add-member.md)
 - [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
 - [A fleet snapshot shows half of a transaction if a commit expires between its cut and its next step](bugs/slow-snapshot-omits-expired-commit.md)
+- [Five seconds of slightly slow syncs on the leader fail a running export or backup, and the export loses all its rows](bugs/slow-sync-fails-export.md)
 - [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
 - [Below about 18 Mbit/s to S3, no base of 64 MiB or more is ever uploaded](bugs/slow-uplink-completes-no-base.md)
 - [Responses with small rows count 5.6 times their size, so committed `Execute` calls get `UNAVAILABLE`](bugs/small-rows-discard-committed-response.md)
@@ -769,6 +799,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A fleet snapshot shows a state that no serial order produces](bugs/snapshot-is-not-serializable.md)
 - [After a suspension, a snapshot misses the expiry of a sibling's commit](bugs/snapshot-misses-expiry-after-suspension.md)
 - [A new member on a snapshot of a running single node deposes it](bugs/snapshot-of-single-node-takes-over.md)
+- [Releasing a snapshot evicts the history after its position, so the feed that continues it gets `HISTORY_EXPIRED`](bugs/snapshot-release-evicts-history.md)
 - [A snapshot's scan delays bookings](bugs/snapshot-scan-delays-bookings.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [A snapshot shows half of a transaction if a store has discarded one branch's commit and has another branch](bugs/snapshot-splits-same-store-siblings.md)
@@ -802,6 +833,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A new leader refuses values although it lists enough counting followers with space](bugs/storage-full-after-election-with-one-full-follower.md)
 - [A new leader refuses values just after a follower with space has completed its write quorum](bugs/storage-full-at-first-write-quorum.md)
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
+- [One idle store without rules lets a fleet export starve](bugs/store-without-rules-starves-export.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
 - [An import that was taken over reconnects, and overwrites acknowledged updates](bugs/superseded-import-overwrites-updates.md)
@@ -834,6 +866,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A unary call accepts a session and fences nothing](bugs/unary-session-fences-nothing.md)
 - [The starter accepts a plain pool inside a template, or added to a router](bugs/unchecked-data-source-splits-booking.md)
 - [Another application's vote under a booking's XID splits that booking](bugs/unclaimed-series-accepts-foreign-vote.md)
+- [Under TLS, step 2 of "Undoing bad writes" never ends](bugs/undo-copy-fails-under-tls.md)
 - [The runbook's "Undoing bad writes" overwrites later good writes](bugs/undo-procedure-overwrites-good-writes.md)
 - [An unexpected exception stops the Java client's orphan resolver until the JVM restarts](bugs/unexpected-exception-stops-orphan-resolver.md)
 - [An unfinished generator stalls every thread of a Python client](bugs/unfinished-generator-stalls-client.md)
@@ -851,13 +884,16 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md) (no broken promise)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
 - [`plan-restore --until` ignores a named time zone](bugs/until-ignores-time-zone.md)
+- [A commit on two healthy stores waits for a silent store that it does not use](bugs/unused-silent-store-stalls-commit.md)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md) (fixed; mirror mode is withdrawn)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md) (no broken promise)
 - [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
+- [The upgrade's check of a restored store does not name the upgrade that it waits for](bugs/upgrade-step-waits-without-naming-upgrade.md)
 - [After an upgrade through 0.2.0, a commit that expired under 0.1.0 looks like no branch](bugs/upgrade-through-0.2.0-forgets-expired-outcomes.md)
 - [After an upgrade through 0.2.0, `Rollback` proved the rollback of a commit that had expired under 0.1.0](bugs/upgrade-through-0.2.0-proves-rollback-of-commit.md)
+- [Before `finalize-upgrade`, a claim stays with a replaced subject](bugs/upgraded-claim-stays-with-replaced-subject.md)
 - [A new Narayana log claims the processes of a lost one](bugs/upgraded-narayana-lost-log-rolls-back-database.md)
 - [The new `backup` exits with 8 for a healthy fleet with a store that 0.3.0 restored alone](bugs/upgraded-sole-store-fails-backup.md)
 - [A vote of 0.3.0 loses its owner after `finalize-upgrade` and a failover](bugs/upgraded-vote-loses-owner.md)

@@ -1,0 +1,28 @@
+# After a restart, a repeated `Prepare` with `new_xid` reports `RENAMED` for a committed branch
+
+Status: open
+Rank: 4
+Scripts: nodes/repeated-prepare-hides-commit
+
+**Found by:** a model tester, on real processes. No fix has been tried.
+
+**Severity:** an undocumented answer. No shipped client is known to act on it.
+
+**Promise:** promise (a) and promise (b). docs/protocol.md says that `Prepare` of a renamed branch "with `new_xid`, answers for that XID", which for a committed one is `ALREADY_DECIDED` with `COMMITTED`.
+
+**Trigger:** a vote with `new_xid`, a restart, the commit of `new_xid`, and a late repetition of the `Prepare`.
+
+**Got:** `ALREADY_DECIDED` with the state `RENAMED`, of which the manual says that it proves no vote. The record checker met it twice in one run of 120 s.
+
+**Runs:** 3 of 3. Control (no restart) 0 of 1. 0.3.0 (`--old`) 0 of 1, so it is new.
+
+**Cause:** deliberate, in `repeat_own_vote` (`crates/xalog-engine/src/xa/rename.rs`): after a restart, the commit may be that of another branch.
+
+**Suggested fix:** document it, and say that `GetBranch` of `new_xid` has the outcome. `journal/ordered-ids.md` also still calls the present order of the two records wrong, and the former one chosen.
+
+**Test:** [`reproductions/nodes/repeated-prepare-hides-commit`](../../reproductions/nodes/repeated-prepare-hides-commit/run), which is expected to fail.
+
+The promises:
+
+- (a) A repeated `Prepare` repeats a prepared or read-only vote, while `Prepare` of a decided branch, the contrary decision, and any decision of a read-only or renamed branch get `ALREADY_DECIDED` with `Error.state`.
+- (b) A vote with `new_xid` moves the locks and writes to that XID and marks the old one `RENAMED`; a known `new_xid` gets `DUPLICATE_XID`, rolls the branch back and is itself unchanged.

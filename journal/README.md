@@ -220,6 +220,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan of a PostgreSQL standby deletes an Atomikos commit](bugs/atomikos-standby-scan-drops-commit.md)
 - [Under Atomikos, a prepare of over 20 s keeps PostgreSQL's rows locked for 5 minutes](bugs/atomikos-timeout-leaves-prepared-branch.md)
 - [Under Atomikos, a timed-out transaction of one fleet starts a two-phase commit, which no other resolver finishes](bugs/atomikos-timeout-prepares-two-phase.md)
+- [While a store is down, the second archiver copies nothing for up to 80 s after the first one dies](bugs/backoff-outlasts-other-archiver.md)
 - [Nearly every fleet backup needs manual decisions if one manager uses two applications](bugs/backup-across-applications-needs-decisions.md)
 - [A backup does not resume after a single node's restart](bugs/backup-does-not-resume-after-restart.md)
 - [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
@@ -409,6 +410,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Former claimants make a snapshot's messages exceed 32 MiB](bugs/former-claimants-overflow-snapshot.md)
 - [Fragments make a Python feed four times slower beside CPU-bound threads](bugs/fragments-slow-python-catch-up.md)
 - [A PostgreSQL primary that freezes before its failover stops Narayana's recovery for good](bugs/frozen-postgresql-login-stops-recovery.md)
+- [A full archive that fills again waits for bases that have already expired](bugs/full-archive-forgets-idle-time.md)
 - [An archive whose volume is full is never pruned again, even after a restart with a shorter --retention](bugs/full-archive-is-never-pruned.md)
 - [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
 - [A follower that has spent its reserve is elected, and the group refuses every delete](bugs/full-follower-is-elected.md)
@@ -534,6 +536,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node identifier of 37 to 64 bytes passes the startup, and every booking fails](bugs/long-node-identifier-fails-every-booking.md)
 - [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
+- [S3 requests that get no response for 5 s stop all rounds for 168 s](bugs/lost-responses-stop-rounds.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [The API server rejects the new `group.yaml` for every store that was created with that of 0.3.0](bugs/manifest-update-is-rejected.md)
 - [An inline sync wrote the manifest, so a lack of file descriptors blocked a request thread](bugs/manifest-write-blocks-request-thread.md)
@@ -779,6 +782,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A SIGTERM during a handover stopped the store beside a silent voter](bugs/sigterm-during-handover-stops-store.md)
 - [SIGTERM closes the pool under running commits, and acknowledged bookings stay half applied](bugs/sigterm-leaves-database-half-prepared.md)
 - [A silent PostgreSQL primary stops commits and Narayana's recovery](bugs/silent-postgresql-failover-stops-recovery.md)
+- [On an uplink below about 700 kbit/s, one large chunk times out for ever](bugs/single-upload-never-lowers-rate.md)
 - [A second archiver's slow clock puts later writes into a restore](bugs/slow-archiver-clock-restores-later-writes.md)
 - [After a change of leader, `finalize-upgrade` succeeds beside a slow archiver of 0.3.0](bugs/slow-archiver-misses-finalize.md)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)

@@ -313,3 +313,4 @@ A model that wrote none of them read each change to an existing test, checker or
 | `a_later_backup_copies_the_difference_and_follows_the_cleaner` | It read `was_rebuilt` from the log's last line, and failed once on a loaded machine. By inference, another line had followed | It reads the last `was_rebuilt`, and prints the log |
 | `snapshots_show_one_instant_and_whole_transactions` | One rare event was in none of its 40 seeds, after changes that alter every schedule | The same seeds run, and up to 160 more while an event is missing |
 | `values_are_accepted_while_the_first_file_set_to_one_of_two_followers_stalls` | If a follower won the first election, the stall also hit the file set for the test's leader, to which no leader hands over without an index any more | The stall spares that member. Its own file set to one follower stalls as before |
+| `damage_to_any_segment_loses_only_its_rows_and_no_old_row_passes_as_current` | It searched a segment's bytes for a branch's name, and failed once for a missing sealed segment. The cleaner compresses the decisions that it copies, which is the inferred cause; 23 more runs passed | It also searches that segment's `dump` for the XID |

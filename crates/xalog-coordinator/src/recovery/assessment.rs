@@ -370,6 +370,18 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
             .push((Some(Answer::LOST), format!("{name} may have discarded the outcome of another branch")));
         verdict = Verdict::Unprovable;
     }
+    // The rollback may be the manager's own, under another certificate, which would outrank the operator.
+    let has_foreign_rollback = |response| {
+        list_started_branches(response).any(|branch| description.is_foreign_rollback(branch, &votes))
+    };
+    if verdict == Verdict::Heuristic(Decision::Commit)
+        && let Some((name, _)) =
+            answers.iter().find(|(_, response)| response.is_some_and(has_foreign_rollback))
+    {
+        described_answers
+            .push((Some(Answer::LOST), format!("{name} has rolled back a branch of another application")));
+        verdict = Verdict::Unprovable;
+    }
     if let Some(text) = describe_owner_conflict(xid.format_id, answers) {
         described_answers.push((Some(Answer::LOST), text));
         verdict = Verdict::Unprovable;
@@ -520,6 +532,21 @@ mod tests {
             });
             assert_eq!(results, [foreign, unmarked, marked, marked], "{stores:?}");
         }
+    }
+
+    #[test]
+    fn operator_commit_beside_a_rollback_of_another_application_decides_nothing() {
+        let states =
+            [("prepared", "billing"), ("committed heuristic", "billing"), ("rolled_back", "inventory")];
+        let responses = Vec::from_iter(states.into_iter().enumerate().map(|(index, (words, owner))| {
+            let mut response = build_response(index, words, b"").unwrap();
+            (response.branches[0].application_name, response.branches[0].owner_subject) =
+                (owner.into(), owner.into());
+            response
+        }));
+        let answers = Vec::from_iter(responses.iter().map(|response| ("node", Some(response))));
+        assert_eq!(assess_transaction(&Xid::default(), &answers[..2]).decision, Some(Decision::Commit));
+        assert_eq!(assess_transaction(&Xid::default(), &answers).decision, None);
     }
 
     #[test]

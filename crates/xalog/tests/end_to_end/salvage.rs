@@ -144,6 +144,9 @@ async fn damage_to_any_segment_loses_only_its_rows_and_no_old_row_passes_as_curr
     for name in &names {
         let text = String::from_utf8_lossy(&fs::read(fixture.get_path("backup/log").join(name)).unwrap())
             .into_owned();
+        // The cleaner compresses the decisions that it copies, so their XIDs need not be in the text.
+        let backup = fixture.get_path("backup").display().to_string();
+        let dump = run_xalog(&["dump", "--data-directory", &backup, "--segment", name]).assert_success();
         for (damage, has_index) in
             ["missing", "short", "zeroed"].into_iter().flat_map(|kind| [(kind, true), (kind, false)])
         {
@@ -162,7 +165,9 @@ async fn damage_to_any_segment_loses_only_its_rows_and_no_old_row_passes_as_curr
             });
             for (key, value) in fixture.get_latest_rows() {
                 // A value starts with its branch's name, which the commit has too.
-                let is_affected = text.contains(&value.as_ref().unwrap()[..3]);
+                let branch_name = &value.as_ref().unwrap()[..3];
+                let is_affected =
+                    text.contains(branch_name) || dump.contains(&create_xid(branch_name).to_string());
                 let found = salvage.current.get(&key).or(salvage.possibly_old.get(&key));
                 assert!(is_affected || found == Some(&value), "{description}: {key} is readable");
             }

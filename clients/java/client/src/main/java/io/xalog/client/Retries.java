@@ -1,9 +1,12 @@
 package io.xalog.client;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. Under
@@ -13,6 +16,7 @@ public final class Retries {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
+    private static final List<BooleanSupplier> STATE_CHECKS = new CopyOnWriteArrayList<>();
 
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
@@ -27,6 +31,19 @@ public final class Retries {
     }
 
     private Retries() {
+    }
+
+    /**
+     * For integrations. check returns whether the calling thread has objects that a JTA rollback would invalidate. If
+     * so, work that begins a JTA transaction runs once, and waits for its locks.
+     */
+    public static void addStateCheck(BooleanSupplier check) {
+        STATE_CHECKS.add(check);
+    }
+
+    /** Reverses {@link #addStateCheck}. */
+    public static void removeStateCheck(BooleanSupplier check) {
+        STATE_CHECKS.remove(check);
     }
 
     /** See {@link #callTransaction}. */
@@ -57,9 +74,11 @@ public final class Retries {
         if (outer != null && !outer.isAfterCommit()) {
             return work.call();
         }
+        boolean hasEarlierState = STATE_CHECKS.stream().anyMatch(BooleanSupplier::getAsBoolean);
         long backoffNanos = FIRST_BACKOFF_NANOS;
         for (boolean isRetry = false; ; isRetry = true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
+            attempt.setEarlierState(hasEarlierState);
             limit.acquirePermit(startNanos, isRetry, deadlineNanos);
             try {
                 return callWithPermit(limit, attempt, work);

@@ -36,6 +36,8 @@ final class TransactionAttempt {
     /** The latest report of each transaction, by its ID. */
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
     private volatile boolean isFinished;
+    /** See {@link Retries#addStateCheck}. */
+    private volatile boolean hasEarlierState;
     private XalogException failure;
     /** The global ID of the transaction that got failure, or null. */
     private ByteString failedGlobalId;
@@ -43,6 +45,14 @@ final class TransactionAttempt {
     TransactionAttempt(long firstStartNanos, long deadlineNanos) {
         this.firstStartNanos = firstStartNanos;
         this.deadlineNanos = deadlineNanos;
+    }
+
+    void setEarlierState(boolean hasEarlierState) {
+        this.hasEarlierState = hasEarlierState;
+    }
+
+    private boolean mayInvalidateEarlierState() {
+        return hasEarlierState && !transactions.isEmpty();
     }
 
     /** Returns null outside {@link #callWork}. */
@@ -144,6 +154,10 @@ final class TransactionAttempt {
 
     /** Whether a transaction other than that of xid may have committed. Its callers hold their branches' locks. */
     boolean hasOtherCommit(XalogXid xid) {
+        // Such an attempt is as final as one with a commit.
+        if (mayInvalidateEarlierState()) {
+            return true;
+        }
         ByteString globalId = xid.message().getGlobalTransactionId();
         for (ManagedTransaction transaction : transactions.values()) {
             if (!transaction.hasBranch(xid) && transaction.getOutcome() == Outcome.POSSIBLY_COMMITTED) {
@@ -163,7 +177,7 @@ final class TransactionAttempt {
 
     /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
     synchronized XalogException findRetryableFailure(Exception workFailure) {
-        boolean canRetry = failure != null && failure.isRetryable()
+        boolean canRetry = failure != null && failure.isRetryable() && !mayInvalidateEarlierState()
                 && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
                 && transactions.values().stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;

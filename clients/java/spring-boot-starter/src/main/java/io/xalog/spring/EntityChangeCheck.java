@@ -197,6 +197,14 @@ final class EntityChangeCheck {
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
+                    savedStates.replaceAll((state, savedState) -> {
+                        if (activity.getMergedState(state) != state) {
+                            checkMerge(state);
+                            return savedState;
+                        }
+                        return hasWrites ? savedState.markOutdated(state.listOverwrittenProperties(activity))
+                                : savedState;
+                    });
                     commitActions.add(() -> entities.replaceStates(state -> savedStates.getOrDefault(state, state)));
                 }
             }
@@ -214,6 +222,13 @@ final class EntityChangeCheck {
                 initialStates.keySet().forEach(
                         holder -> commitActions.add(DetachedEntities.getInstance(holder)::clearSavedStates));
             }
+        }
+
+        private static void checkMerge(EntityState state) {
+            String property = state.findOutdatedProperty();
+            Assert.state(property == null, () -> "this transaction has merged an entity that a rollback earlier in this"
+                    + " request has detached, and would undo a later booking's change to " + property
+                    + "; load the entity again");
         }
 
         private void checkStates(List<EntityState> states, String reason) {

@@ -4,6 +4,7 @@ import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.PersistenceException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -103,6 +104,21 @@ interface EntityState {
     /** The same entity, with the current values of the properties that activity has written as their baseline. */
     default EntityState captureWrittenState(EntityActivity activity) {
         return this;
+    }
+
+    /** The properties that activity has written in this row, and that this instance has not changed. */
+    default Set<String> listOverwrittenProperties(EntityActivity activity) {
+        return Set.of();
+    }
+
+    /** The same state, in which the properties in names are older than a committed booking. */
+    default EntityState markOutdated(Set<String> names) {
+        return this;
+    }
+
+    /** Names an unchanged property that is older than a committed booking, or returns null. */
+    default String findOutdatedProperty() {
+        return null;
     }
 
     default boolean hasChanged() {

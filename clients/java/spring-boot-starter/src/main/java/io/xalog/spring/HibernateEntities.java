@@ -156,7 +156,38 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
-    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline) implements EntityState {
+    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline,
+            Set<String> outdatedNames) implements EntityState {
+        State(Object entity, Object identifier, Mapping mapping, Object[] baseline) {
+            this(entity, identifier, mapping, baseline, Set.of());
+        }
+
+        private Stream<String> streamUnchangedNames(IntPredicate isIncluded) {
+            Object[] values = mapping.persister.getValues(entity);
+            return IntStream.range(0, values.length).filter(isIncluded)
+                    .filter(index -> mapping.kinds[index] != PropertyKind.IGNORED
+                            && !mapping.isChanged(index, values[index], baseline[index]))
+                    .mapToObj(index -> mapping.names[index]);
+        }
+
+        @Override
+        public Set<String> listOverwrittenProperties(EntityActivity activity) {
+            return !activity.hasWritten(getRow()) ? Set.of()
+                    : Set.copyOf(streamUnchangedNames(index -> isWritten(activity, index)).toList());
+        }
+
+        @Override
+        public EntityState markOutdated(Set<String> names) {
+            return names.isEmpty() ? this : new State(entity, identifier, mapping, baseline,
+                    Set.copyOf(Stream.concat(outdatedNames.stream(), names.stream()).toList()));
+        }
+
+        @Override
+        public String findOutdatedProperty() {
+            return streamUnchangedNames(index -> outdatedNames.contains(mapping.names[index])).findFirst()
+                    .map(name -> mapping.persister.getEntityName() + "." + name).orElse(null);
+        }
+
         @Override
         public Row getRow() {
             return HibernateEvents.createRow(mapping.persister, identifier);
@@ -199,7 +230,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return !activity.hasWritten(getRow()) ? this : captureState(mapping.persister, () -> {
                 Object[] values = mapping.copyCurrentValues(entity);
                 Arrays.setAll(values, index -> isWritten(activity, index) ? values[index] : baseline[index]);
-                return new State(entity, identifier, mapping, values);
+                return new State(entity, identifier, mapping, values, outdatedNames);
             });
         }
     }

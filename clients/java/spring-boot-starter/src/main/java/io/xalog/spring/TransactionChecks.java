@@ -1,12 +1,14 @@
 package io.xalog.spring;
 
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import io.xalog.client.Retries;
 import io.xalog.client.narayana.BeginListeners;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.transaction.TransactionExecution;
@@ -30,6 +32,7 @@ final class TransactionChecks implements DisposableBean {
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
     private final Runnable jtaBeginListener = this::watchRollback;
+    private final BooleanSupplier retryStateCheck = this::mayHaveEarlierEntities;
     /** Until then, it is unknown which sources the application has listed. */
     private volatile boolean hasCheckedBeans;
 
@@ -86,6 +89,7 @@ final class TransactionChecks implements DisposableBean {
         if (unitCheck != null) {
             unitCheck.checkBeans(beans, sourceCheck);
             BeginListeners.addListener(jtaBeginListener);
+            Retries.addStateCheck(retryStateCheck);
         }
         hasCheckedBeans = true;
     }
@@ -129,6 +133,7 @@ final class TransactionChecks implements DisposableBean {
     @Override
     public void destroy() {
         BeginListeners.removeListener(jtaBeginListener);
+        Retries.removeStateCheck(retryStateCheck);
         List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
         listeners.remove(listener);
         manager.setTransactionExecutionListeners(listeners);

@@ -12,6 +12,7 @@ import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -282,6 +283,35 @@ class EntityChangeTest extends DatabaseFixture {
         });
         assertEquals(1, attemptCount.get());
         assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void retriesAroundTheBookingLeaveTheControllerWithNoStaleEntity() throws Throwable {
+        AtomicInteger attemptCount = new AtomicInteger();
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            assertThrows(UnexpectedRollbackException.class, () -> Retries.runTransaction(Duration.ofMinutes(1),
+                    () -> bookSlotWithOneFailure(request, attemptCount, () -> {
+                        if (attemptCount.get() > 0) {
+                            request.findVoyage(1).slots++;
+                        }
+                    })));
+            request.createTemplate().executeWithoutResult(status -> request.manager().merge(voyage));
+        });
+        assertEquals(1, attemptCount.get());
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void mergeThatWouldUndoTheBookingAfterARollbackIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            bookSlot(request, () -> request.findVoyage(1).slots++);
+            assertRefused("Voyage.slots",
+                    () -> request.createTemplate().executeWithoutResult(status -> request.manager().merge(voyage)));
+        });
+        assertSlots(1, 1, 0, 0);
     }
 
     @Test

@@ -367,6 +367,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A failover just after the check of a repeated restore stops fleet backups](bugs/failover-keeps-outdated-restore-record.md)
 - [A waiting `finalize-upgrade` succeeds beside a running archiver of 0.3.0 after a change of leader](bugs/failover-lets-finalize-pass-old-archiver.md)
 - [A failover lost the mark of a stale store](bugs/failover-loses-stale-mark.md)
+- [After a sold-out booking and its fallback, the controller's `save` overwrites the booking's committed row](bugs/fallback-lets-save-undo-booking.md)
 - [A fast clock during a correct fleet restore stops later fleet backups](bugs/fast-clock-at-restore-blocks-backups.md)
 - [Every store's change feed accepts the position of another, empty store](bugs/feed-accepts-position-of-empty-store.md)
 - [A feed reports `HISTORY_EXPIRED` while the member that has the history is down](bugs/feed-expired-while-member-is-down.md)
@@ -608,6 +609,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [With open-in-view, a booking commits on xalog and drops its change to an entity](bugs/open-in-view-splits-booking.md)
 - [Any application can split the transactions of an operator's certificate](bugs/operator-branches-have-no-owner.md)
 - [An operator cannot resume an application's import](bugs/operator-cannot-resume-import.md)
+- [`xalog transaction` and a restore commit a branch that its manager has rolled back under another application's certificate](bugs/operator-commit-outranks-manager-rollback.md)
 - [JTA recovery rolls back a committed branch that a restore has put in doubt again](bugs/orphan-ignores-accepted-loss.md)
 - [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
 - [Another fleet's archiver prunes an archive](bugs/other-fleets-archiver-prunes-archive.md)
@@ -732,6 +734,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A replaced leader's list made `add-member` report a cancellation](bugs/resumed-leader-cancels-command.md)
 - [One heartbeat of a replaced leader stopped a sole voter for 10 s](bugs/resumed-leader-stops-sole-voter.md)
 - [`resolve` calls a commit discarded on every store, although a retired store has it](bugs/retired-store-commit-called-discarded.md)
+- [After a retry by `Retries.runTransaction`, the controller's `save` overwrites the booking's committed row](bugs/retries-helper-lets-save-undo-booking.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [`@RetryTransaction` makes half of the bookings fail if they have a `REQUIRES_NEW` step](bugs/retry-annotation-fails-audited-bookings.md)
 - [`@RetryTransaction` fails two thirds of the bookings whose order the controller has loaded](bugs/retry-annotation-fails-validated-bookings.md)
@@ -782,7 +785,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A SIGTERM during a handover stopped the store beside a silent voter](bugs/sigterm-during-handover-stops-store.md)
 - [SIGTERM closes the pool under running commits, and acknowledged bookings stay half applied](bugs/sigterm-leaves-database-half-prepared.md)
 - [A silent PostgreSQL primary stops commits and Narayana's recovery](bugs/silent-postgresql-failover-stops-recovery.md)
-- [On an uplink below about 700 kbit/s, one large chunk times out for ever](bugs/single-upload-never-lowers-rate.md)
 - [A second archiver's slow clock puts later writes into a restore](bugs/slow-archiver-clock-restores-later-writes.md)
 - [After a change of leader, `finalize-upgrade` succeeds beside a slow archiver of 0.3.0](bugs/slow-archiver-misses-finalize.md)
 - [With a clock behind an earlier loss, one old client undoes `accept-data-loss`](bugs/slow-clock-after-earlier-loss-marks-stale.md)

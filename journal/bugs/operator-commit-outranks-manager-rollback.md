@@ -9,9 +9,9 @@ Scripts: cuts/operator-commit-outranks-manager-rollback
 
 **Trigger:** under access rules, one JTA manager uses billing's certificate on two stores and inventory's on a third. It rolls back the third branch and stops. An operator commits the second heuristically. The first is in doubt.
 
-**Expected:** rollback, or no decision. **Got:** `Decision: commit (not proven), because an operator has committed a branch, and none is rolled back`. A fleet restore commits the first branch (`checker/check-cases`).
+**Expected:** rollback, or no decision. **Got:** `Decision: commit (not proven), because an operator has committed a branch, and none is rolled back`. A fleet restore commits the first branch.
 
-**Runs:** 2 of 2, and 2 of 2 in `checker/check-cases`; `--control` 0 of 1.
+**Runs:** 2 of 2, and 2 of 2 in a second script; `--control` 0 of 1.
 
 **0.3.0:** decides rollback, as does 62e7ae23. It is a regression of 6ccfa85d.
 

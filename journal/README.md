@@ -238,6 +238,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A Rust consumer that cancels its read every second never gets past a hung member](bugs/cancelled-read-never-leaves-member.md)
 - [`Retries` does not repeat a lock conflict if the work has caught a `ConditionFailedException` earlier](bugs/caught-condition-disables-retries.md)
 - [A caught SQL error splits a booking between xalog and PostgreSQL](bugs/caught-sql-error-splits-booking.md)
+- [The check of a stale merge misses a property that the caller has changed too, and a merge before a `clear`](bugs/changed-property-passes-merge-check.md)
 - [`xalog changes --prefix` prints no position while its prefix is quiet, so a consumer without lag cannot resume](bugs/changes-prefix-position-expires.md)
 - [The chaos checker reports a split for a commit whose response was lost](bugs/chaos-audit-misses-unanswered-commit.md)
 - [`xalog chaos` causes faults that it has not chosen](bugs/chaos-harness-exceeds-its-faults.md)
@@ -547,6 +548,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A copy that had lost both state files served alone](bugs/member-without-both-replica-files.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [Membership commands act on another store that has one address of the endpoint](bugs/membership-commands-change-another-store.md)
+- [If a booking merges the detached entity and changes the managed copy, the next `save` undoes the booking](bugs/merge-in-booking-lets-save-undo-it.md)
 - [A catch-up from an old mirror erases an accepted loss, and recovery then splits commits](bugs/mirror-erases-accepted-loss.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
 - [A copy whose `index/` is missing receives no batch](bugs/mirror-without-index-directory-never-joins.md)
@@ -761,6 +763,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [On an idle store, `--safe-to-stop` counted a follower whose volume was frozen](bugs/safe-to-stop-counts-frozen-follower.md)
 - [`--safe-to-stop` counts a follower whose process has exited](bugs/safe-to-stop-counts-stopped-member.md)
 - [`--safe-to-stop` permits stopping the only member that reaches both others](bugs/safe-to-stop-ignores-cut-link.md)
+- [After a `REQUIRES_NEW` booking, the controller's `save` overwrites the booking's committed row](bugs/save-undoes-requires-new-booking.md)
 - [A booking is refused for an entity change that is already saved](bugs/saved-change-refuses-booking.md)
 - [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
 - [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)

@@ -17,6 +17,8 @@ import org.springframework.orm.jpa.EntityManagerHolder;
  * Except for {@link #addStates}, the methods must run on the request's thread.
  */
 final class DetachedEntities {
+    /** By entity, the managed instances whose row an inner booking has updated through a copy of its own. */
+    private final Map<Object, EntityState> outdatedStates = new IdentityHashMap<>();
     /** No value refers to its holder, so an entry ends with its request. */
     private static final Map<EntityManagerHolder, DetachedEntities> INSTANCES = new WeakHashMap<>();
 
@@ -87,5 +89,13 @@ final class DetachedEntities {
     void clearSavedStates() {
         getMutableStates();
         savedStates.clear();
+    }
+
+    void addOutdatedState(EntityState state) {
+        outdatedStates.put(state.entity(), state);
+    }
+
+    List<EntityState> listOutdatedStates() {
+        return List.copyOf(outdatedStates.values());
     }
 }

@@ -4,6 +4,7 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -37,6 +38,8 @@ final class EntityActivity {
     private final List<Supplier<Write>> pendingWrites = new ArrayList<>();
     private final Map<Object, EntityState> unflushedMerges = new IdentityHashMap<>();
     private final Map<Object, EntityState> flushedMerges = new IdentityHashMap<>();
+    /** Includes the merges before a clear, which a query's automatic flush may have written without an event. */
+    private final Set<Object> mergedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** trackedStates has the entities that precede the transaction. */
     EntityActivity(Supplier<List<EntityState>> trackedStates) {
@@ -100,6 +103,7 @@ final class EntityActivity {
     void recordMerge(Object entity) {
         EntityState state = findState(entity);
         if (state != null) {
+            mergedEntities.add(entity);
             unflushedMerges.put(entity, state.captureCurrentState());
         }
     }
@@ -136,6 +140,10 @@ final class EntityActivity {
     Set<Row> listWrittenRows(Object entityType, String propertyName) {
         resolveWrites();
         return rowsByProperty.getOrDefault(new Property(entityType, propertyName), Set.of());
+    }
+
+    boolean hasMerged(EntityState state) {
+        return mergedEntities.contains(state.entity());
     }
 
     boolean hasWritten(Row row) {

@@ -197,20 +197,18 @@ final class EntityChangeCheck {
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
-                    savedStates.replaceAll((state, savedState) -> {
-                        if (activity.getMergedState(state) != state) {
-                            checkMerge(state);
-                            return savedState;
-                        }
-                        return hasWrites ? savedState.markOutdated(state.listOverwrittenProperties(activity))
-                                : savedState;
-                    });
+                    entities.listStates().stream().filter(activity::hasMerged).forEach(state -> checkMerge(state));
+                    if (hasWrites) {
+                        savedStates.replaceAll((state, savedState) ->
+                                savedState.markOutdated(state.listOverwrittenProperties(activity)));
+                    }
                     commitActions.add(() -> entities.replaceStates(state -> savedStates.getOrDefault(state, state)));
                 }
             }
             for (SuspendedManager manager : suspendedManagers) {
                 if (hasWrites) {
                     checkStates(manager.listStates(), "belongs to a suspended EntityManager");
+                    markOutdatedStates(manager);
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());
@@ -219,8 +217,30 @@ final class EntityChangeCheck {
                 }
             }
             if (!isReadOnly) {
+                initialStates.keySet().forEach(this::checkOutdatedStates);
                 initialStates.keySet().forEach(
                         holder -> commitActions.add(DetachedEntities.getInstance(holder)::clearSavedStates));
+            }
+        }
+
+        private void markOutdatedStates(SuspendedManager manager) {
+            for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
+                EntityState markedState = state.markOutdated(state.listOverwrittenProperties(activity));
+                if (markedState != state) {
+                    commitActions.add(() -> DetachedEntities.getInstance(manager.holder).addOutdatedState(markedState));
+                }
+            }
+        }
+
+        /** An UPDATE writes every column, including those that the instance has not changed. */
+        private void checkOutdatedStates(EntityManagerHolder holder) {
+            for (EntityState state : DetachedEntities.getInstance(holder).listOutdatedStates()) {
+                boolean isWritten = activity.hasWritten(state.getRow())
+                        && (activity.hasMerged(state) || holder.getEntityManager().contains(state.entity()));
+                String property = isWritten ? state.findUnrefreshedProperty() : null;
+                Assert.state(property == null, () -> "this transaction has updated an entity that is older than an"
+                        + " inner booking, and could undo that booking's change to " + property
+                        + "; refresh the entity before you change it");
             }
         }
 

@@ -116,8 +116,13 @@ interface EntityState {
         return this;
     }
 
-    /** Names an unchanged property that is older than a committed booking, or returns null. */
+    /** Names a property that is older than a committed booking, or returns null. */
     default String findOutdatedProperty() {
+        return null;
+    }
+
+    /** The same, among those that have neither been refreshed nor assigned since. */
+    default String findUnrefreshedProperty() {
         return null;
     }
 

@@ -183,8 +183,14 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
 
         @Override
-        public String findOutdatedProperty() {
+        public String findUnrefreshedProperty() {
             return streamUnchangedNames(index -> outdatedNames.contains(mapping.names[index])).findFirst()
+                    .map(name -> mapping.persister.getEntityName() + "." + name).orElse(null);
+        }
+
+        @Override
+        public String findOutdatedProperty() {
+            return outdatedNames.stream().sorted().findFirst()
                     .map(name -> mapping.persister.getEntityName() + "." + name).orElse(null);
         }
 

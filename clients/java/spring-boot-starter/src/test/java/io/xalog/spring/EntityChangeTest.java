@@ -315,6 +315,53 @@ class EntityChangeTest extends DatabaseFixture {
     }
 
     @Test
+    void mergeThatWouldUndoABookingOfTheMergedCopyIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            bookSlot(request, () -> request.getCurrentManager().merge(voyage).slots++);
+            assertRefused("Voyage.slots",
+                    () -> request.createTemplate().executeWithoutResult(status -> request.manager().merge(voyage)));
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @Test
+    void mergeOfAChangeToAnOutdatedPropertyIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            bookSlot(request, () -> request.findVoyage(1).slots++);
+            voyage.slots += 2;
+            assertRefused("Voyage.slots",
+                    () -> request.createTemplate().executeWithoutResult(status -> request.manager().merge(voyage)));
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateOfAnEntityFromBeforeAnInnerBookingNeedsARefresh(boolean isRefreshed) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.createTemplate().executeWithoutResult(
+                    status -> bookSlot(request, () -> request.findVoyage(1).slots++));
+            Executable update = () -> request.createTemplate().executeWithoutResult(status -> {
+                if (isRefreshed) {
+                    request.manager().refresh(voyage);
+                }
+                voyage.status = "confirmed";
+            });
+            if (isRefreshed) {
+                update.execute();
+            } else {
+                assertRefused("Voyage.slots", update);
+            }
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @Test
     void bookingThatChangesAndMergesASuspendedEntityIsNotRetried() throws Throwable {
         AtomicInteger attemptCount = new AtomicInteger();
         runJpaRequest(request -> request.runReadOnlyTransaction(() -> {

@@ -95,13 +95,14 @@ final class JpaConfigurations {
     static class Voyage {
         static final String SCHEMA_SQL = """
                 DROP TABLE IF EXISTS voyages, documents;
-                CREATE TABLE voyages (id int, slots int);
+                CREATE TABLE voyages (id int, slots int, status text);
                 CREATE TABLE documents (id int, manifested_id int, permitted_id int, billed_id int);
                 INSERT INTO voyages VALUES (1, 0), (2, 0), (3, 0)""";
 
         @Id
         int id;
         int slots;
+        String status;
         @OneToOne(mappedBy = "manifested")
         Document manifest;
         @OneToOne(mappedBy = "permitted", cascade = CascadeType.ALL)

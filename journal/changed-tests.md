@@ -314,3 +314,7 @@ A model that wrote none of them read each change to an existing test, checker or
 | `snapshots_show_one_instant_and_whole_transactions` | One rare event was in none of its 40 seeds, after changes that alter every schedule | The same seeds run, and up to 160 more while an event is missing |
 | `values_are_accepted_while_the_first_file_set_to_one_of_two_followers_stalls` | If a follower won the first election, the stall also hit the file set for the test's leader, to which no leader hands over without an index any more | The stall spares that member. Its own file set to one follower stalls as before |
 | `damage_to_any_segment_loses_only_its_rows_and_no_old_row_passes_as_current` | It searched a segment's bytes for a branch's name, and failed once for a missing sealed segment. The cleaner compresses the decisions that it copies, which is the inferred cause; 23 more runs passed | It also searches that segment's `dump` for the XID |
+
+## Weaker after a change of the upload timeout
+
+[A shorter first timeout](bugs/lost-responses-stop-rounds.md) makes a slow link lose its first attempts. By a second model's reading, `concurrent_uploads_complete_on_a_slow_link` is weaker, since it allows five failed attempts instead of none, and so is `the_timeout_follows_a_link_that_becomes_faster_or_slower`, with three instead of one. `an_upload_without_a_response_times_out` is stricter.

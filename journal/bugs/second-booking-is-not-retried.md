@@ -11,3 +11,5 @@ Scripts: starter/second-booking-is-not-retried
 - **Why no comparison suffices:** The failed attempt's rollback detaches the earlier entities. Whether that does harm depends on what the caller does with them after the call.
 - **Workaround:** Let the controller load only IDs, and call `EntityManager.clear` between bookings; or disable open-in-view.
 - **Test:** The expected failure `EntityChangeTest.knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity`.
+
+The same holds for `Retries` beside an earlier entity. With 16 clients on one sailing, a model tester saw 28 to 269 of 320 such bookings fail, and none with 0.3.0.

@@ -1,8 +1,7 @@
 # A Python block that catches a signal handler's exception can commit without one call
 
-Status: open
-Rank: 2
-Scripts: none
+Status: fixed
+Scripts: clients/python-caught-signal-commits-partial-block
 
 - **Found by:** a model that read the manual and the journal of 0.3.0.
 - **Symptom:** The block commits without one call, in 5 of 535 aimed interruptions. [A fix](python-caught-signal-commits-partial-block.md) has narrowed it to exceptions before the call's first statement.
@@ -14,5 +13,8 @@ Scripts: none
   | Python, as today | 11,732 | 4,832 | 0 | 3,436 |
   | C counter | 15,676 | 0 | 3,991 | 333 |
 
-  The model's call is empty, so these rates far exceed those of a real round trip. No proof excludes another fix.
-- **Test:** `test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit` is expected to fail. It replaces a test that asserted the partial commit.
+  The model's call is empty, so these rates far exceed those of a real round trip.
+- **Also rejected, not built:** Counting the method's attribute lookups would refuse a block whose own argument expression fails.
+- **Fix:** CPython 3.11 and later run handlers in a function's first instruction, `RESUME`, which no `try` covers. They skip that if its argument says "after an await", so the write wrapper's code object gets that argument. The handler then runs inside the `try`. CPython 3.10 runs none before a leading `try`. The script committed none of 4,272 interrupted transfers in part. An exception in the application's own statements fails no call, and the library cannot see it.
+- **Cost:** A dependency on one detail of the bytecode, which the test guards. It passed on 3.10, 3.11, 3.12 and 3.13.
+- **Test:** `test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit`. Its earlier version raised from a trace function, which runs before any instruction and which no signal can imitate now. It has a real pending signal instead, checks that the handler ran inside the package, and failed without the fix.

@@ -1,5 +1,7 @@
 """Signal handlers, finalizers, forks and exit handlers."""
 
+import _thread
+import collections
 import gc
 import itertools
 import signal
@@ -14,6 +16,7 @@ from conftest import wait_until
 
 import xalog
 from xalog import BranchState
+from xalog._hosts import HostCache
 
 PACKAGE_DIRECTORY = str(Path(xalog.__file__).parent)
 
@@ -27,7 +30,7 @@ def raise_injected_error():
 
 
 @contextmanager
-def interrupt_at(call_index, handler):
+def interrupt_at(call_index, handler, paths=(PACKAGE_DIRECTORY,)):
     """Runs handler, as Python would run a signal's, where the package enters a function for that time.
 
     Yields a list that is empty if it entered fewer. Index 0 is the first function below the caller's.
@@ -35,8 +38,8 @@ def interrupt_at(call_index, handler):
     call_indexes, interruptions = itertools.count(-1), []
 
     def trace_call(frame, event, argument):
-        is_in_package = PACKAGE_DIRECTORY in frame.f_code.co_filename + frame.f_back.f_code.co_filename
-        if is_in_package and next(call_indexes) == call_index:
+        is_traced = any(path in frame.f_code.co_filename + frame.f_back.f_code.co_filename for path in paths)
+        if is_traced and next(call_indexes) == call_index:
             interruptions.append(frame.f_code.co_name)
             handler()
 
@@ -67,17 +70,30 @@ def test_caught_exception_from_any_point_of_a_write_prevents_the_commit(client):
     assert call_index > 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/python-block-skips-interrupted-call.md"
-)
-def test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit(client):
+def test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit(client, cleanup):
+    previous_handler = signal.signal(signal.SIGINT, lambda *_: raise_injected_error())
+    cleanup.callback(signal.signal, signal.SIGINT, previous_handler)
+    # Unlike a call, a subscript runs no handler afterwards, so the signal is pending at the method's entry.
+    signal_source = collections.defaultdict(_thread.interrupt_main)
     transaction = client.begin_transaction()
     transaction.put(b"debit", b"1")
-    with pytest.raises(InjectedError), interrupt_at(-1, raise_injected_error):
-        transaction.increment(b"credit", 1)
-    with suppress(xalog.AlreadyDecidedError):
+    with pytest.raises(InjectedError) as raised:
+        transaction.increment(b"credit", 1, minimum=signal_source[0])
+    assert any(PACKAGE_DIRECTORY in str(entry.path) for entry in raised.traceback)
+    with pytest.raises(xalog.AlreadyDecidedError):
         transaction.commit()
     assert client.get(b"debit") is None
+
+
+def test_exception_at_any_function_call_of_a_first_name_lookup_propagates_and_leaves_it_usable():
+    for call_index in itertools.count():
+        hosts, paths = HostCache(), (PACKAGE_DIRECTORY, threading.__file__)
+        with suppress(InjectedError), interrupt_at(call_index, raise_injected_error, paths) as interruptions:
+            hosts.resolve_target("127.0.0.1:1")
+        assert "127.0.0.1" in hosts.resolve_target("127.0.0.1:1")
+        if not interruptions:
+            break
+    assert call_index > 2
 
 
 def test_exception_from_any_point_of_a_connection_attempt_leaves_the_client_usable(node, connect):

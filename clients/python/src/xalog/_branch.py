@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import dis
 import functools
 import operator
 import os
 from collections import deque
 from collections.abc import Callable
-from types import TracebackType
+from types import CodeType, TracebackType
 from typing import Concatenate, ParamSpec, TypeVar
 
 from google.protobuf.message import Message
@@ -32,6 +33,19 @@ _Response = TypeVar("_Response", bound=Message)
 _SessionType = TypeVar("_SessionType", bound="_Session")
 
 
+# The argument of RESUME after an await, with which CPython runs no signal handler.
+_RESUME_WITHOUT_SIGNAL_CHECK = 3
+
+
+def _remove_entry_signal_check(code: CodeType) -> CodeType:
+    """CPython 3.11 and later run pending handlers at a function's entry, which no try of it can cover."""
+    bytecode = bytearray(code.co_code)
+    for instruction in dis.get_instructions(code):
+        if instruction.opname == "RESUME":
+            bytecode[instruction.offset + 1] = _RESUME_WITHOUT_SIGNAL_CHECK
+    return code.replace(co_code=bytes(bytecode))
+
+
 def _abort_on_exception(
     method: Callable[Concatenate[_SessionType, _Parameters], _Result],
 ) -> Callable[Concatenate[_SessionType, _Parameters], _Result]:
@@ -49,6 +63,7 @@ def _abort_on_exception(
             session._abort()
             raise
 
+    run_method.__code__ = _remove_entry_signal_check(run_method.__code__)
     return run_method
 
 

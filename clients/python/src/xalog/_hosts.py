@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import _thread
+import math
+import os
 import socket
-import threading
 import time
+from collections.abc import Callable
 
 from xalog._errors import ConnectError, create_unavailable
 
@@ -12,29 +15,57 @@ from xalog._errors import ConnectError, create_unavailable
 _LOOKUP_WAIT_TIMEOUT = 0.05
 
 
+class _Lookup:
+    """Unlike a Thread, it stays consistent if a signal handler's exception interrupts a caller."""
+
+    def __init__(self) -> None:
+        self.start_time = time.monotonic()
+        self._process_id = os.getpid()
+        self._is_finished = False
+        self._completion_lock = _thread.allocate_lock()
+        self._completion_lock.acquire()
+
+    def run_function(self, function: Callable[[], None]) -> None:
+        try:
+            function()
+        finally:
+            self._is_finished = True
+            self._completion_lock.release()
+
+    def is_pending(self) -> bool:
+        """A forked child lacks the lookup's thread."""
+        return not self._is_finished and self._process_id == os.getpid()
+
+    def wait_until(self, deadline: float) -> None:
+        # Each wait is bounded, because an interrupted waiter may keep the lock.
+        while self.is_pending() and (timeout := deadline - time.monotonic()) > 0:
+            if self._completion_lock.acquire(timeout=min(timeout, _LOOKUP_WAIT_TIMEOUT)):
+                self._completion_lock.release()
+
+
 class _Host:
     def __init__(self, address: str) -> None:
         self._address = address
-        self._thread: threading.Thread | None = None
-        self._start_time = 0.0
+        self._lookup: _Lookup | None = None
         self.target = ""
         """The latest IP addresses, in gRPC's syntax."""
         self.error_message = ""
 
-    def start_lookup(self) -> threading.Thread:
-        """Returns the pending lookup, if there is one. A thread is not alive in a forked child."""
-        if not (self._thread and self._thread.is_alive()):
-            self._thread = threading.Thread(target=self._run_lookup, name="xalog-name-lookup", daemon=True)
-            self._start_time = time.monotonic()
-            self._thread.start()
-        return self._thread
+    def start_lookup(self) -> _Lookup:
+        """Returns the pending lookup, if there is one."""
+        lookup = self._lookup
+        if not (lookup and lookup.is_pending()):
+            lookup = _Lookup()
+            _thread.start_new_thread(lookup.run_function, (self._run_lookup,))
+            self._lookup = lookup
+        return lookup
 
     def has_result(self) -> bool:
         return bool(self.target or self.error_message)
 
     def wait_for_result(self) -> None:
-        thread = self.start_lookup()
-        thread.join(self._start_time + _LOOKUP_WAIT_TIMEOUT - time.monotonic() if self.has_result() else None)
+        lookup = self.start_lookup()
+        lookup.wait_until(lookup.start_time + _LOOKUP_WAIT_TIMEOUT if self.has_result() else math.inf)
 
     def _run_lookup(self) -> None:
         name, _, port = self._address.rpartition(":")

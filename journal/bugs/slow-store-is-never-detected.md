@@ -1,23 +1,11 @@
 # The coordinator never runs a slow store's branch first if the other store's bookings use the slow one too
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: clients/slow-store-is-never-detected
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-**Severity:** other promise. A key on the healthy store serves a fifth of its bookings.
-
-**Promise:** no number. docs/contention.md, "Overload": if one store is much slower, the Rust coordinator runs "that store's branch first", and "the booking then holds no lock elsewhere while it waits".
-
-**Trigger:** an ordinary fault, or plain use with a distant store. Every booking uses both of two stores under `run_with_retries`, and one takes 80 ms against about 2 ms.
-
-**Expected:** the fast store's key is held for milliseconds. **Got:** it is held across the slow store's round trip, for good: 9 bookings a second. After only 60 transactions on the fast store alone, the same load reaches 40 to 54.
-
-**Runs:** 3 of 3; control (those 60 transactions) 0 of 3.
-
-**Cause:** `crates/xalog-coordinator/src/protocol/branches.rs:410` takes each branch's latency when the transaction's task reads the response. `crates/xalog-client/src/response_set.rs:50` wakes that task only after the last response, so every participant is charged with the slowest one's time. By that arithmetic, the ratio of 4 is never reached once a quarter of a store's transactions include the slow store.
-
-**Suggested fix:** record each response's arrival time in the inbox, or measure the latency in the stream.
-
-**Test:** [`reproductions/clients/slow-store-is-never-detected`](../../reproductions/clients/slow-store-is-never-detected/run), which is expected to fail.
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Every booking uses both of two stores, and one takes 80 ms against about 2 ms. The fast store's key was held across the slow store's round trip for good, at 9 bookings a second.
+- **Cause:** A branch's latency was taken when the transaction's task read the response, and only the last response wakes that task. So every participant was charged with the slowest one's time.
+- **Fix:** The response set records when each earlier response arrives. The script reached 26 bookings a second on a busy machine, where holding the key permits 12.5.
+- **Cost:** One clock read for each response but the last.
+- **Test:** `slow_node_is_detected_by_a_transaction_that_also_uses_the_others`, which failed without the fix. Its first version passed without it, because polling in the same task woke the booking early.

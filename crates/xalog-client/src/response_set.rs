@@ -4,6 +4,7 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, Waker},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ struct InboxState {
     waker: Option<Waker>,
     encoded: SmallVec<[u8; INLINE_RESPONSE_BYTES]>,
     decoded: Vec<(u32, ResponseResult)>,
+    /// The tags and times of the responses that arrived before the last, since the set last had no request.
+    early_arrivals: SmallVec<[(u32, Instant); 3]>,
 }
 
 /// The side of a [`ResponseSet`] that its pending requests refer to.
@@ -48,6 +51,9 @@ impl Inbox {
             Reply::Decoded(result) => state.decoded.push((tag, *result)),
         }
         let should_wake = state.awaited_count == 1 || (state.awaited_count > 1 && is_failure);
+        if state.awaited_count > 1 {
+            state.early_arrivals.push((tag, Instant::now()));
+        }
         state.awaited_count = if should_wake { 0 } else { state.awaited_count.saturating_sub(1) };
         if let Some(waker) = state.waker.as_ref().filter(|_| should_wake) {
             xalog_platform::prefetch::prefetch_waker(waker);
@@ -94,6 +100,9 @@ impl Drop for ResponseSet {
 impl ResponseSet {
     /// The caller must add exactly one reply to the returned inbox.
     pub(crate) fn add_request(&mut self) -> Arc<Inbox> {
+        if self.unread_count == 0 {
+            self.inbox.0.lock().early_arrivals.clear();
+        }
         self.unread_count += 1;
         self.inbox.clone()
     }
@@ -121,6 +130,12 @@ impl ResponseSet {
             drop(state);
         }
         Poll::Pending
+    }
+
+    /// Returns `None` unless the response with `tag` arrived while the task waited for others too.
+    pub fn get_early_arrival_time(&self, tag: u32) -> Option<Instant> {
+        let state = self.inbox.0.lock();
+        state.early_arrivals.iter().rfind(|arrival| arrival.0 == tag).map(|arrival| arrival.1)
     }
 
     /// As [`Self::poll_response`].

@@ -29,7 +29,7 @@ impl Coordinator {
     ) -> Retried<T> {
         let shared = self.get_shared();
         let mut next_attempt = Attempt::new(shared.options.retry_timeout);
-        let (mut priority, mut failure_policy) = (None, FailurePolicy::Abort);
+        let (mut priority, mut failed_node_indexes) = (None, Vec::new());
         // If a retry is not admitted, this is the better explanation of the failure.
         let mut previous_error = None;
         loop {
@@ -45,6 +45,8 @@ impl Coordinator {
                 }
             };
             let run_attempt = async {
+                let failure_policy =
+                    FailurePolicy::Abort { exempt_node_indexes: failed_node_indexes.clone() };
                 let mut transaction = Transaction::begin(self, failure_policy);
                 transaction.options.attempt = Some(next_attempt);
                 transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
@@ -65,8 +67,10 @@ impl Coordinator {
                 (Err(error), false) if error.is_retryable() => error,
                 (result, _) => return Retried { result, retry_count },
             };
-            if matches!(error, TransactionError::Unavailable { .. }) {
-                failure_policy = FailurePolicy::Avoid;
+            if let TransactionError::Unavailable { node_index, .. } = error
+                && !failed_node_indexes.contains(&node_index)
+            {
+                failed_node_indexes.push(node_index);
             }
             let advice = if let TransactionError::Node { source, .. } = &error {
                 source.get_retry_delay()
@@ -92,15 +96,17 @@ impl Coordinator {
         else {
             return false;
         };
-        let Some(store) = shared.nodes.get(*node_index).and_then(|node| node.store.get()) else {
-            return false;
+        let Some(node) = shared.nodes.get(*node_index) else { return false };
+        let max_wait = MAX_OUTAGE_WAIT.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time);
+        let Some(store) = node.store.get() else {
+            // After a failed first connection this returns at once, and the usual delay applies.
+            return !matches!(timeout(max_wait, node.wait_for_store()).await, Ok(Err(_)));
         };
         let signal = store.availability_signal.notified();
         if store.is_available() {
             return false;
         }
-        let _ =
-            timeout(MAX_OUTAGE_WAIT.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time), signal).await;
+        let _ = timeout(max_wait, signal).await;
         true
     }
 }

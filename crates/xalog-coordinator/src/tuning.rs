@@ -45,6 +45,8 @@ pub const MAX_SECOND_STAGE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A retry waits this long for a node that is down or unresponsive, because the next attempt may choose another.
 pub const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(1);
+/// An attempt that holds locks waits this long for another node's first handshake, which goes on without it.
+pub const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(200);
 /// A caller waits for the outcome of its one-phase commit, so this is short.
 pub const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 /// Usually another participant has confirmed the rollback by then.

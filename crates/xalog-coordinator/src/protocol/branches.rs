@@ -183,9 +183,14 @@ impl BranchSet {
         self.admission.release_keys(self.coordinator.get_shared());
     }
 
-    /// For the first transactions of an epoch on `store`.
-    async fn wait_for_voter(&self, store: &Store) -> Result<Voter, ClientError> {
-        send_probe(&store.get_stream(self.id).client).await?;
+    /// For the first transactions of an epoch on that node.
+    async fn wait_for_voter(&self, node_index: usize) -> Result<Voter, TransactionError> {
+        let store = self.coordinator.wait_for_store(node_index).await?;
+        if let Some(voter) = store.create_voter(self.id) {
+            return Ok(voter);
+        }
+        let probe_result = send_probe(&store.get_stream(self.id).client).await;
+        probe_result.map_err(|source| TransactionError::Node { node_index, source })?;
         Ok(store.create_voter(self.id).expect("the stream has had a handshake"))
     }
 
@@ -204,13 +209,16 @@ impl BranchSet {
             }
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
-                let store = self.coordinator.wait_for_store(node_index).await?;
-                let voter = match store.create_voter(self.id) {
+                let store =
+                    self.coordinator.get_shared().nodes.get(node_index).and_then(|node| node.store.get());
+                let voter = match store.and_then(|store| store.create_voter(self.id)) {
                     Some(voter) => voter,
                     // Boxed because it is rare, and would enlarge every transaction's future.
-                    None => Box::pin(self.wait_for_voter(store))
-                        .await
-                        .map_err(|source| TransactionError::Node { node_index, source })?,
+                    None => {
+                        let handshake = Box::pin(self.wait_for_voter(node_index));
+                        Box::pin(self.admission.wait_for_handshake(&self.handles, node_index, handshake))
+                            .await?
+                    }
                 };
                 self.handles.push(BranchHandle {
                     node_index,
@@ -426,7 +434,8 @@ impl BranchSet {
             let request_index = requests.iter().position(|request| request.handle_index == tag as usize);
             let request = requests.swap_remove(request_index.expect("the tag is that of a request"));
             if response.is_ok() {
-                self.get_store(request.handle_index).latency.record_latency(send_time.elapsed());
+                let arrival_time = self.responses.get_early_arrival_time(tag).unwrap_or_else(Instant::now);
+                self.get_store(request.handle_index).latency.record_latency(arrival_time - send_time);
             }
             let handle = &mut self.handles[request.handle_index];
             match response {

@@ -12,17 +12,20 @@ use crate::{
     scheduling::key_queue::{KeyClaims, KeyUses},
     shared::Shared,
     store::Stream,
+    tuning::MAX_HANDSHAKE_WAIT,
 };
 
 /// What a transaction on several nodes does about an unresponsive one. While it waits, it keeps its locks on the
 /// other nodes. A wrong suspicion costs one retry, so only retried transactions react; see `journal/storm.md`.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(crate) enum FailurePolicy {
     Ignore,
-    /// It does not start. This follows `Abort`, in case its own large request had blocked the stream.
-    Avoid,
-    /// It also rolls back, if it has locks or key claims for a node that responds.
-    Abort,
+    /// It does not start. It also rolls back, if it has locks or key claims for a node that responds.
+    Abort {
+        /// The nodes that have ended an earlier attempt. A started transaction waits for them, because its own
+        /// large request or their distance would end every attempt.
+        exempt_node_indexes: Vec<usize>,
+    },
 }
 
 /// [`Self::release_keys`] must be called, also after the future of `wait_for_admission` has been dropped.
@@ -78,6 +81,22 @@ impl Admission {
         )
     }
 
+    /// The failure detector has no evidence before a node's first handshake, so a timeout replaces it.
+    pub async fn wait_for_handshake<T>(
+        &self,
+        handles: &[BranchHandle],
+        node_index: usize,
+        handshake: impl Future<Output = Result<T, TransactionError>>,
+    ) -> Result<T, TransactionError> {
+        if !self.is_retried() || handles.iter().all(|handle| handle.status != BranchStatus::Open) {
+            return handshake.await;
+        }
+        timeout(MAX_HANDSHAKE_WAIT, handshake).await.unwrap_or_else(|_| {
+            let reason = format!("its first handshake has not finished within {MAX_HANDSHAKE_WAIT:?}");
+            Err(TransactionError::Unavailable { node_index, reason })
+        })
+    }
+
     /// Fails if the transaction should stop waiting for the handles in `awaited_indexes`.
     pub fn check_awaited_nodes(
         &self,
@@ -85,11 +104,15 @@ impl Admission {
         handles: &[BranchHandle],
         awaited_indexes: impl Iterator<Item = usize>,
     ) -> Result<(), TransactionError> {
-        if self.failure_policy != FailurePolicy::Abort || handles.len() == 1 {
+        let FailurePolicy::Abort { exempt_node_indexes } = &self.failure_policy else { return Ok(()) };
+        if handles.len() == 1 {
             return Ok(());
         }
         let is_unresponsive = |handle| self.get_stream(shared, handle).client.is_unresponsive();
-        let unresponsive_index = awaited_indexes.filter(|&index| is_unresponsive(&handles[index])).min();
+        let unresponsive_index = awaited_indexes
+            .filter(|&index| is_unresponsive(&handles[index]))
+            .filter(|&index| !exempt_node_indexes.contains(&handles[index].node_index))
+            .min();
         let delays_other_nodes = || {
             handles.iter().any(|handle| match handle.status {
                 BranchStatus::Unsent => true,

@@ -16,7 +16,10 @@ use tokio::{sync::oneshot, task::JoinHandle};
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_coordinator::*;
 use xalog_engine::{EngineOptions, Environment};
-use xalog_log::{LogError, LogOptions, MANIFEST_FILE_NAME, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{
+    LogError, LogOptions, MANIFEST_FILE_NAME, RecordBuffer, RecoveringLog, SYNCED_POSITION_FILE_NAME,
+    create_log,
+};
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, RollbackRequest, Xid};
 use xalog_server::{ServerOptions, run_server};
 
@@ -59,11 +62,12 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(TIMEOUT, poll_condition).await.expect("the condition did not become true");
 }
 
-/// An attempt of `run_with_retries`, for a test that drives it and expects no retry. It is the one after
-/// `Unavailable`, which does not roll back when a node is silent.
+/// An attempt of `run_with_retries`, for a test that drives it and expects no retry. It follows one
+/// `Unavailable` from each node, so it does not roll back when a node is silent.
 pub async fn begin_retried(coordinator: &Coordinator) -> Transaction {
-    let mut first_error = Some(TransactionError::Unavailable { node_index: 0, reason: String::new() });
-    let attempt = |transaction| std::future::ready(first_error.take().map_or(Ok(transaction), Err));
+    let mut errors = (0..coordinator.get_node_count())
+        .map(|node_index| TransactionError::Unavailable { node_index, reason: String::new() });
+    let attempt = |transaction| std::future::ready(errors.next().map_or(Ok(transaction), Err));
     coordinator.run_with_retries(attempt).await.result.unwrap()
 }
 
@@ -260,18 +264,19 @@ impl Node {
     }
 }
 
-/// Also consistent for a log that is growing: a segment is complete before the manifest lists it.
+/// Also consistent for a log that is growing: the segments have every batch that the first files name.
 pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     let copy_file = |name: &OsStr| match fs::copy(source.join(name), target.join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         result => _ = result.unwrap(),
     };
-    copy_file(MANIFEST_FILE_NAME.as_ref());
+    let first_names = [SYNCED_POSITION_FILE_NAME, MANIFEST_FILE_NAME].map(OsStr::new);
+    first_names.into_iter().for_each(copy_file);
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         if entry.path().is_dir() {
             copy_directory(&entry.path(), &target.join(entry.file_name()));
-        } else if entry.file_name() != MANIFEST_FILE_NAME {
+        } else if !first_names.contains(&&*entry.file_name()) {
             copy_file(&entry.file_name());
         }
     }

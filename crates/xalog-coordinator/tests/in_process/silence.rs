@@ -1,5 +1,6 @@
 use std::{cell::RefCell, time::Duration};
 
+use xalog_coordinator::TransactionError;
 use xalog_proto::BranchState;
 
 use crate::{cluster::*, proxy::Flow};
@@ -68,4 +69,45 @@ async fn every_stream_of_a_silent_node_is_used_again_after_a_reconnection() {
     cluster.nodes[1].stop().await;
     cluster.nodes[1].start().await;
     wait_until(async || count_commits().await == 2).await;
+}
+
+/// Returns whether the retry after `Unavailable` from `failed_node_index` rolls back beside the silent node 1.
+async fn does_retry_roll_back(failed_node_index: usize) -> bool {
+    let cluster = Cluster::start(3).await;
+    let coordinator = cluster.open_coordinator().await;
+    let mut error =
+        Some(TransactionError::Unavailable { node_index: failed_node_index, reason: String::new() });
+    let attempt = |transaction| std::future::ready(error.take().map_or(Ok(transaction), Err));
+    let mut retry = coordinator.run_with_retries(attempt).await.result.unwrap();
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    // Without the rollback, the error is that of the connection's keepalive.
+    is_unresponsive_node(&retry.execute_branches(build_puts(0..2, "key")).await.unwrap_err())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retry_rolls_back_beside_another_silent_node() {
+    assert!(does_retry_roll_back(2).await);
+}
+
+/// See `journal/bugs/retry-keeps-locks-beside-silent-node.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the retry kept its locks")]
+async fn retry_rolls_back_beside_a_node_that_is_silent_again() {
+    assert!(does_retry_roll_back(1).await, "the retry kept its locks");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attempt_with_locks_does_not_wait_for_the_first_connection_to_a_silent_node() {
+    let cluster = Cluster::start(2).await;
+    // The kernel accepts its connections, and nothing answers them.
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoints = [cluster.get_endpoints().remove(0), silent_listener.local_addr().unwrap().to_string()];
+    let coordinator = cluster.open_at(&endpoints, build_options()).await;
+    let mut attempt = coordinator.run_with_retries(async |transaction| Ok(transaction)).await.result.unwrap();
+    let xid = attempt.get_xid();
+    attempt.execute_branches(build_puts([0], "key")).await.unwrap();
+
+    let error = attempt.execute_branches(build_puts([1], "key")).await.unwrap_err();
+    assert!(error.to_string().contains("first handshake"), "{error}");
+    wait_until(async || cluster.nodes[0].get_state(&xid).await == Some(BranchState::RolledBack)).await;
 }

@@ -27,6 +27,24 @@ async fn transaction_that_waits_for_a_slow_node_holds_no_key_of_another_node() {
     assert_middle_node_runs_first(&cluster, &coordinator).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_node_is_detected_by_a_transaction_that_also_uses_the_others() {
+    let cluster = Cluster::start(3).await;
+    let coordinator = cluster.open_coordinator().await;
+    commit_puts(&coordinator, [1], "old").await;
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let (transaction, start_time) = (coordinator.begin(), std::time::Instant::now());
+    let xid = transaction.get_xid();
+    // In a task of its own, which only its responses wake.
+    let booking = tokio::spawn(transaction.execute_and_commit(build_puts(0..3, "first")));
+    cluster.wait_for_states(&xid, &[BranchState::Prepared; 3]).await;
+    // Relative to the other nodes' latency on this machine.
+    tokio::time::sleep(std::time::Duration::from_millis(500) + 4 * start_time.elapsed()).await;
+    cluster.nodes[1].proxy.set_flow(Flow::Open);
+    booking.await.unwrap().unwrap();
+    assert_middle_node_runs_first(&cluster, &coordinator).await;
+}
+
 async fn assert_middle_node_runs_first(cluster: &Cluster, coordinator: &Coordinator) {
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
     let mut branches = build_puts(0..3, "key");

@@ -250,8 +250,8 @@ impl Coordinator {
         Ok(stores.iter().filter_map(find_point).collect())
     }
 
-    /// Stops the background work and unlocks the directory. Like a crash, this decides nothing:
-    /// transactions send no decision afterwards, and the next epoch resolves them.
+    /// Stops the background work and unlocks the directory. Like a crash, this decides nothing: the next epoch
+    /// resolves each transaction that has requested a vote. Any other rolls back when it fails or is dropped.
     pub async fn close(&self) {
         let shared = self.get_shared();
         let mut tasks = self.0.tasks.lock().await;

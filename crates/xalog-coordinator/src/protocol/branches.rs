@@ -120,7 +120,9 @@ impl Drop for BranchSet {
         }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.
-        if !shared.is_closed() && tokio::runtime::Handle::try_current().is_ok() {
+        // A closed coordinator leaves every vote to the next epoch.
+        let may_decide = !shared.is_closed() || self.vote_request_count == 0;
+        if may_decide && tokio::runtime::Handle::try_current().is_ok() {
             self.send_decision(Decision::Rollback);
         }
         let shared = self.coordinator.get_shared();

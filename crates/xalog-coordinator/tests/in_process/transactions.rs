@@ -239,3 +239,16 @@ async fn transaction_on_a_node_that_is_down_sends_nothing_to_its_other_nodes() {
     coordinator.begin().execute_and_commit(build_puts([0], "k")).await.unwrap();
     assert_eq!(cluster.nodes[0].get_state(&xid).await, Some(Unspecified));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_without_votes_frees_its_locks_after_close() {
+    let cluster = Cluster::start(1).await;
+    let coordinator = cluster.open_coordinator().await;
+    let mut transaction = coordinator.begin();
+    transaction.set_branch_timeout(2 * TIMEOUT);
+    let xid = transaction.get_xid();
+    transaction.execute_branches(build_puts([0], "key")).await.unwrap();
+    coordinator.close().await;
+    drop(transaction);
+    cluster.wait_for_states(&xid, &[xalog_proto::BranchState::RolledBack]).await;
+}

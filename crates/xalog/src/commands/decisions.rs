@@ -67,20 +67,27 @@ pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
         ..Default::default()
     };
     let client = arguments.connection.create_client()?;
-    protect_marked_vote(&client, &arguments).await?;
+    // A commit has no condition, so it could reach a vote that is cast after this check.
+    if let Some(state) = protect_marked_vote(&client, &arguments).await? {
+        let (status, description) = match state {
+            BranchState::Active => (ExitStatus::Refused, "is active and has not voted"),
+            _ => (ExitStatus::NotFound, "is unknown to the node"),
+        };
+        return Err(status.with_message(format!("{} {description}, so it cannot commit", arguments.xid)));
+    }
     let response = client.resend_after_failover(|| client.commit(request.clone())).await?;
     arguments.print_outcome(response.state(), response.heuristic, false)
 }
 
-/// Returns the condition that keeps a rollback from withdrawing the vote of a one-sync transaction. Fails if
+/// Returns the state of a branch that may still cast the vote of a one-sync transaction. Fails if
 /// the branch has cast one: the votes decide it, and its caller may have been told of either outcome.
 async fn protect_marked_vote(
     client: &Client,
     arguments: &DecisionArguments,
-) -> anyhow::Result<RollbackCondition> {
+) -> anyhow::Result<Option<BranchState>> {
     let xid = &arguments.xid;
     if arguments.accept_split_risk || !MARKED_FORMAT_IDS.contains(&xid.format_id) {
-        return Ok(RollbackCondition::Unspecified);
+        return Ok(None);
     }
     let request = GetBranchRequest { xid: Some(xid.clone()) };
     let branch = client.resend_after_failover(|| client.get_branch(request.clone())).await?;
@@ -93,15 +100,18 @@ async fn protect_marked_vote(
             )))
         }
         None if matches!(branch.state(), BranchState::Active | BranchState::Unspecified) => {
-            Ok(RollbackCondition::UnlessVoted)
+            Ok(Some(branch.state()))
         }
-        _ => Ok(RollbackCondition::Unspecified),
+        _ => Ok(None),
     }
 }
 
 pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
     let client = arguments.connection.create_client()?;
-    let condition = protect_marked_vote(&client, &arguments).await?;
+    let condition = match protect_marked_vote(&client, &arguments).await? {
+        Some(_) => RollbackCondition::UnlessVoted,
+        None => RollbackCondition::Unspecified,
+    };
     let request = RollbackRequest {
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),

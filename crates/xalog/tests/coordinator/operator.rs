@@ -6,9 +6,15 @@ use std::{
     net::TcpListener,
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
+    sync::Arc,
     time::Duration,
 };
 
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::{Notify, watch},
+};
 use xalog_client::{Branch, Client, ClientOptions, operation};
 use xalog_coordinator::{
     FORMAT_ID, StoreKey,
@@ -46,6 +52,58 @@ async fn decide_marked_vote(command: &str) {
     assert_eq!(client.recover_all().await.unwrap().branches.len(), 1);
     assert!(run_xalog(&[command, &xid, "--endpoint", &endpoint, "--accept-split-risk"]).status.success());
     assert_eq!(client.recover_all().await.unwrap().heuristic_branches.len(), 1);
+}
+
+#[tokio::test]
+async fn commit_does_not_decide_a_vote_that_arrives_after_its_check() {
+    const REASON: &str = "only the commit request has this text";
+    let setup = Setup::start();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let client = Client::new(&endpoint, ClientOptions::default()).unwrap();
+    client.wait_until_ready(Duration::from_secs(60)).await.unwrap();
+    let xid = format!("{FORMAT_ID}:booking:");
+    let mut branch = Branch::new(&client, xid.parse().unwrap());
+    branch.execute(vec![operation::put("k", "v")]).await.unwrap();
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_endpoint = listener.local_addr().unwrap().to_string();
+    let command = tokio::task::spawn_blocking(move || {
+        run_xalog(&["commit", &xid, "--endpoint", &proxy_endpoint, "--reason", REASON])
+    });
+    let vote_signal = Arc::new(Notify::new());
+    let (voted_sender, voted_receiver) = watch::channel(false);
+    let run_proxy = async {
+        loop {
+            let (mut input, mut output) = listener.accept().await.unwrap().0.into_split();
+            let (mut node_input, mut node_output) = TcpStream::connect(&endpoint).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut node_input, &mut output).await });
+            let (vote_signal, mut voted_receiver) = (vote_signal.clone(), voted_receiver.clone());
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 64 << 10];
+                while let Ok(length @ 1..) = input.read(&mut buffer).await {
+                    if String::from_utf8_lossy(&buffer[..length]).contains(REASON) {
+                        vote_signal.notify_one();
+                        voted_receiver.wait_for(|&has_voted| has_voted).await.unwrap();
+                    }
+                    let _ = node_output.write_all(&buffer[..length]).await;
+                }
+            });
+        }
+    };
+    let vote_before_commit = async {
+        vote_signal.notified().await;
+        let voter = Voter { store: StoreKey::from_store_id(&[1; 16]), incarnation: 1, synced_position: 1 };
+        branch.execute_and_prepare(Vec::new(), encode_marked_context([voter].into_iter())).await.unwrap();
+        voted_sender.send_replace(true);
+        std::future::pending().await
+    };
+    let output = tokio::select! {
+        output = command => output.unwrap(),
+        never = run_proxy => never,
+        never = vote_before_commit => never,
+    };
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert!(client.recover_all().await.unwrap().heuristic_branches.is_empty());
 }
 
 #[test]

@@ -42,7 +42,7 @@ There is one control message. At every tick, and at once after a change, each me
 
 ### Readmission, of voters and learners alike
 
-9. The leader sees an unadmitted process with its own epoch and version. Witnesses show the same epoch and version, in replies to later heartbeats (`READMISSION_WITNESS`). They need not be admitted.
+9. The leader sees an unadmitted process with its own epoch and version. Witnesses answer later heartbeats (`READMISSION_WITNESS`), and show no later promise (`WITNESS_PROMISE`). They need not be admitted, nor have stored that epoch, so [a stalled disk](bugs/shutdown-beside-unnoticed-stall-stops-store.md) does not matter.
 10. The leader reads its *sent* tip after it has seen that process. Its heartbeats then name the process and the tip (`READMISSION_NONCE`). The process admits itself if it has that tip (`READMISSION_CATCH_UP`) or a later one of that epoch, and the same epoch and version. A new version starts this again.
 
 ### Membership changes

@@ -64,9 +64,9 @@ That cost broke the promise that three voters survive one failure, and [was a bu
 - **One.** C's machine is dead. B crashes and restarts. A and B are to serve.
 - **Two.** C was paused. A is cut off, and B and C commit. C is cut off, and B restarts on an image from the time of the demotion.
 
-A's memory and B's disk are the same in both, and Two has only one old disk. So whatever serves in One loses commits in Two. That holds if B's machine restarts; after [a crash of only its process](bugs/crash-beside-silent-voter-stops-group.md), the machine's memory could tell them apart. Spin agrees: a variant of `group.pml` in which an admitted survivor and the demoted voter may elect passes without a loss, in 3,424 states, and acknowledges two histories with one old disk.
+A's memory and B's disk are the same in both, and Two has only one old disk. So whatever serves in One loses commits in Two. That holds if B's machine restarts; [a crash of only its process](bugs/crash-beside-silent-voter-stops-group.md) has its own proof. Spin agrees: a variant of `group.pml` in which an admitted survivor and the demoted voter may elect passes without a loss, in 3,424 states, and acknowledges two histories with one old disk.
 
-The leader now demotes only a voter that could not stand in anyway, because it has lost its admission: its host has refused a connection, or its last heartbeat was not admitted, or another directory or an unusable binary has answered. A closed connection is no evidence, because a proxy closes one for either cause.
+The leader now demotes only a voter that could not stand in anyway, because it has lost its admission: its host has refused a connection and its process no longer calls, or its last heartbeat was not admitted, or another directory or an unusable binary has answered. A closed connection is no evidence, because a proxy closes one for either cause.
 
 ## A demotion before a shutdown
 

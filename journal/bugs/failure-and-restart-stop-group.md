@@ -8,4 +8,6 @@ Scripts: none
 
 A group of three stops after one failure and one restart within about 3 s, before the demotion, or after a power loss of all three from which one does not return. It needs `admit-member --accept-data-loss-risk`. While a member is demoted, the loss of a survivor stops the store too. [journal/bugs/empty-member-blocks-election.md](../../journal/bugs/empty-member-blocks-election.md), [docs/replication.md](../../docs/replication.md).
 
-Observed. No test; `empty_member_and_a_simultaneous_restart_wait_for_the_operator` asserts it. The entry has a proof that no fix exists.
+**Proof:** the leader cannot tell this from a run in which the restarted member has elected the other one, committed with it, and was rolled back. [The runs are equal](empty-member-blocks-election.md#proof) for both survivors, also with [a record in the machine's memory](crash-beside-silent-voter-stops-group.md).
+
+**Test:** `a_survivor_restarts_before_the_demotion_of_a_dead_member` in `crates/xalog-replication/src/control/tests/silent_members.rs`, which is expected to fail.

@@ -20,8 +20,8 @@ Scripts: abilities/follower-stop-demotes-stalled-voter
 - `should_delay_shutdown`: `self.is_leader() && self.has_stalled_log(member)`. Otherwise a follower would wait 5 s in vain.
 - `has_restart_witnesses`: ignore `has_stalled_log` unless this member leads and stops. Otherwise a follower's stop in a group of five still demotes a silent voter needlessly.
 
-The leader's SIGTERM has the same effect (1 of 1; 0.3.0 serves after 0.2 s). There the demotion is needed for its return, as beside a silent voter. [That is open](leader-stop-during-stall-stops-store.md).
+The leader's SIGTERM has the same effect (1 of 1; 0.3.0 serves after 0.2 s). That has [its own fix](leader-stop-during-stall-stops-store.md).
 
 **Fix:** a stalled log counts against a voter only while the leader stops, which needs a new epoch.
 
-**Test:** `the_shutdown_of_a_follower_does_not_demote_a_voter_with_a_stalled_disk`, which failed without the fix. The tester's script passes.
+**Test:** `a_shutdown_does_not_demote_a_voter_with_a_stalled_disk`, which failed without the fix. The tester's script passes.

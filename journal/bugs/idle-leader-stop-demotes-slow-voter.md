@@ -16,6 +16,6 @@ Scripts: abilities/idle-leader-stop-demotes-slow-voter
 
 **Cause:** `DiskProbe::is_overdue` allows 2 s for a whole `ReplicaState::write`, which replaces two files and syncs the directory. By the timings, that is about four syncs.
 
-**Fix:** 21332140 is undone, which reopens [an outage that 0.3.0 has too](shutdown-beside-unnoticed-stall-stops-store.md). A limit of 4 s for the probe lost: the tester's script still failed, as did the test of that outage.
+**Fix:** 21332140 is undone, which reopened [an outage that 0.3.0 has too](shutdown-beside-unnoticed-stall-stops-store.md). A limit of 4 s for the probe lost: the tester's script still failed, as did the test of that outage.
 
 **Test:** `the_shutdown_of_an_idle_leader_does_not_demote_a_voter_whose_writes_take_three_seconds`, whose first form failed before the undo.

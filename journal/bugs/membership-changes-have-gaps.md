@@ -8,4 +8,15 @@ Scripts: none
 
 Membership changes have gaps. `replace-member` waits for ever if each failing attempt outlasts `--timeout`. A forced removal during a change is refused if the other side restarted. An empty directory can be listed under an outdated DNS name. An idle client that missed a single node's growth knows only the failed address. Residuals.
 
-[journal/bugs/replace-member-never-returns.md](../../journal/bugs/replace-member-never-returns.md), [journal/bugs/forced-removal-during-change.md](../../journal/bugs/forced-removal-during-change.md), [journal/bugs/outdated-name-reaches-other-member.md](../../journal/bugs/outdated-name-reaches-other-member.md), [journal/bugs/client-of-single-node-misses-its-growth.md](../../journal/bugs/client-of-single-node-misses-its-growth.md). Inferred by reading. No test.
+[journal/bugs/replace-member-never-returns.md](../../journal/bugs/replace-member-never-returns.md), [journal/bugs/forced-removal-during-change.md](../../journal/bugs/forced-removal-during-change.md), [journal/bugs/outdated-name-reaches-other-member.md](../../journal/bugs/outdated-name-reaches-other-member.md), [journal/bugs/client-of-single-node-misses-its-growth.md](../../journal/bugs/client-of-single-node-misses-its-growth.md). Inferred by reading.
+
+Each has a run with the same evidence in which today's behaviour is right:
+
+| Gap | The other run |
+|---|---|
+| `replace-member` waits | Each failure was transient, and the current attempt is a copy that takes hours and succeeds |
+| A forced removal is refused | The restarted voter is on an old disk, and lacks the last commit. `admit-member` resolves it |
+| An outdated name is listed | The name is an alias or a proxy of that directory. Refusing those [lost](outdated-name-reaches-other-member.md) |
+| An idle client knows one address | The node has not grown. A client without a stream has received nothing in either run; polling [lost](client-of-single-node-misses-its-growth.md#options) |
+
+**Test:** `an_empty_directory_with_an_unlisted_address_is_not_listed_under_an_outdated_name` in `crates/xalog-replication/src/control/tests.rs`, which is expected to fail. The other three gaps have no such test.

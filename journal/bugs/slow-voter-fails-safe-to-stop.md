@@ -1,12 +1,11 @@
 # Beside a slow voter, `--safe-to-stop` never succeeds on an idle store if it is asked every 5 s
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: abilities/slow-voter-fails-safe-to-stop
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
-**Severity:** a rolling restart stalls, with a wrong reason. **Rank:** 4. **Regression** of 0939009e.
+**Severity:** a rolling restart stalls, with a wrong reason. **Regression** of 0939009e.
 
 **Promise:** docs/replication.md: "an idle voter makes one for the question".
 
@@ -18,6 +17,8 @@ Scripts: abilities/slow-voter-fails-safe-to-stop
 
 **Cause:** `fetch_stop_objection` waits 1 s for a probe of several syncs. The finished probe counts for 2 s, and has expired at the next request.
 
-**Suggested fix:** probe with one sync, or wait longer with `probes_disks`. At least, the manual should say to retry every second.
+**Fix:** it waits up to 4 s for the probe, which covers syncs of about 1 s.
 
-**Test:** [`reproductions/abilities/slow-voter-fails-safe-to-stop`](../../reproductions/abilities/slow-voter-fails-safe-to-stop/run), which is expected to fail.
+**Cost:** the refusal beside a stalled disk takes 4 s instead of 1.
+
+**Test:** `idle_leader_is_safe_to_stop_once_a_slow_voter_completes_its_disk_probe` in `crates/xalog-simulation/src/group/directed_tests/availability.rs`, which failed without the fix. The tester's script passes.

@@ -17,7 +17,7 @@ use crate::{
     control::{DamageReport, LogReport, RecordId, StoredState},
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
-    history::{check_discarded_tail, save_discarded_tail},
+    history::{check_discard_without_history, check_discarded_tail, save_discarded_tail},
     protocol::{Call, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
     space_guard::SpaceGuard,
@@ -256,7 +256,10 @@ impl Follower {
             Request::Install { process_id: Some(id), .. } if *id != self.process_id => {
                 return Err(ReplicationError::HandshakeNeeded);
             }
-            Request::Install { file_set, .. } => {
+            Request::DiscardCopy { file_set: None, .. } => {
+                check_discard_without_history(&self.replica, epoch)?
+            }
+            Request::Install { file_set, .. } | Request::DiscardCopy { file_set: Some(file_set), .. } => {
                 check_discarded_tail(&self.replica, file_set)?;
                 save_discarded_tail(&self.replica, file_set)
                     .inspect_err(|error| self.record_failure(error))?

@@ -40,7 +40,7 @@ use crate::{
     open_store::OpenStore,
     protocol::{Call, ControlRequest, ControlResponse, Peer, Reply, Request, Response, Transport},
     transfer::TransferProgress,
-    tuning::{HEARTBEAT_INTERVAL, MEMBER_HEARTBEAT_TIMEOUT, STARTUP_WAIT_TIMEOUT},
+    tuning::{DISK_PROBE_TIMEOUT, HEARTBEAT_INTERVAL, MEMBER_HEARTBEAT_TIMEOUT, STARTUP_WAIT_TIMEOUT},
 };
 
 #[derive(Clone, Default)]
@@ -282,7 +282,10 @@ impl GroupMember {
         if let Some(reason) = self.machine.lock().find_stop_objection() {
             return Some(reason);
         }
-        let event = if probes_disks { Event::DiskProbeRequested } else { Event::ProbeDue };
+        let (event, answer_timeout) = match probes_disks {
+            true => (Event::DiskProbeRequested, DISK_PROBE_TIMEOUT),
+            false => (Event::ProbeDue, MEMBER_HEARTBEAT_TIMEOUT),
+        };
         let serial_number = self.report_numbered_event(event);
         let find_objection = move |machine: &Machine| match probes_disks {
             true => machine.find_stop_objection_after_probe(serial_number),
@@ -291,7 +294,7 @@ impl GroupMember {
         let is_settled = move |machine: &Machine| {
             machine.find_stop_objection().is_some() || find_objection(machine).is_none()
         };
-        let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, self.machine.wait_until(is_settled)).await;
+        let _ = timeout(answer_timeout, self.machine.wait_until(is_settled)).await;
         find_objection(&self.machine.lock())
     }
 

@@ -16,16 +16,24 @@ const MAX_DISCARDED_FILE_COUNT: usize = 8;
 /// sole voter did, or the operator forced something wrongly. Fails if the follower's own headers show that.
 pub fn check_discarded_tail(
     replica: &Replica,
-    FileSet { manifest, tip: latest_tip, .. }: &FileSet,
+    FileSet { identity, manifest, tip: latest_tip, .. }: &FileSet,
 ) -> Result<()> {
-    let Some((directory, Some(tip))) = replica.get_log() else { return Ok(()) };
     let is_lost =
         |incarnation, sequence| !manifest.contains_point(incarnation, sequence, latest_tip.sequence);
-    let own_manifest = directory.get_manifest();
-    let last_writer = own_manifest.incarnations.iter().rfind(|listed| listed.first_sequence <= tip.sequence);
-    if tip.incarnation != latest_tip.incarnation
-        && last_writer.is_some_and(|Incarnation { id, .. }| is_lost(*id, tip.sequence))
+    let may_have_lost_tail = match replica.get_log() {
+        Some((directory, Some(tip))) => {
+            let own_manifest = directory.get_manifest();
+            let last_writer =
+                own_manifest.incarnations.iter().rfind(|listed| listed.first_sequence <= tip.sequence);
+            tip.incarnation != latest_tip.incarnation
+                && last_writer.is_some_and(|Incarnation { id, .. }| is_lost(*id, tip.sequence))
+        }
+        // Only the headers show where the log of a damaged copy ends.
+        _ => replica.get_damage().is_some() && replica.get_identity() == Some(*identity),
+    };
+    if may_have_lost_tail
         && let Some(header) = replica.create_scanner().find_last_settled_header()?
+        && header.incarnation != latest_tip.incarnation
         && is_lost(header.incarnation, header.first_sequence - 1)
     {
         fail!(
@@ -42,8 +50,23 @@ pub fn check_discarded_tail(
     Ok(())
 }
 
+/// A leader of release 0.3.0 requests a discard without its history. So only a copy that ends in its `epoch`, or is discarded
+/// already, is known to have no record that the group lacks.
+pub fn check_discard_without_history(replica: &Replica, epoch: u64) -> Result<()> {
+    if replica.get_reached_tip().is_none_or(|tip| tip.incarnation != epoch)
+        && !replica.staging.is_marked_incomplete()?
+    {
+        fail!(
+            Refused,
+            "its volume is too small for two copies, and a leader of release 0.3.0 does not show whether it has every \
+             record of this one; enlarge the volume, or move the directory aside"
+        );
+    }
+    Ok(())
+}
+
 /// Saves and reports the batches of this copy that the file set lacks. Those of a deposed leader were never acknowledged,
-/// but a disk that returns after an election on older disks has the same bytes.
+/// but a disk that returns after an election on older disks has the same bytes. So this fails if they do not fit.
 pub fn save_discarded_tail(
     replica: &Replica,
     FileSet { identity, manifest, tip, .. }: &FileSet,
@@ -59,32 +82,56 @@ pub fn save_discarded_tail(
     }
     let scanner = replica.create_scanner();
     let batches = scanner.read_batches_after(|header| is_kept(header.incarnation, header.first_sequence))?;
-    let Some((header, _)) = batches.first() else { return Ok(()) };
-    let (incarnation, first_record, batch_count) = (header.incarnation, header.first_sequence, batches.len());
-    let (file_system, directory) = (&*replica.files.environment.file_system, &replica.files.log_directory);
-    let path = directory.join(format!("{incarnation:020}-{first_record}{DISCARDED_FILE_SUFFIX}"));
-    let bytes = Vec::from_iter(batches.into_iter().flat_map(|(_, bytes)| bytes));
-    // A follower that stayed out of its group for lack of space would put later commits at risk.
-    let saved_to = match metadata_file::replace(file_system, &path, &bytes) {
-        Ok(()) => path.display().to_string(),
-        Err(error) if error.is_storage_full() => "nowhere, because the volume is full".into(),
-        Err(error) => return Err(error.into()),
+    let Some(((first_header, _), (last_header, _))) = batches.first().zip(batches.last()) else {
+        return Ok(());
     };
+    let (incarnation, first_record, batch_count) =
+        (last_header.incarnation, first_header.first_sequence, batches.len());
+    let bytes = Vec::from_iter(batches.into_iter().flat_map(|(_, bytes)| bytes));
+    // With the length in the name, the rest of a tail after an interrupted discard does not replace the whole.
+    let name = format!("{incarnation:020}-{first_record}-{}{DISCARDED_FILE_SUFFIX}", bytes.len());
+    if list_discarded_files(replica)?.contains(&name) {
+        return Ok(());
+    }
+    let path = replica.files.log_directory.join(name);
+    let write_file = || metadata_file::replace(&*replica.files.environment.file_system, &path, &bytes);
+    let mut result = write_file();
+    if result.as_ref().is_err_and(LogError::is_storage_full) {
+        // The sender stages the files again, or has the copy discarded if they no longer fit.
+        replica.delete_staged_files()?;
+        replica.delete_unused_segments()?;
+        result = write_file();
+    }
+    match result {
+        Err(error) if error.is_storage_full() => fail!(
+            Refused,
+            "it has {batch_count} batches that the group's history lacks and that may have been acknowledged, and its \
+             volume lacks the {} bytes to save them in {path:?}; free space on that volume, or enlarge it",
+            bytes.len()
+        ),
+        result => result?,
+    }
     tracing::warn!(
         incarnation,
         first_record,
         batch_count,
-        saved_to,
+        saved_to = %path.display(),
         "discarding batches that the group's history lacks; they were acknowledged only if other members' disks were \
          reverted or wrongly admitted"
     );
     Ok(delete_old_discarded_files(replica)?)
 }
 
-fn delete_old_discarded_files(replica: &Replica) -> Result<(), LogError> {
+fn list_discarded_files(replica: &Replica) -> Result<Vec<String>, LogError> {
     let (file_system, directory) = (&*replica.files.environment.file_system, &replica.files.log_directory);
     let mut names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
     names.retain(|name| name.ends_with(DISCARDED_FILE_SUFFIX));
+    Ok(names)
+}
+
+fn delete_old_discarded_files(replica: &Replica) -> Result<(), LogError> {
+    let (file_system, directory) = (&*replica.files.environment.file_system, &replica.files.log_directory);
+    let mut names = list_discarded_files(replica)?;
     names.sort_unstable();
     let mut paths = names.iter().rev().skip(MAX_DISCARDED_FILE_COUNT).map(|name| directory.join(name));
     paths.try_for_each(|path| file_system.remove_file(&path).with_path(IoAction::Delete, &path))

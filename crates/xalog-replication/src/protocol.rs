@@ -138,6 +138,8 @@ pub enum Request {
     /// Follows [`ReplicationError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
     DiscardCopy {
         token: u64,
+        /// The sender's history, without files or a checkpoint. `None` from release 0.3.0.
+        file_set: Option<Box<FileSet>>,
     },
     /// For a lease: delays the leader's votes and commits until `TakeCut`, `CloseFileSet` or the timeout.
     HoldCommits {

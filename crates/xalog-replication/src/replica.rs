@@ -136,7 +136,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// For a directory that is about to serve, and so receives no file set that would do this.
+    /// For a directory that is about to serve, and so receives no file set that would do this, or that needs their space.
     pub fn delete_staged_files(&self) -> Result<()> {
         let _guard = self.removed_segments.lock();
         self.staging.create_directories()?;
@@ -301,7 +301,7 @@ impl Replica {
             Request::ReserveSpace { reserve, segments_digest } => {
                 return Ok((Response::Space(self.report_space(reserve, segments_digest)?), Bytes::new()));
             }
-            Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
+            Request::DiscardCopy { token, .. } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install { file_set, .. } => {
                 self.install_file_set(*file_set)?;
                 self.get_manifest()

@@ -121,16 +121,20 @@ impl Transfer {
         Ok(!results.await?.contains(&false))
     }
 
-    /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_file_set`].
-    pub async fn discard_copy(&self, token: u64) -> Result<()> {
-        self.links[0].1.call(Request::DiscardCopy { token }).await.map(drop)
+    /// `token` is that of a [`ReplicationError::DiscardNeeded`] from [`Self::copy_file_set`]. The destination compares
+    /// its log with the history of `file_set`.
+    pub async fn discard_copy(&self, token: u64, file_set: FileSet) -> Result<()> {
+        let file_set = Some(Box::new(FileSet { checkpoint: None, files: Vec::new(), ..file_set }));
+        self.links[0].1.call(Request::DiscardCopy { token, file_set }).await.map(drop)
     }
 
     /// [`Self::copy_file_set`] to a destination whose copy is of no use, and is discarded if both do not fit.
     pub async fn overwrite_copy(&self, file_set: FileSet, progress: &TransferProgress) -> Result<()> {
         loop {
             match self.copy_file_set(file_set.clone(), progress).await {
-                Err(ReplicationError::DiscardNeeded { token, .. }) => self.discard_copy(token).await?,
+                Err(ReplicationError::DiscardNeeded { token, .. }) => {
+                    self.discard_copy(token, file_set.clone()).await?
+                }
                 result => return result,
             }
         }

@@ -176,5 +176,7 @@ pub const DEMOTION_TIMEOUT_TICKS: u32 = 60;
 pub const SHUTDOWN_DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that is asked whether it may stop requests writes for this long, and a voter makes one if its last write is older.
 pub const DISK_PROBE_TICKS: u32 = 20;
+/// For which that member waits for the writes. One has four syncs, and counts only for [`STALLED_FOLLOWER_TICKS`].
+pub const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Every member sends the whole membership to every other at each tick.
 pub const MAX_MEMBER_COUNT: usize = 16;

@@ -170,10 +170,6 @@ impl Machine {
     /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
     /// failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
-        if self.has_stalled_log(member) {
-            // Every disk may be that slow, so only the leader's shutdown demotes it, which needs a new epoch.
-            return self.is_stop_requested && self.lacks_restart_witnesses();
-        }
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
             && self.is_silent_for_other_voters(member)
             && (self.peers.has_lost_admission(member) || self.lacks_restart_witnesses())
@@ -195,10 +191,7 @@ impl Machine {
         // A demoted directory returns before it catches up, because it is a witness and a vote already.
         let is_available = |member: &&Member| match current.ids.contains(&member.id) {
             true => member.id == self.stored.id || !self.should_demote(member),
-            false => self
-                .peers
-                .find_responsive(member)
-                .is_some_and(|peer| self.has_own_view(peer) && !peer.has_stalled_log()),
+            false => self.peers.find_responsive(member).is_some_and(|peer| self.has_own_view(peer)),
         };
         let ids: Vec<u64> = intended_voters.clone().filter(is_available).map(|member| member.id).collect();
         // A demotion never lowers the write quorum. Nor does an emptied voter, which is joining.

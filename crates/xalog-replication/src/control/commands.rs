@@ -187,6 +187,13 @@ impl Machine {
 
     fn force_admission(&mut self) -> Result<(), CommandError> {
         self.require_intact_follower()?;
+        if self.may_receive_late_claim() {
+            reject!(
+                Unavailable,
+                "too few voters have answered this member since its start, and a later answer could end its admission; \
+                 start the other voters that have a disk, and repeat the command"
+            );
+        }
         self.claim_own_process();
         self.is_admitted = true;
         Ok(())

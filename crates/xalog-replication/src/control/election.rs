@@ -55,6 +55,7 @@ fn compute_rank(peer: &Heartbeat) -> impl Ord + use<> {
         membership.version,
         peer.is_admitted,
         peer.successor_id == Some(*id),
+        peer.is_stop_requested != Some(true),
         peer.tip.is_some(),
         !peer.health.is_slow,
         peer.leader_priority,

@@ -160,17 +160,22 @@ impl Machine {
 
     /// `READMISSION_WITNESS`: the member with `subject_id` may have voted for a successor and lost that promise before
     /// the step with `serial_number`. One of the witnesses would know.
+    ///
+    /// `WITNESS_PROMISE`: a witness shows only that it knows no successor, so one whose disk has stalled in an earlier
+    /// epoch counts. It keeps the claim for the subject only if its own membership lists that.
     fn has_witnesses(&self, subject_id: u64, serial_number: u64) -> bool {
         let membership = &self.stored.membership;
-        let has_answered = |id| {
-            let peer = membership
-                .find_by_id(id)
-                .and_then(|member| self.peers.find_later_than(member, serial_number));
-            peer.is_some_and(|peer| self.has_own_view(peer))
+        let find_answer = |id| {
+            membership.find_by_id(id).and_then(|member| self.peers.find_later_than(member, serial_number))
         };
-        let is_witness = |id| id == self.stored.id || (id != subject_id && has_answered(id));
+        let can_witness = |peer: &Heartbeat| {
+            self.can_be_followed_by(peer) && peer.stored.membership.contains_id(subject_id)
+        };
+        let is_witness =
+            |id| id == self.stored.id || (id != subject_id && find_answer(id).is_some_and(can_witness));
         // `SINGLE_PROCESS`: after the subject's answer, no other process can answer a heartbeat that lacks the claim.
-        has_answered(subject_id) && membership.is_blocking_quorum(is_witness)
+        find_answer(subject_id).is_some_and(|peer| self.has_own_view(peer))
+            && membership.is_blocking_quorum(is_witness)
     }
 
     fn needs_readmission(&self, peer: &Heartbeat) -> bool {

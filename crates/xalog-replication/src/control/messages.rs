@@ -218,10 +218,6 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub(super) fn has_stalled_log(&self) -> bool {
-        self.is_log_stalled == Some(true)
-    }
-
     /// `DISCARD_VOTE`: nobody can adopt a discarded log, so it counts only for a candidate whose own is as late.
     pub(super) fn get_vote(&self, candidate_tip: Option<Tip>) -> Vote {
         let is_covered = self.discarded_tip.is_some() && self.discarded_tip <= candidate_tip;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Heartbeat, Member, Membership};
-use crate::tuning::ELECTION_TIMEOUT_TICKS;
+use crate::tuning::{DEMOTION_TIMEOUT_TICKS, ELECTION_TIMEOUT_TICKS};
 
 /// In the error of a TLS handshake with a server whose certificate lacks the host of its address. The tests
 /// in `crates/xalog/tests/end_to_end/tls/rejections.rs` assert this text.
@@ -22,6 +22,9 @@ struct Peer {
     call_result: Option<Result<(), String>>,
     /// Since the last usable reply, the host has refused a connection, or an unusable process has answered.
     has_process_ended: bool,
+    /// The process of `heartbeat` has called this member after such a refusal, which a firewall has then caused. That
+    /// outweighs the refusals for this many more ticks.
+    running_tick_count: u32,
 }
 
 impl Peer {
@@ -36,7 +39,7 @@ impl Peer {
         match self.heartbeat.as_ref().filter(|known| known.process_id == heartbeat.process_id) {
             Some(known) if known.serial_number >= heartbeat.serial_number => return known.clone(),
             Some(_) => {}
-            None => self.answered_serial_number = 0,
+            None => (self.answered_serial_number, self.running_tick_count) = (0, 0),
         }
         self.heartbeat.insert(heartbeat).clone()
     }
@@ -57,6 +60,7 @@ impl Peers {
     pub fn advance_tick(&mut self) {
         for peer in self.0.values_mut() {
             peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
+            peer.running_tick_count = peer.running_tick_count.saturating_sub(1);
         }
     }
 
@@ -69,6 +73,9 @@ impl Peers {
         // A copy of a member's directory has its ID too. The member is the process that answers at its address, so a
         // request alone is no evidence. It may still be from the member's next process, and carry news of the group.
         if peer.heartbeat.as_ref().is_some_and(|known| known.process_id == heartbeat.process_id) {
+            if peer.has_process_ended {
+                peer.running_tick_count = DEMOTION_TIMEOUT_TICKS;
+            }
             return Some(peer.record_heartbeat(heartbeat));
         }
         peer.get_responsive_heartbeat().is_none().then_some(heartbeat)
@@ -134,9 +141,10 @@ impl Peers {
         let is_unadmitted = |heartbeat: &Heartbeat| {
             heartbeat.stored.id != member.id || (!heartbeat.is_admitted && heartbeat.discarded_tip.is_none())
         };
-        self.0
-            .get(&member.address)
-            .is_some_and(|peer| peer.has_process_ended || peer.heartbeat.as_ref().is_some_and(is_unadmitted))
+        self.0.get(&member.address).is_some_and(|peer| {
+            (peer.has_process_ended && peer.running_tick_count == 0)
+                || peer.heartbeat.as_ref().is_some_and(is_unadmitted)
+        })
     }
 
     /// Also true if another directory answers at the address of `member`.

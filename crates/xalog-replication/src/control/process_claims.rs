@@ -81,6 +81,17 @@ impl Machine {
             .all(|member| self.peers.find_latest(member).is_some() || self.peers.has_lost_admission(member))
     }
 
+    /// Whether a claim for the previous process may still arrive and end an admission that the next election needs. Once a
+    /// blocking quorum has answered, one more voter completes an election quorum without admissions.
+    pub(super) fn may_receive_late_claim(&self) -> bool {
+        let membership = &self.stored.membership;
+        let has_answered = |id| {
+            id == self.stored.id
+                || membership.find_by_id(id).is_some_and(|member| self.peers.find_latest(member).is_some())
+        };
+        !self.is_admitted && !self.has_claims_of_all_members() && !membership.is_blocking_quorum(has_answered)
+    }
+
     /// Precedes each admission for which no leader has made a claim.
     pub(super) fn claim_own_process(&mut self) {
         if !self.is_admitted {

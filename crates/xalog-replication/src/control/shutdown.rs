@@ -2,7 +2,7 @@
 //!
 //! Its next process needs witnesses like any other. No promise depends on a request, because any demotion is safe.
 
-use super::{Heartbeat, Machine, Member};
+use super::{Machine, Member, MemberRole};
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
 impl Machine {
@@ -16,14 +16,11 @@ impl Machine {
     }
 
     /// Whether the responsive voters that keep running are too few to readmit those that stop. A voter of release 0.3.0
-    /// announces no shutdown, so it counts as one that stops. One with a stalled log cannot store the next leader's epoch.
+    /// announces no shutdown, so it counts as one that stops.
     pub(super) fn lacks_restart_witnesses(&self) -> bool {
-        let needs_new_epoch = self.is_stop_requested && self.is_leader();
         !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
             true => !self.is_stop_requested,
-            false => self.find_responsive_peer(id).is_some_and(|peer| {
-                peer.is_stop_requested == Some(false) && !(needs_new_epoch && peer.has_stalled_log())
-            }),
+            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_stop_requested == Some(false)),
         })
     }
 
@@ -48,7 +45,7 @@ impl Machine {
         };
         let awaits_demotion = |member: &Member| {
             membership.is_voter(member.id)
-                && (is_silent(member) || (self.is_leader() && self.has_stalled_log(member)))
+                && is_silent(member)
                 && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
         };
         membership.is_voter(self.stored.id)
@@ -56,8 +53,8 @@ impl Machine {
             && self.list_other_members().any(awaits_demotion)
     }
 
-    pub(super) fn has_stalled_log(&self, member: &Member) -> bool {
-        self.peers.find_responsive(member).is_some_and(Heartbeat::has_stalled_log)
+    pub fn knows_candidate(&self) -> bool {
+        self.list_responsive_peers().any(|peer| peer.role() == MemberRole::Candidate)
     }
 
     /// Whether this member knows a leader that has not answered a heartbeat of the step with `serial_number` or a later one.

@@ -127,6 +127,70 @@ fn a_leader_that_is_cut_off_with_the_new_member_cannot_end_a_replacement() {
     cluster.wait_until_healthy();
 }
 
+/// Node 1 stays a member, while nodes 0 and 2 are replaced. Returns its disk from before that.
+fn replace_other_members(cluster: &mut Cluster) -> Disk {
+    let image = cluster.nodes[1].disk.clone();
+    for (old_index, new_index) in [(2, 3), (0, 4)] {
+        cluster.run_command(cluster.create_replacement(old_index, new_index)).unwrap();
+        cluster.run_ticks(FAILOVER_TICKS);
+        cluster.wait_until_healthy();
+        cluster.kill_process(old_index);
+    }
+    assert_eq!(list_addresses(cluster), ["1", "3", "4"]);
+    image
+}
+
+#[test]
+fn a_voter_rejoins_on_an_image_from_before_all_other_members_were_replaced() {
+    let mut cluster = Cluster::new(1, 3, 5);
+    cluster.nodes[1].disk = replace_other_members(&mut cluster);
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.wait_until_healthy();
+}
+
+/// `journal/bugs/old-image-of-member-needs-operator.md`
+#[test]
+#[should_panic(expected = "the image is not admitted")]
+fn a_voter_rejoins_on_an_image_that_lists_no_current_directory() {
+    let mut cluster = Cluster::new(1, 3, 5);
+    let image = replace_other_members(&mut cluster);
+    cluster.nodes[1].disk = Disk::default();
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    cluster.wait_until_healthy();
+    cluster.nodes[1].disk = image;
+    cluster.restart_node(1);
+    cluster.run_ticks(10 * FAILOVER_TICKS);
+    assert!(cluster.get_machine(1).is_admitted, "the image is not admitted");
+}
+
+/// `journal/bugs/old-image-of-member-needs-operator.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 200 ticks")]
+fn one_of_two_voters_rejoins_on_an_image_from_before_it_joined() {
+    let mut cluster = Cluster::new(1, 2, 2);
+    cluster.nodes[1].disk = Disk::default();
+    cluster.restart_node(1);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
+/// `journal/bugs/membership-changes-have-gaps.md`
+#[test]
+#[should_panic(expected = "the directory is listed under an outdated name")]
+fn an_empty_directory_with_an_unlisted_address_is_not_listed_under_an_outdated_name() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.kill_process(2);
+    cluster.routes.extend([0, 1].map(|sender| ((sender, 2), 3)));
+    cluster.run_ticks(10 * FAILOVER_TICKS);
+    let id = cluster.get_machine(3).stored.id;
+    assert!(
+        !cluster.get_machine(0).stored.membership.contains_id(id),
+        "the directory is listed under an outdated name"
+    );
+}
+
 #[test]
 fn an_emptied_voter_rejoins_as_a_new_member() {
     for (voter_count, index) in [(3, 0), (3, 2), (4, 1), (5, 0)] {

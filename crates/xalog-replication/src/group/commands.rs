@@ -15,7 +15,7 @@ use crate::{
     replicator::LeaderReplicator,
     tuning::{
         CLAIM_WAIT_TIMEOUT, DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT,
-        SHUTDOWN_DEMOTION_TIMEOUT, SUCCESSOR_POLL_INTERVAL,
+        SHUTDOWN_DEMOTION_TIMEOUT, SUCCESSOR_POLL_INTERVAL, TICK_INTERVAL, VOTE_TIMEOUT_TICKS,
     },
 };
 
@@ -286,9 +286,19 @@ impl GroupMember {
         let _ = timeout(DRAIN_TIMEOUT, drain_log).await;
         drop((step_down_guard, installation_guard));
         drop(replicator);
-        let election =
-            self.machine.wait_until(|machine| machine.is_leader() || machine.find_leader().is_some());
-        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, election).await;
+        let wait_for_election = |duration| {
+            timeout(
+                duration,
+                self.machine.wait_until(|machine| machine.is_leader() || machine.find_leader().is_some()),
+            )
+        };
+        // A successor whose disk has stalled gives up its campaign, and the next candidate needs this process's vote.
+        if wait_for_election(LEADERSHIP_TRANSFER_TIMEOUT).await.is_err()
+            && cause == TransferCause::Shutdown
+            && self.machine.lock().knows_candidate()
+        {
+            let _ = wait_for_election(TICK_INTERVAL * VOTE_TIMEOUT_TICKS).await;
+        }
         Ok(())
     }
 }

@@ -175,7 +175,11 @@ pub(super) fn encode_request(epoch: u64, request: Request) -> Bytes {
                 ..create_message(CallKind::ReserveSpace)
             }
         }
-        Request::DiscardCopy { token } => CallMessage { token, ..create_message(CallKind::DiscardCopy) },
+        Request::DiscardCopy { token, file_set } => CallMessage {
+            token,
+            file_set: file_set.and_then(|file_set| encode_file_set(*file_set)),
+            ..create_message(CallKind::DiscardCopy)
+        },
         Request::HoldCommits { timeout } => CallMessage {
             timeout_ns: convert_to_nanoseconds(timeout),
             ..create_message(CallKind::HoldCommits)
@@ -222,7 +226,10 @@ pub(super) fn decode_request(bytes: &[u8]) -> Result<(u64, Request), DecodeError
             };
             Request::ReserveSpace { reserve, segments_digest: message.segments_digest }
         }
-        CallKind::DiscardCopy => Request::DiscardCopy { token: message.token },
+        CallKind::DiscardCopy => Request::DiscardCopy {
+            token: message.token,
+            file_set: message.file_set.map(|file_set| decode_file_set(Some(file_set))).transpose()?,
+        },
         CallKind::HoldCommits => Request::HoldCommits { timeout: Duration::from_nanos(message.timeout_ns) },
         CallKind::TakeCut => Request::TakeCut,
         CallKind::WaitForWrites => Request::WaitForWrites,

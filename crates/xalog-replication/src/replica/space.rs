@@ -179,7 +179,7 @@ impl Replica {
         Ok(())
     }
 
-    fn delete_unused_segments(&self) -> Result<()> {
+    pub(crate) fn delete_unused_segments(&self) -> Result<()> {
         if let Content::Intact(log) = &mut *self.content.lock() {
             log.clean_up()?;
             log.get_directory().delete_unused_files()?;

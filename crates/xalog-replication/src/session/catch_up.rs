@@ -62,7 +62,8 @@ impl Session<'_> {
                 Ok(Some(tip_and_pin)) => return Ok(tip_and_pin),
                 Ok(None) => {}
                 Err(ReplicationError::DiscardNeeded { token, .. }) if self.confirm_discard().await => {
-                    transfer.discard_copy(token).await?
+                    let (_, file_set) = self.replicator.store.pin_file_set_for_follower(None).await?;
+                    transfer.discard_copy(token, file_set).await?
                 }
                 Err(ReplicationError::DamagedFile(name))
                     if is_table_file_name(&name)

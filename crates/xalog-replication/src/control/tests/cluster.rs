@@ -67,6 +67,8 @@ pub struct Node {
     pub is_paused: bool,
     /// While it has no process.
     pub refuses_connections: bool,
+    /// A firewall refuses the connections to its address, and permits those that it opens.
+    pub rejects_connections: bool,
     /// Its heartbeats lack [`Heartbeat::is_stop_requested`], as those of release 0.3.0 do.
     pub omits_stop_request: bool,
     /// It neither sends nor receives claims, as release 0.3.0 does.
@@ -359,7 +361,8 @@ impl Cluster {
             return;
         }
         let task = Task::Request { sender, address, heartbeat, start_time_ms: self.time_ms };
-        if self.rejects_cut_links && self.cut_links.contains(&link) {
+        if self.nodes[index].rejects_connections || (self.rejects_cut_links && self.cut_links.contains(&link))
+        {
             self.refuse_connection(task);
         } else if self.nodes[index].has_name_mismatch {
             self.fail_connection(task, peers::NAME_MISMATCH_MESSAGE, false);

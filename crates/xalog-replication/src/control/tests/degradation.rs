@@ -263,3 +263,16 @@ fn an_allocation_deposes_a_leader_only_if_a_step_takes_far_longer_than_its_syncs
     cluster.nodes[0].log_phase = Some(LogPhase::Allocating { step_count: 10 });
     cluster.wait_until(TICKS_PER_SECOND + 3, |cluster| !cluster.get_machine(0).is_leader());
 }
+
+/// `journal/bugs/degraded-leader-stays.md`
+#[test]
+#[should_panic(expected = "the leadership has moved without a gain")]
+fn a_load_that_slows_whichever_member_leads_moves_no_leadership() {
+    let mut cluster = start_cluster(1, 3);
+    degrade_all(&mut cluster, SLOW_AS_LEADER);
+    assert_eq!(
+        count_new_epochs(&mut cluster, TICKS_PER_MINUTE),
+        0,
+        "the leadership has moved without a gain"
+    );
+}

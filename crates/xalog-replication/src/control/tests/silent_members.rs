@@ -201,6 +201,53 @@ fn a_voter_behind_a_rejecting_firewall_stands_in_for_a_lost_leader() {
     cluster.wait_for_commit(10 * FAILOVER_TICKS);
 }
 
+#[test]
+fn a_voter_whose_firewall_rejects_only_incoming_connections_stands_in_for_a_lost_leader() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[2].rejects_connections = true;
+    cluster.run_ticks(3 * DEMOTION_TIMEOUT_TICKS);
+    cluster.kill_process(0);
+    cluster.nodes[2].rejects_connections = false;
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
+#[test]
+fn a_voter_is_demoted_once_its_process_ends_behind_a_firewall_that_rejects_incoming_connections() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[2].rejects_connections = true;
+    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+    kill_and_demote(&mut cluster, 2);
+}
+
+/// The leader's claim names the previous process of node 1.
+#[test]
+fn a_forced_admission_is_refused_while_a_late_claim_could_end_it() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.nodes[0].is_paused = true;
+    cluster.kill_process(2);
+    cluster.restart_node(1);
+    cluster.run_ticks(DEMOTION_TIMEOUT_TICKS);
+    let force_admission =
+        |cluster: &mut Cluster| cluster.step_machine(1, Event::Command(Command::ForceAdmission));
+    assert!(matches!(force_admission(&mut cluster), Err(CommandError::Unavailable(_))));
+    cluster.nodes[0].is_paused = false;
+    cluster.run_ticks(FAILOVER_TICKS);
+    force_admission(&mut cluster).unwrap();
+    cluster.wait_for_commit(2 * FAILOVER_TICKS);
+}
+
+/// `journal/bugs/failure-and-restart-stop-group.md`
+#[test]
+#[should_panic(expected = "the condition does not hold after 200 ticks")]
+fn a_survivor_restarts_before_the_demotion_of_a_dead_member() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.kill_process(2);
+    cluster.restart_node(1);
+    cluster.run_ticks(2);
+    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+}
+
 fn assert_vote_behind_one_way_cut(mut cluster: Cluster) {
     let leader_index = cluster.find_leader().unwrap();
     let [voter_index, candidate_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
@@ -294,16 +341,42 @@ fn a_leader_restarts_after_a_shutdown_beside_a_voter_with_a_stalled_disk() {
 }
 
 #[test]
-fn the_shutdown_of_a_follower_does_not_demote_a_voter_with_a_stalled_disk() {
+fn a_shutdown_does_not_demote_a_voter_with_a_stalled_disk() {
+    for stopped_index in [0, 2] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        let node = &mut cluster.nodes[1];
+        (node.is_log_blocked, node.log_phase, node.remaining_write_count) =
+            (true, Some(LogPhase::Syncing), Some(0));
+        cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+        stop_node(&mut cluster, stopped_index);
+        let node = &mut cluster.nodes[1];
+        (node.is_log_blocked, node.log_phase, node.remaining_write_count) = (false, None, None);
+        cluster.wait_for_commit(10 * FAILOVER_TICKS);
+    }
+}
+
+/// The former leader has not heard of its successor until the reply that would make the successor its witness.
+#[test]
+fn a_voter_with_a_later_promise_is_no_witness() {
     let mut cluster = Cluster::new(1, 3, 3);
-    let node = &mut cluster.nodes[1];
-    (node.is_log_blocked, node.log_phase, node.remaining_write_count) =
-        (true, Some(LogPhase::Syncing), Some(0));
-    cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
-    stop_node(&mut cluster, 2);
-    let node = &mut cluster.nodes[1];
-    (node.is_log_blocked, node.log_phase, node.remaining_write_count) = (false, None, None);
-    cluster.wait_for_commit(10 * FAILOVER_TICKS);
+    let image = cluster.nodes[1].disk.clone();
+    cluster.nodes[0].is_paused = true;
+    cluster.isolate_node(0);
+    cluster.wait_for_commit(2 * FAILOVER_TICKS);
+    cluster.split_network(&[2]);
+    (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    let event = Event::HeartbeatAnswered {
+        address: "2".into(),
+        serial_number: cluster.get_machine(0).get_serial_number(),
+        reply: Ok(cluster.get_machine(2).create_heartbeat()),
+        is_refused: false,
+        round_trip: Duration::ZERO,
+    };
+    cluster.step_machine(0, event).unwrap();
+    assert_no_commit(&mut cluster);
+    assert!(!cluster.get_machine(1).is_admitted);
 }
 
 #[test]
@@ -329,9 +402,7 @@ fn the_shutdown_of_an_idle_leader_does_not_demote_a_voter_whose_writes_take_thre
     assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
 }
 
-/// `journal/bugs/shutdown-beside-unnoticed-stall-stops-store.md`
 #[test]
-#[should_panic(expected = "the condition does not hold after 200 ticks")]
 fn a_leader_restarts_after_a_shutdown_beside_an_idle_voter_with_a_stalled_disk() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.is_idle = true;
@@ -343,9 +414,7 @@ fn a_leader_restarts_after_a_shutdown_beside_an_idle_voter_with_a_stalled_disk()
     cluster.wait_for_commit(10 * FAILOVER_TICKS);
 }
 
-/// `journal/bugs/shutdown-just-after-stall-stops-store.md`
 #[test]
-#[should_panic(expected = "the condition does not hold after 200 ticks")]
 fn a_leader_restarts_after_a_shutdown_just_after_the_disk_of_a_voter_has_stalled() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.nodes[1].remaining_write_count = Some(0);

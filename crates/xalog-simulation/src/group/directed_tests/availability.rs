@@ -1,5 +1,7 @@
 //! Members that stay down, distant learners, and the choice of the leader.
 
+use xalog_platform::simulated_scheduler::BLOCKING_JOB_POINT;
+
 use super::*;
 
 /// Longer than a demotion takes.
@@ -57,6 +59,38 @@ fn survivors_stop_and_start_in_turn_beside_a_dead_process_or_a_silent_machine() 
     }
 }
 
+/// One of the two is the successor that the leader chooses, and cannot store its own promise.
+#[test]
+fn idle_leader_restarts_after_a_shutdown_beside_either_voter_with_a_stalled_disk() {
+    for stalled_index in [1, 2] {
+        run_schedule(async |mut fixture| {
+            fixture.commit_on_leader("before").await;
+            sleep(Duration::from_secs(10)).await;
+            let _hold = fixture.processes[stalled_index].host.scheduler.hold_point(BLOCKING_JOB_POINT);
+            fixture.processes[LEADER_INDEX].member.prepare_shutdown().await;
+            fixture.kill_process(LEADER_INDEX);
+            sleep(Duration::from_secs(2)).await;
+            fixture.restart_process(LEADER_INDEX);
+            fixture.commit_on_leader("after").await;
+            assert_row_exists(&fixture.leader_engine, "before").await;
+        });
+    }
+}
+
+#[test]
+fn idle_leader_is_safe_to_stop_once_a_slow_voter_completes_its_disk_probe() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(10)).await;
+        let hold = fixture.processes[RETAINED_INDEX].host.scheduler.hold_point(BLOCKING_JOB_POINT);
+        let complete_write = async {
+            sleep(Duration::from_millis(1500)).await;
+            hold.release();
+        };
+        let member = &fixture.processes[LEADER_INDEX].member;
+        assert_eq!(tokio::join!(member.fetch_stop_objection(true), complete_write).0, None);
+    });
+}
+
 #[test]
 fn survivors_restart_during_a_refill_that_does_not_end() {
     run_schedule(async |mut fixture| {
@@ -70,6 +104,33 @@ fn survivors_restart_during_a_refill_that_does_not_end() {
         }
         assert!(!fixture.get_report(2).is_admitted);
     });
+}
+
+/// The link to member 2 delays each message by up to 40 ms, and it lacks `missing_mib` when the leader fails.
+fn assert_failover_beside_slow_follower(missing_mib: usize) {
+    run_schedule(async |mut fixture| {
+        fixture.isolate_member(2);
+        for index in 0..missing_mib {
+            commit_value(&fixture.leader_engine, &format!("row {index}"), 1 << 20).await;
+        }
+        fixture.network.0.lock().max_delays_ms.insert(format_address(2), 40);
+        fixture.kill_process(0);
+        fixture.partition_members(&[]);
+        let result = timeout(Duration::from_secs(2), fixture.commit_on_leader("after")).await;
+        assert!(result.is_ok(), "no commit within 2 s of simulated time");
+    });
+}
+
+#[test]
+fn commits_resume_after_a_failover_beside_a_slow_follower_that_has_caught_up() {
+    assert_failover_beside_slow_follower(0);
+}
+
+/// An open bug: see `journal/bugs/failover-waits-for-slow-follower.md`.
+#[test]
+#[should_panic(expected = "no commit within 2 s of simulated time")]
+fn commits_resume_after_a_failover_beside_a_slow_follower_that_lags() {
+    assert_failover_beside_slow_follower(128);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A group that runs on old disks.
 
+use xalog_log::SegmentId;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use super::*;
@@ -101,11 +102,19 @@ fn group_is_stale_after_a_power_loss_that_follows_the_reply() {
 /// Commits `batch_count` rows on two members, rolls both back, and waits for a leader. That is outside the assumptions of
 /// `docs/guarantees.md`. Returns the history point and the leader's disk from before the rollback.
 async fn roll_back_every_copy(fixture: &mut Fixture, batch_count: usize) -> (HistoryPoint, SimulatedDisk) {
+    roll_back_rows(fixture, batch_count, 1).await
+}
+
+async fn roll_back_rows(
+    fixture: &mut Fixture,
+    batch_count: usize,
+    value_length: usize,
+) -> (HistoryPoint, SimulatedDisk) {
     sleep(Duration::from_secs(5)).await;
     fixture.isolate_member(REMOVED_INDEX);
     let images = [LEADER_INDEX, RETAINED_INDEX].map(|index| (index, fixture.copy_disk(index)));
     for index in 0..batch_count {
-        commit_value(&fixture.leader_engine, &format!("acknowledged row {index}"), 1).await;
+        commit_value(&fixture.leader_engine, &format!("acknowledged row {index}"), value_length).await;
     }
     let newer_state = (get_history_point(&fixture.leader_engine), fixture.copy_disk(LEADER_INDEX));
     for (index, image) in &images {
@@ -135,27 +144,79 @@ fn group_serves_no_state_without_a_record_whose_every_copy_is_rolled_back() {
     });
 }
 
-/// A short tail looks like that of any deposed leader, which nobody has confirmed.
-#[test]
-fn newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks() {
+fn has_acknowledged_row(disk: &SimulatedDisk, extension: &str) -> bool {
+    let paths = disk.list_files("/data/log").into_iter();
+    let mut contents = paths
+        .filter(|path| path.extension().is_some_and(|other| other == extension))
+        .map(|path| disk.read_file(path));
+    contents.any(|bytes| String::from_utf8_lossy(&bytes).contains("acknowledged row 0"))
+}
+
+/// Starts the newer disk after `prepare_disk`. A short tail looks like that of any deposed leader, which nobody has
+/// confirmed, so it is saved and discarded. A long one is kept.
+fn assert_tail_is_kept_or_saved(prepare_disk: impl AsyncFn(&mut Fixture, &SimulatedDisk)) {
     for (batch_count, is_kept) in [(1, false), (xalog_log::MAX_UNCONFIRMED_BATCH_COUNT + 1, true)] {
         run_schedule(async |mut fixture| {
             let (_, disk) = roll_back_every_copy(&mut fixture, batch_count).await;
-            let has_row = |extension: &str| {
-                let paths = disk.list_files("/data/log").into_iter();
-                let mut contents = paths
-                    .filter(|path| path.extension().is_some_and(|other| other == extension))
-                    .map(|path| disk.read_file(path));
-                contents.any(|bytes| String::from_utf8_lossy(&bytes).contains("acknowledged row"))
-            };
-            assert!(has_row("segment"));
+            assert!(has_acknowledged_row(&disk, "segment"));
+            prepare_disk(&mut fixture, &disk).await;
             fixture.start_process(LEADER_INDEX, &disk);
             sleep(Duration::from_secs(20)).await;
             assert_eq!(
-                (has_row("segment"), fixture.get_report(LEADER_INDEX).is_admitted),
-                (is_kept, !is_kept)
+                (
+                    has_acknowledged_row(&disk, "segment"),
+                    has_acknowledged_row(&disk, "discarded"),
+                    fixture.get_report(LEADER_INDEX).is_admitted
+                ),
+                (is_kept, !is_kept, !is_kept),
+                "seed {}, {batch_count} batches: {:?}",
+                fixture.seed,
+                fixture.processes.iter().map(|process| process.member.list_followers()).collect::<Vec<_>>()
             );
-            assert_eq!(has_row("discarded"), !is_kept, "seed {}", fixture.seed);
+        });
+    }
+}
+
+#[test]
+fn newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks() {
+    assert_tail_is_kept_or_saved(async |_, _| {});
+}
+
+#[test]
+fn newer_disk_with_a_damaged_manifest_keeps_a_long_tail() {
+    assert_tail_is_kept_or_saved(async |_, disk| disk.flip_bit("/data/log/manifest", 20, 0));
+}
+
+#[test]
+fn newer_disk_without_space_for_two_copies_keeps_or_saves_its_tail() {
+    assert_tail_is_kept_or_saved(async |fixture, disk| {
+        fixture.kill_process(LEADER_INDEX);
+        fixture.commit_on_leader("row of the successor").await;
+        // The discard of the copy deletes this segment, which no file set has.
+        disk.write_file(format!("/data/log/{}", SegmentId::from_sealed_number(1 << 20)), &vec![0; 32 << 20]);
+        disk.flip_bit("/data/log/manifest", 20, 0);
+        commit_value(&fixture.leader_engine, "large", 4 << 20).await;
+        disk.set_capacity(disk.get_used_bytes() + (1 << 20));
+    });
+}
+
+#[test]
+fn newer_disk_keeps_its_tail_until_it_has_space_to_save_it() {
+    for free_bytes in [40 << 10, 300 << 10, 900 << 10, 2 << 20] {
+        run_schedule(async |mut fixture| {
+            let (_, disk) = roll_back_rows(&mut fixture, 1, 1 << 20).await;
+            disk.delete_file("/data/reserve");
+            disk.set_capacity(disk.get_used_bytes() + free_bytes);
+            fixture.start_process(LEADER_INDEX, &disk);
+            sleep(Duration::from_secs(5)).await;
+            assert!(
+                has_acknowledged_row(&disk, "segment") || has_acknowledged_row(&disk, "discarded"),
+                "seed {}, {free_bytes} free bytes: no file has the row",
+                fixture.seed
+            );
+            disk.set_capacity(1 << 30);
+            fixture.wait_for_admission(LEADER_INDEX).await;
+            assert!(has_acknowledged_row(&disk, "discarded"), "seed {}", fixture.seed);
         });
     }
 }

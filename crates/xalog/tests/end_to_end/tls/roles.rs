@@ -82,7 +82,11 @@ async fn only_a_peer_reaches_a_followers_log() {
         assert!(error.to_string().contains("OU=xalog-peer"), "{error}");
         let peer =
             GrpcTransport(ClientOptions { tls: Some(tls), ..build_client_options() }).connect(&address);
-        let call = Call { epoch: 0, request: Request::DiscardCopy { token: 0 }, data: Default::default() };
+        let call = Call {
+            epoch: 0,
+            request: Request::DiscardCopy { token: 0, file_set: None },
+            data: Default::default(),
+        };
         let error = peer.unwrap().call(call).await.unwrap_err();
         assert!(error.to_string().contains("OU=xalog-peer, but the caller's subject"), "{error}");
     }

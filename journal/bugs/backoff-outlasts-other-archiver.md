@@ -8,5 +8,5 @@ Scripts: uploads/backoff-outlasts-other-archiver
 - **Cause:** The backoff ended only by time, or when every store answered.
 - **Fix:** It also ends once the last round is unchanged for 10 s, unless that round has passed the fleet check. Only a writer that reaches every store makes times restorable, so only that one needs the longer backoff.
 - **Options that lost:** Ending it after 10 s whatever the last round says: a healthy archiver whose round takes longer would lose every race again.
-- **Cost:** The takeover takes about 10 s. [One case is still open](cut-off-archiver-takes-over-late.md).
-- **Test:** `a_writer_with_a_silent_store_has_stopped_once_no_round_follows` covers the rule, and only the tester's script covers its use by the archiver.
+- **Cost:** The takeover takes about 10 s. [A heartbeat](cut-off-archiver-takes-over-late.md) has since replaced the exception.
+- **Test:** `a_writer_has_stopped_once_neither_a_round_nor_a_heartbeat_follows` covers the rule, and only the tester's script covers its use by the archiver.

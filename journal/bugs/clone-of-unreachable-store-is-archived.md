@@ -1,11 +1,12 @@
 # An archiver takes an idle clone for its store if it cannot reach the original
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
 - **Found by:** a model, while it fixed [the case of a reachable original](idle-clone-is-archived.md).
-- **Symptom:** A clone of a store's disk has the archived position. Its archiver cannot reach the original, or an equal host name leads it to the clone. It writes complete rounds, so `latest` lacks the original's commits.
-- **Proof, while the original stays unreachable:** In one run the disk is copied, and the original serves on behind a partition. In another it is moved. The archive, the disk and every response are equal, and the second must be archived. A flag for each new address would cover only different host names, and stop the archive at every move.
-- **Untried:** The archiver asks only once, so it continues beside an original that was down for 4 s, and [locks out the original's archiver](clone-locks-out-original-archiver.md). It could ask in each round until the store at the new address has logged a record.
-- **Test:** `an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_restorable` in `replication/archive/ownership.rs`, expected to fail.
+- **Symptom:** A clone of a store's disk had the archived position, and its archiver could not reach the original. It wrote complete rounds, so `latest` lacked the original's commits.
+- **Cause:** The archiver took the silence of the archived endpoint for proof that the store had moved.
+- **Fix:** It leaves the store's entry unchanged, and asks that endpoint again in each round, until the store at the new one has logged a record since its start, or the operator passes `--accept-history-change`. A moved store in use thus needs no flag. [A clone that takes a write](written-clone-is-archived.md) still passes.
+- **Option that lost:** The flag for every new address, which would stop the archive at each move.
+- **Cost:** After an idle store has moved, no later time of the fleet is restorable until its first write or the flag. The archiver logs that, and the alert on the restorable time fires.
+- **Test:** `an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_restorable` and `an_idle_store_at_another_address_is_archived_after_a_write_or_with_the_flag` in `replication/archive/ownership.rs`.

@@ -1,11 +1,11 @@
-# `verify` misses the deletion of an archive's newest round if the marker does not name it
+# `verify` misses the deletion of an archive's newest rounds together with their marker
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
-- **Found by:** a model, as what remains of [the deleted newest round](verify-passes-deleted-newest-round.md).
-- **Symptom:** The newest round is deleted together with `last-round/newest.marker`, or before the marker has named it. `verify --archive` exits with 0. The restorable times that it prints are right, and end earlier.
-- **Tried:** The marker, which detects the deletion of rounds alone.
-- **Proof, for any format:** Some write is the archiver's last. In one run it is killed before that write. In the other it is killed after it, and the write is undone. The archives are equal, and the first is intact. The same holds for any number of last writes, so only state outside the archive can tell, such as `xalog_archive_restorable_timestamp_seconds`. An absent marker cannot count as damage, because 0.3.0 writes none.
-- **Test:** `verification_reports_a_newest_round_that_is_deleted_with_its_marker`, which is expected to fail.
+- **Found by:** a model, as what remained of [the deleted newest round](verify-passes-deleted-newest-round.md).
+- **Symptom:** The newest objects were deleted, and `last-round/newest.marker` is one of them. `verify --archive` exited with 0, and its times ended earlier.
+- **Cause:** An absent marker could not count as damage, because 0.3.0 writes none.
+- **Fix:** The archiver writes the marker before its first round, and each round says that it exists. `verify` reports a missing marker if any retained round does. [A round that the marker has not named yet](verify-passes-unmarked-deleted-round.md) stays open.
+- **Cost:** One PUT for each archive.
+- **Test:** `verify_names_the_deleted_newest_round` and `verification_reports_a_newest_round_that_is_deleted_with_its_marker`.

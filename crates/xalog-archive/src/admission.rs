@@ -11,7 +11,7 @@ use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
     ArchiveError, ArchiverOptions, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
-    store_source::StoreSource,
+    store_source::{EndpointChange, StoreSource},
 };
 
 /// A live archiver writes a round within this time.
@@ -123,6 +123,16 @@ impl AdmissionRules<'_> {
         ))
     }
 
+    fn describe_unproven_move(&self, source: &StoreSource, store: &StoreEntry) -> ArchiveError {
+        ArchiveError::Store(format!(
+            "{} may serve a clone of its disk, because the last archived endpoint {:?} does not answer; no later time \
+             is restorable until the store logs a write, or the archiver has {}",
+            source.endpoint,
+            store.endpoint,
+            self.format_flag()
+        ))
+    }
+
     /// Fails for a copy of the archived store.
     pub async fn admit_store(
         &self,
@@ -145,9 +155,12 @@ impl AdmissionRules<'_> {
         }
         // A clone of a disk has the archived position too. A store that has moved has left its archived endpoint.
         if !self.is_change_accepted() && !has_common_address(&store.endpoint, &source.endpoint) {
-            match source.has_copy_at(&store.endpoint).await {
-                Ok(false) => {}
-                Ok(true) => return Err(self.describe_second_copy(source, store)),
+            match source.compare_endpoints(&store.endpoint, position).await {
+                Ok(EndpointChange::Moved) => {}
+                Ok(EndpointChange::Copied) => return Err(self.describe_second_copy(source, store)),
+                Ok(EndpointChange::Unproven) => {
+                    return Ok(Admission::Deferred(self.describe_unproven_move(source, store)));
+                }
                 Err(error) => return Ok(Admission::Deferred(error)),
             }
         }

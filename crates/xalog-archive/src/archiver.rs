@@ -30,7 +30,7 @@ use crate::{
     cut_check::check_live_stores,
     error::catch_damage,
     pruning::Pruner,
-    round_watch::RoundWatch,
+    round_watch::{RoundWatch, write_heartbeats},
     store_source::StoreSource,
 };
 
@@ -114,7 +114,9 @@ pub(crate) async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
             }
             Err(_) => {
                 let round = archive.find_last_intact_round(first_number..=last_number - 1).await?;
-                return Ok((last_number, round.unwrap_or_default()));
+                // The search also ends when an outage of all reads does.
+                let last_round = catch_damage(archive.read_round(last_number).await)?.ok();
+                return Ok((last_number, last_round.or(round).unwrap_or_default()));
             }
         }
     }
@@ -253,8 +255,11 @@ impl Archiver<'_> {
         let previous_start_time = std::mem::replace(&mut self.round_start_time, Instant::now());
         let (starts, clock_time_ms) = (self.read_positions().await?, get_unix_time_ms());
         self.has_silent_store = starts.contains(&None);
-        self.race_backoff
-            .take_if(|_| !self.has_silent_store || self.round_watch.has_writer_stopped(previous));
+        if self.race_backoff.is_some()
+            && (!self.has_silent_store || self.round_watch.has_writer_stopped(self.archive).await)
+        {
+            self.race_backoff = None;
+        }
         if self.race_backoff.is_some_and(|(start_time, delay)| start_time.elapsed() < delay) {
             return Ok(None);
         }
@@ -293,7 +298,10 @@ impl Archiver<'_> {
                 advance_store(context, shared_round, source, (store_id, start.position), admission).await,
             )
         });
-        let results: Vec<_> = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect().await;
+        let results = tokio::select! {
+            results = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect::<Vec<_>>() => results,
+            never = write_heartbeats(self.archive), if !self.has_silent_store => match never {},
+        };
 
         let mut stores = BTreeMap::from_iter(round.stores.drain(..).map(|store| (store.store_id, store)));
         if results.len() == positions.len() {
@@ -377,7 +385,7 @@ impl Archiver<'_> {
         self.round_watch.observe_round(last_number);
         // Before the positions are read, because a restore needs a base that precedes its round on every store.
         self.finish_base_job().await;
-        let Some(round) = self.build_round(last_number + 1, &previous).await? else { return Ok(None) };
+        let Some(mut round) = self.build_round(last_number + 1, &previous).await? else { return Ok(None) };
         // During a long pause, another archiver may have pruned both rounds. A volume may also have been unmounted.
         if last_number > 0
             && previous.number == last_number
@@ -385,6 +393,7 @@ impl Archiver<'_> {
         {
             return Err(ArchiveError::Store(format!("the archive has lost round {last_number}")));
         }
+        round.checks.has_marker = previous.checks.has_marker || self.write_marker(last_number).await;
         if !self.archive.create_round(&round).await? {
             return self.handle_lost_race(&round, &previous).await.map(|()| None);
         }
@@ -396,10 +405,15 @@ impl Archiver<'_> {
         self.has_checked_conditional_put = true;
         self.metrics.record_round(&round);
         self.start_base_job(&round);
-        if let Err(error) = self.archive.write_last_round_marker(round.number).await {
-            self.report_error("cannot write the marker of the last round".into(), &error);
-        }
+        self.write_marker(round.number).await;
         Ok(Some(round))
+    }
+
+    /// Returns whether the write has succeeded.
+    async fn write_marker(&mut self, round_number: u64) -> bool {
+        let result = self.archive.write_last_round_marker(round_number).await;
+        let subject = "cannot write the marker of the last round";
+        result.inspect_err(|error| self.report_error(subject.into(), error)).is_ok()
     }
 
     /// The number of `round` was taken.

@@ -1,9 +1,10 @@
-//! The names of the objects. Only `last-round/newest.marker` is ever changed.
+//! The names of the objects. Only those in `last-round` are ever changed.
 //!
 //! ```text
 //! rounds/GROUP/ROUND.round
 //! first-round/ROUND.marker                                      the highest one: earlier rounds are pruned
 //! last-round/newest.marker                                      the number of a round that has been written
+//! last-round/heartbeat.marker                                   changes while an archiver builds a long round
 //! stores/STORE_ID/TIMELINE/chunks/GROUP/ROUND-ID-INDEX.chunk
 //! stores/STORE_ID/TIMELINE/bases/ROUND-ID/base.snapshot
 //! stores/STORE_ID/TIMELINE/bases/ROUND-ID/FILE_INDEX-INDEX.part
@@ -20,6 +21,7 @@ use crate::{Base, Round, StoreEntry};
 pub const ROUNDS_PREFIX: &str = "rounds";
 pub const FIRST_ROUND_PREFIX: &str = "first-round";
 pub const LAST_ROUND_PATH: &str = "last-round/newest.marker";
+pub const HEARTBEAT_PATH: &str = "last-round/heartbeat.marker";
 pub const STORES_PREFIX: &str = "stores";
 /// One page of an S3 listing.
 const ROUNDS_PER_GROUP: u64 = 1000;

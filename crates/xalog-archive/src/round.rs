@@ -81,6 +81,8 @@ pub struct RoundChecks {
     /// The last round, up to this one, in which the store's chunks have an operator's commit. The round before that
     /// names the previous one.
     pub heuristic_round_numbers: BTreeMap<StoreId, u64>,
+    /// The marker of the last round was written before this round, so its absence is damage.
+    pub has_marker: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -182,10 +184,10 @@ impl Archive {
         self.write_object(&LAST_ROUND_PATH.into(), encode_value(&number)).await
     }
 
-    /// Returns 0 without a marker, which release 0.3.0 does not write.
-    pub(crate) async fn read_last_round_marker(&self) -> Result<u64> {
+    /// Returns 0 for a missing marker unless `is_required`, because release 0.3.0 writes none.
+    pub(crate) async fn read_last_round_marker(&self, is_required: bool) -> Result<u64> {
         match self.read_value(&LAST_ROUND_PATH.into()).await {
-            Err(ArchiveError::Damaged { reason, .. }) if reason == MISSING_REASON => Ok(0),
+            Err(ArchiveError::Damaged { reason, .. }) if reason == MISSING_REASON && !is_required => Ok(0),
             result => result,
         }
     }

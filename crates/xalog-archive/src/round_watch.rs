@@ -1,24 +1,39 @@
-//! How long an archiver has seen the same last round.
+//! How long an archiver has seen the same last round, and no sign of another archiver that builds the next.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::Round;
+use crate::{Archive, layout::HEARTBEAT_PATH, storage::encode_value};
 
-/// Exceeds the interval between the rounds of a running archiver that has no backlog.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+/// Exceeds the interval between the rounds or heartbeats of a running archiver.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct RoundWatch {
     last_number: u64,
     first_seen_time: Instant,
+    /// The last value that was read since that round, and when it was first read.
+    heartbeat: Option<(u64, Instant)>,
     /// Whether a successor of that round has failed on a full volume.
     pub is_storage_full: bool,
 }
 
+/// Runs while a round is built that may be complete, so that a waiting archiver does not take its writer for stopped.
+pub(crate) async fn write_heartbeats(archive: &Archive) -> Infallible {
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        if let Err(error) =
+            archive.write_object(&HEARTBEAT_PATH.into(), encode_value(&rand::random::<u64>())).await
+        {
+            tracing::debug!(%error, "cannot write the heartbeat");
+        }
+    }
+}
+
 impl RoundWatch {
     pub fn new(last_number: u64) -> Self {
-        Self { last_number, first_seen_time: Instant::now(), is_storage_full: false }
+        Self { last_number, first_seen_time: Instant::now(), heartbeat: None, is_storage_full: false }
     }
 
     pub fn observe_round(&mut self, last_number: u64) {
@@ -27,9 +42,13 @@ impl RoundWatch {
         }
     }
 
-    /// A writer that has reached every store may be copying a backlog, so its silence proves nothing.
-    pub fn has_writer_stopped(&self, last_round: &Round) -> bool {
-        !last_round.checks.has_passed_fleet_check && self.first_seen_time.elapsed() >= WRITER_TIMEOUT
+    pub async fn has_writer_stopped(&mut self, archive: &Archive) -> bool {
+        if let Ok(value) = archive.read_value(&HEARTBEAT_PATH.into()).await
+            && self.heartbeat.is_none_or(|(last_value, _)| last_value != value)
+        {
+            self.heartbeat = Some((value, Instant::now()));
+        }
+        self.heartbeat.map_or(self.first_seen_time, |(_, time)| time).elapsed() >= WRITER_TIMEOUT
     }
 
     /// The time without rounds that counts towards the retention. An outage of the archive must not prune early.
@@ -40,20 +59,28 @@ impl RoundWatch {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use tokio::time::timeout;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_writer_with_a_silent_store_has_stopped_once_no_round_follows() {
-        let (mut watch, mut round) = (RoundWatch::new(0), Round::default());
+    async fn a_writer_has_stopped_once_neither_a_round_nor_a_heartbeat_follows() {
+        let (mut watch, archive) =
+            (RoundWatch::new(0), Archive::from_objects(Arc::new(InMemory::new()), None));
         for (seconds, number, is_expected) in [(9, 1, false), (9, 2, false), (9, 2, false), (1, 2, true)] {
             sleep(Duration::from_secs(seconds)).await;
             watch.observe_round(number);
-            assert_eq!(watch.has_writer_stopped(&round), is_expected);
+            assert_eq!(watch.has_writer_stopped(&archive).await, is_expected);
         }
-        round.checks.has_passed_fleet_check = true;
-        assert!(!watch.has_writer_stopped(&round));
+        for _ in 0..3 {
+            timeout(WRITER_TIMEOUT, write_heartbeats(&archive)).await.unwrap_err();
+            assert!(!watch.has_writer_stopped(&archive).await);
+        }
+        sleep(WRITER_TIMEOUT).await;
+        assert!(watch.has_writer_stopped(&archive).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,6 +18,16 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A store with a longer backlog continues in the next round, so that the others' history does not expire.
 const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Why a store answers at another endpoint than its archived one.
+pub(crate) enum EndpointChange {
+    /// Both name one node, or the archived one is silent, and the store has logged a record since its start or election.
+    Moved,
+    /// Both serve, as two copies.
+    Copied,
+    /// The archived endpoint is silent, and the store is idle, as a clone of its disk would be.
+    Unproven,
+}
+
 pub(crate) struct StoreSource {
     pub endpoint: String,
     pub client: ArchiveSource,
@@ -117,8 +127,13 @@ impl StoreSource {
         status.ok_or_else(create_error)
     }
 
-    /// Whether `other_endpoint` serves this store as another copy. Each start or election has its own incarnation.
-    pub async fn has_copy_at(&self, other_endpoint: &str) -> Result<bool> {
+    /// Compares this store, which is at `position`, with what `other_endpoint` serves. Each start or election has its
+    /// own incarnation.
+    pub async fn compare_endpoints(
+        &self,
+        other_endpoint: &str,
+        position: HistoryPosition,
+    ) -> Result<EndpointChange> {
         let read_incarnation = async |endpoint: &str| {
             let expected_store_id = self.store_id.map(|store_id| store_id.0.into());
             let client =
@@ -128,11 +143,11 @@ impl StoreSource {
         };
         let own_incarnation = read_incarnation(&self.endpoint).await;
         match read_incarnation(other_endpoint).await {
-            other_incarnation if other_incarnation.is_none() || other_incarnation == own_incarnation => {
-                Ok(false)
-            }
+            None if own_incarnation == Some(position.incarnation) => Ok(EndpointChange::Moved),
+            None => Ok(EndpointChange::Unproven),
+            other_incarnation if other_incarnation == own_incarnation => Ok(EndpointChange::Moved),
             _ if own_incarnation.is_some() && read_incarnation(&self.endpoint).await == own_incarnation => {
-                Ok(true)
+                Ok(EndpointChange::Copied)
             }
             _ => Err(ArchiveError::Store(format!("{} has no stable leader", self.endpoint))),
         }

@@ -47,7 +47,7 @@ fn create_file_set(files: Vec<FileEntry>) -> FileSet {
 }
 
 /// Writes round N, at N seconds, for the Nth event: `.` is a complete round, `s` has a silent store, `b` a new base,
-/// and `g` a gap. `+` and `-` are complete rounds that first step the clock by a year.
+/// `g` a gap, and `m` follows the marker. `+` and `-` are complete rounds that first step the clock by a year.
 async fn write_rounds(archive: &Archive, events: &str) {
     let Base { store_id, position, tip, .. } = create_base(0);
     let mut store = StoreEntry {
@@ -78,6 +78,7 @@ async fn write_rounds(archive: &Archive, events: &str) {
             Round { number, is_complete: event != 's', stores: vec![store.clone()], ..Round::default() };
         round.set_times(&previous, number * 1000 + clock_offset_ms, 1000);
         round.link_to_previous(&previous);
+        round.checks.has_marker = event == 'm';
         assert!(archive.create_round(&round).await.unwrap());
         assert!(!archive.create_round(&round).await.unwrap());
         previous = round;

@@ -67,6 +67,8 @@ struct Verifier {
     /// Those whose end has been compared with the chunk of the next record.
     continued_base_ids: BTreeSet<u64>,
     previous_round: Round,
+    /// Of any round, because a later one may be of release 0.3.0.
+    has_marker: bool,
     /// No gap or unrestorable point has followed the last restorable one.
     is_range_open: bool,
     /// The result of the last cut check, and its inputs.
@@ -191,6 +193,7 @@ impl Verifier {
         if round.restore_point.is_some_and(|point| point.round.number == round.number) {
             self.add_point(archive, &round).await?;
         }
+        self.has_marker |= round.checks.has_marker;
         self.previous_round = round;
         Ok(())
     }
@@ -200,11 +203,10 @@ impl Archive {
     /// Is safe beside an archiver. Reports how many rounds are checked, and their total.
     pub async fn verify_objects(&self, report_progress: impl Fn(u64, u64)) -> Result<VerificationReport> {
         // Before the listing, which then has the round that it names.
-        let marked_number = catch_damage(self.read_last_round_marker().await)?;
+        let marked_number = catch_damage(self.read_last_round_marker(false).await)?;
         let (first_number, listed_number) = self.find_round_numbers().await?.into_inner();
         let numbers = first_number..=listed_number.max(*marked_number.as_ref().unwrap_or(&0));
         let mut verifier = Verifier { first_number, ..Verifier::default() };
-        verifier.report.damage.extend(marked_number.err().map(|error| (u64::MAX, error)));
         let total_count = numbers.end() + 1 - numbers.start();
         let mut previous_round = None;
         // In windows, so that chunk reads do not compete with those of a base.
@@ -236,6 +238,12 @@ impl Archive {
             }
             report_progress(verifier.report.round_count, total_count);
         }
+        let marked_number = match marked_number {
+            // An archiver may have written its first marker since the read.
+            Ok(0) if verifier.has_marker => catch_damage(self.read_last_round_marker(true).await)?,
+            result => result,
+        };
+        verifier.report.damage.extend(marked_number.err().map(|error| (u64::MAX, error)));
         let first_number = *self.find_round_numbers().await?.start();
         verifier.report.damage.retain(|(round_number, _)| *round_number >= first_number);
         Ok(verifier.report)

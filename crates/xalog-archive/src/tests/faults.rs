@@ -215,11 +215,24 @@ async fn an_unreadable_round_affects_only_the_times_that_need_it() {
     }
 }
 
-/// Returns the numbers of the damaged rounds.
-async fn verify_after_deletion(paths: &[Path]) -> Vec<u64> {
+#[tokio::test(start_paused = true)]
+async fn the_last_round_is_intact_after_an_outage_of_all_reads_that_outlasts_the_timeout() {
+    let end_time = Instant::now() + Duration::from_secs(70);
+    let archive = create_faulty_archive(&".".repeat(100), move |_, _, _| match Instant::now() < end_time {
+        true => create_error(io::Error::from_raw_os_error(5)),
+        false => Ok(()),
+    })
+    .await;
+    let archive = Archive { directory: Some("unused".into()), ..archive };
+    let (last_number, round) = load_last_round(&archive).await.unwrap();
+    assert_eq!((last_number, round.number), (100, 100));
+}
+
+/// Returns the numbers of the damaged rounds, and `u64::MAX` for a damaged marker.
+async fn verify_after_deletion(events: &str, marked_number: u64, paths: &[Path]) -> Vec<u64> {
     let archive = create_archive();
-    write_rounds(&archive, ".b..").await;
-    archive.write_last_round_marker(4).await.unwrap();
+    write_rounds(&archive, events).await;
+    archive.write_last_round_marker(marked_number).await.unwrap();
     for path in paths {
         archive.objects.delete(path).await.unwrap();
     }
@@ -228,14 +241,23 @@ async fn verify_after_deletion(paths: &[Path]) -> Vec<u64> {
 
 #[tokio::test]
 async fn verification_reports_the_deleted_newest_rounds() {
-    assert_eq!(verify_after_deletion(&[get_round_path(3), get_round_path(4)]).await, [3, 4]);
-    assert!(verify_after_deletion(&[LAST_ROUND_PATH.into()]).await.is_empty());
+    assert_eq!(verify_after_deletion(".b..", 4, &[get_round_path(3), get_round_path(4)]).await, [3, 4]);
+    assert!(verify_after_deletion(".b..", 4, &[LAST_ROUND_PATH.into()]).await.is_empty());
 }
 
-/// See `journal/bugs/verify-passes-deleted-round-and-marker.md`.
+#[tokio::test]
+async fn verification_reports_a_newest_round_that_is_deleted_with_its_marker() {
+    let paths = [get_round_path(4), LAST_ROUND_PATH.into()];
+    assert_eq!(verify_after_deletion("mb..", 4, &paths).await, [u64::MAX]);
+}
+
+/// See `journal/bugs/verify-passes-unmarked-deleted-round.md`.
 #[tokio::test]
 #[should_panic(expected = "the deletion is undetected")]
-async fn verification_reports_a_newest_round_that_is_deleted_with_its_marker() {
-    let numbers = verify_after_deletion(&[get_round_path(4), LAST_ROUND_PATH.into()]).await;
-    assert_eq!(numbers, [4], "the deletion is undetected");
+async fn verification_reports_a_newest_round_that_is_deleted_before_the_marker_names_it() {
+    assert_eq!(
+        verify_after_deletion("mb..", 3, &[get_round_path(4)]).await,
+        [4],
+        "the deletion is undetected"
+    );
 }

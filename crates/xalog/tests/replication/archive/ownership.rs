@@ -350,7 +350,8 @@ async fn an_archiver_with_a_slow_clock_yields_to_another() {
     .await;
 }
 
-async fn check_archiver_of_idle_clone(is_original_reachable: bool) {
+/// Returns the original, its clone, and an archive that lacks the original's booking `later`. No archiver runs.
+async fn start_clone() -> ([TestNode; 1], TestNode, TestArchive) {
     let (mut nodes, mut clone, archive) = ([TestNode::start()], TestNode::start(), TestArchive::create());
     let archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
     commit_booking(&nodes, "first").await;
@@ -360,35 +361,77 @@ async fn check_archiver_of_idle_clone(is_original_reachable: bool) {
     serve_directory(&mut clone, nodes[0].directory.path().join("clone").to_str().unwrap()).await;
     nodes[0].create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     commit_booking(&nodes, "later").await;
+    (nodes, clone, archive)
+}
 
-    if !is_original_reachable {
-        nodes[0].process.kill().unwrap();
+impl TestArchive {
+    /// Runs an archiver of `clone` until it warns or writes rounds, and asserts that it has made no time restorable.
+    async fn assert_clone_is_not_archived(&self, clone: &TestNode) {
+        let last_number = self.read_last_round().await.number;
+        let archiver = self.start_archiver(&[clone.process.get_endpoint()], &[]);
+        wait_until("the archiver warns or writes rounds", async || {
+            self.read_log().contains("may serve a clone")
+                || self.read_last_round().await.number > last_number + 10
+        })
+        .await;
+        drop(archiver);
+        let point = self.open_reader().find_latest_point().await.unwrap().unwrap();
+        assert!(point.round.number <= last_number, "the latest time lacks a commit");
     }
-    let last_number = archive.read_last_round().await.number;
-    if is_original_reachable {
-        archive.assert_archiver_is_refused(&[clone.process.get_endpoint()], "two copies of store").await;
-    }
-    let mut archiver = archive.start_archiver(&[clone.process.get_endpoint()], &[]);
-    wait_until("the archiver exits or writes rounds", async || {
-        archiver.0.try_wait().unwrap().is_some() || archive.read_last_round().await.number > last_number + 10
-    })
-    .await;
-    drop(archiver);
-    let point = archive.open_reader().find_latest_point().await.unwrap().unwrap();
-    let keys = archive.list_latest_keys(&nodes).await;
-    assert!(point.round.number <= last_number || keys == ["first later"], "the latest time lacks a commit");
 }
 
 #[tokio::test]
 async fn an_archiver_of_an_idle_clone_makes_no_time_restorable() {
-    check_archiver_of_idle_clone(true).await;
+    let (_nodes, clone, archive) = start_clone().await;
+    let last_round = archive.read_last_round().await;
+    for _ in 0..2 {
+        archive.assert_archiver_is_refused(&[clone.process.get_endpoint()], "two copies of store").await;
+    }
+    assert_eq!(archive.read_last_round().await, last_round);
 }
 
-/// `journal/bugs/clone-of-unreachable-store-is-archived.md` describes this open bug.
+#[tokio::test]
+async fn an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_restorable() {
+    let (mut nodes, clone, archive) = start_clone().await;
+    nodes[0].process.kill().unwrap();
+    archive.assert_clone_is_not_archived(&clone).await;
+
+    nodes[0].crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let _archiver = archive.start_archiver(&list_endpoints(&nodes), &[]);
+    archive.wait_for_restore_point().await;
+    assert_eq!(archive.list_latest_keys(&nodes).await, ["first later"]);
+}
+
+#[tokio::test]
+async fn an_idle_store_at_another_address_is_archived_after_a_write_or_with_the_flag() {
+    for uses_flag in [false, true] {
+        let (mut nodes, clone, archive) = start_clone().await;
+        nodes[0].process.kill().unwrap();
+        let endpoints = [clone.process.get_endpoint()];
+        let mut archiver = archive.start_archiver(&endpoints, &[]);
+        archive.wait_for_message("may serve a clone").await;
+        if uses_flag {
+            drop(archiver);
+            let log = archive.read_log();
+            let (_, suffix) = log.rsplit_once("--accept-history-change ").unwrap();
+            let round_number = suffix.split_whitespace().next().unwrap();
+            archiver = archive.start_archiver(&endpoints, &["--accept-history-change", round_number]);
+        } else {
+            try_put(&clone.create_client(), "moved", "value").await.unwrap();
+        }
+        archive.wait_for_restore_point().await;
+        drop(archiver);
+    }
+}
+
+/// `journal/bugs/written-clone-is-archived.md` describes this open bug.
 #[tokio::test]
 #[should_panic(expected = "the latest time lacks a commit")]
-async fn an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_restorable() {
-    check_archiver_of_idle_clone(false).await;
+async fn an_archiver_of_a_written_clone_of_an_unreachable_store_makes_no_time_restorable() {
+    let (mut nodes, clone, archive) = start_clone().await;
+    nodes[0].process.kill().unwrap();
+    try_put(&clone.create_client(), "test", "value").await.unwrap();
+    archive.assert_clone_is_not_archived(&clone).await;
 }
 
 #[tokio::test]

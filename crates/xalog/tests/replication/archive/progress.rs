@@ -78,4 +78,6 @@ async fn verify_names_the_deleted_newest_round() {
         fs::remove_file(format!("{}/rounds/{group:012}/{number:012}.round", archive.url)).unwrap();
     }
     archive.run_verify().assert_failure(8, &format!("{number:012}.round is missing"));
+    fs::remove_file(format!("{}/last-round/newest.marker", archive.url)).unwrap();
+    archive.run_verify().assert_failure(8, "newest.marker is missing");
 }

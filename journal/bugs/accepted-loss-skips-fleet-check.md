@@ -1,32 +1,12 @@
 # `accept-data-loss` on a restored, unchecked directory removes its cut, so a split fleet passes the check
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: cuts/accepted-loss-skips-fleet-check
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
-
-**Severity:** the guard against a partial restore is off without a warning. It also takes an operator's omission of a store.
-
-**Promise:** promise (a) and promise (b). The changelog of 0.3.0 says that "`accept-data-loss` no longer ends the check".
-
-**Trigger:** `restore` from a fleet backup, and then `accept-data-loss` on each restored directory before its start. That is the remedy in `journal/bugs/rejected-restore-stops-current-group.md`. Another store of the cut is not restored.
-
-**Expected:** writes exit with 4, and the check with 8. **Got:** both exit with 0, and a booking is on one store only.
-
-**Runs:** 2 of 2; `--control` 0 of 1.
-
-**0.3.0:** has it too, 1 of 1. It is no regression, but this batch recommends the trigger.
-
-**Cause:** `LogDirectory::start_timeline` clears every ancestor's cut, and `accept_data_loss` passes none. Only a store that still has the cut would refuse the fleet.
-
-**Suggested fix:** change the remedy to "restore the chosen candidate again", and state the limit in docs/backup.md. In code (untested), the new timeline could inherit a cut that was never confirmed.
-
-**Test:** [`reproductions/cuts/accepted-loss-skips-fleet-check`](../../reproductions/cuts/accepted-loss-skips-fleet-check/run), which is expected to fail.
-
-The promises:
-
-- (a) A restored store of a fleet serves reads but refuses votes and one-phase commits with `INVALID_STATE` until the fleet check passes, and `xalog status` of it alone exits with 4.
-- (b) The fleet check exits with 4 if a store of the cut is not listed, and with 8 if one was not restored, is from another cut or other decisions, or had voted with another restore; `--waive-store` exempts one until the next restore.
+- **Found by:** a model tester, on real processes. Release 0.3.0 has it too.
+- **Symptom:** One store of a fleet backup was restored, and then ran `accept-data-loss`. It took writes, and the check beside the unrestored store exited with 0, with a booking on one store only.
+- **Cause:** Each new timeline cleared the cut, and only a store with a cut refuses the fleet.
+- **Fix:** `accept-data-loss` reads the restore's phase from the index. The new timeline inherits the cut if the check has not passed, if the only store of a cut has not voted, or if the index is unreadable. The manifest also notes the first vote, so a store that has long served needs neither its index nor another check.
+- **Option that lost:** Always inheriting the cut, which would stop a store at every accepted loss since its last fleet restore, until a waiver.
+- **Cost:** A store with an unreadable index needs the check again if its manifest lacks that note: before its first vote, until the next write of the manifest, or if only 0.3.0 has run it.
+- **Test:** `an_accepted_loss_keeps_the_check_that_a_restored_store_awaits`, `an_accepted_loss_keeps_the_check_of_the_only_store_of_a_cut` and `a_restored_store_that_has_voted_needs_no_check_after_an_accepted_loss_without_its_index` in `end_to_end/fleet/timelines.rs`.

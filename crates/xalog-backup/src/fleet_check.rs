@@ -105,14 +105,14 @@ impl CheckedStore {
         // The only store of a cut is confirmed from the start, so its first vote takes the place of the confirmation.
         let is_unused_sole_store =
             self.status.phase() == RestorePhase::Confirmed && self.list_partner_ids().next().is_none();
-        // A check that accepts `other` logs its timeline.
+        // A check that accepts `other` logs its timeline. An undated store is of an earlier release than the restore.
         self.find_known_timeline(&other.store_id).is_none()
             && self.get_restore_time().is_some_and(|restore_time| {
                 is_unused_sole_store
                     || other
                         .status
                         .creation_time_unix_ms
-                        .is_some_and(|creation_time| creation_time < restore_time)
+                        .is_none_or(|creation_time| creation_time < restore_time)
             })
     }
 

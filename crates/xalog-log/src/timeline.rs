@@ -23,6 +23,8 @@ const ABANDONED_SIBLINGS_PROPERTY: &str = "abandoned-siblings";
 const CONFLICTING_SIBLINGS_PROPERTY: &str = "conflicting-siblings";
 /// The hexadecimal ID of the last timeline that [`dated_id::encode_id`] has named. Release 0.3.0 leaves it outdated.
 const DATED_TIMELINE_PROPERTY: &str = "dated-timeline";
+/// The hexadecimal ID of the last restored timeline on which the store has voted. It may lag behind the row that says so.
+const VOTED_TIMELINE_PROPERTY: &str = "voted-timeline";
 /// Milliseconds since the Unix epoch. A store of release 0.3.0 or earlier lacks it.
 const CREATION_TIME_PROPERTY: &str = "creation-time";
 /// Of each property. Clients supply the IDs.
@@ -160,6 +162,12 @@ impl Manifest {
         dated_id::decode_time(self.store_id, id).filter(|_| is_dated)
     }
 
+    /// True only if the store has voted since its fleet restore. Unlike the rows, this needs no index.
+    pub fn has_recorded_first_vote(&self) -> bool {
+        self.properties.get(VOTED_TIMELINE_PROPERTY)
+            == Some(&format!("{:x}", self.timelines.get_current_id()))
+    }
+
     /// The Unix time in milliseconds at which the store was created.
     pub fn get_creation_time(&self) -> Option<i64> {
         self.properties.get(CREATION_TIME_PROPERTY)?.parse().ok()
@@ -226,6 +234,15 @@ impl LogDirectory {
             let cuts = manifest.timelines.ancestry.iter_mut().filter_map(|timeline| timeline.cut.as_mut());
             cuts.for_each(|cut| cut.has_imported_vote = true);
         })
+    }
+
+    /// Makes [`Manifest::has_recorded_first_vote`] true for the next write of the manifest, and for the next file set.
+    pub fn record_first_vote(&self) {
+        let manifest = self.get_manifest();
+        if !manifest.has_recorded_first_vote() {
+            let id = manifest.timelines.get_current_id();
+            self.set_volatile_property(VOTED_TIMELINE_PROPERTY.into(), format!("{id:x}"));
+        }
     }
 
     /// Durably lists the sibling with `timeline_ids`, so that it is [`SiblingState::Abandoned`] after a restart, or

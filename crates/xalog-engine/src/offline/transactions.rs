@@ -1,14 +1,14 @@
 //! The branches in doubt, and the evidence for their decisions.
 
 use xalog_access::Subject;
-use xalog_proto::{GetTransactionResponse, Xid};
+use xalog_proto::{GetTransactionResponse, RestorePhase, Xid};
 
 use super::OfflineStore;
 use crate::{
     error::StoreError,
     format::branch_id::BranchId,
     state::{State, retention::read_lookup_horizon},
-    xa::{transaction_lookup::find_transaction, xid_claims::read_claimants},
+    xa::{known_timelines::TimelineRows, transaction_lookup::find_transaction, xid_claims::read_claimants},
 };
 
 impl OfflineStore {
@@ -19,6 +19,11 @@ impl OfflineStore {
             (Some(state), Some(end), None) => Ok((state, end.position.sequence)),
             _ => Err(StoreError::IndexDamaged(format!("{:?} has no checkpoint", self.index_directory))),
         }
+    }
+
+    pub fn read_restore_phase(&self) -> Result<RestorePhase, StoreError> {
+        Ok(TimelineRows::read_from_index(self.require_state()?.0, &self.directory.get_manifest())?
+            .get_phase())
     }
 
     pub fn list_in_doubt_xids(&self) -> Result<Vec<Xid>, StoreError> {

@@ -97,6 +97,10 @@ impl TimelineRows {
         Ok(rows)
     }
 
+    pub fn get_phase(&self) -> RestorePhase {
+        self.phase
+    }
+
     fn encode_key(&self, row: Row) -> Key {
         let content = (self.timelines.get_current_id(), row);
         let bytes = postcard::to_allocvec(&content).expect("encoding into memory cannot fail");
@@ -211,6 +215,9 @@ impl KnownTimelines {
             directory.import_first_vote()?;
         }
         let rows = TimelineRows::read_from_index(state, &directory.get_manifest())?;
+        if rows.phase == RestorePhase::Voted {
+            directory.record_first_vote();
+        }
         Ok(Self {
             start_time_unix_ms: directory.get_unix_time_ms(),
             awaits_confirmation: (rows.phase == RestorePhase::Unconfirmed).into(),
@@ -250,6 +257,7 @@ impl KnownTimelines {
             if rows.phase != RestorePhase::Voted {
                 append_timeline_rows(writer, shard, &mut rows, &[Row::Voted]);
                 self.awaits_first_vote.store(false, Ordering::Release);
+                writer.log.get_directory().record_first_vote();
             }
         }
         Ok(())

@@ -269,9 +269,19 @@ async fn the_only_store_of_a_cut_that_the_previous_release_has_restored_accepts_
     check_with_endpoint(&fleet, &added_node.process.get_endpoint()).assert_success();
 }
 
-/// `journal/bugs/undated-added-store-passes-fleet-check.md` describes this open bug.
+/// `journal/bugs/undated-restore-accepts-omitted-store.md` describes this open bug.
 #[tokio::test]
 #[should_panic(expected = "the split fleet passes")]
+async fn a_store_that_the_first_check_of_a_restore_by_the_previous_release_omits_fails_the_next_one() {
+    let (mut fleet, added_node) = restore_without_added_store(2).await;
+    fleet.cluster.nodes.iter_mut().for_each(remove_times);
+    fleet.wait_until_ready().await;
+    fleet.run_command(&["status"]).assert_success();
+    let result = check_with_endpoint(&fleet, &added_node.process.get_endpoint());
+    assert_eq!(result.exit_code, Some(8), "the split fleet passes");
+}
+
+#[tokio::test]
 async fn a_store_of_the_previous_release_that_the_first_check_omits_fails_the_next_one() {
     let (fleet, mut added_node) = restore_without_added_store(2).await;
     remove_times(&mut added_node.process);
@@ -526,6 +536,51 @@ async fn a_lost_store_is_waived_and_needs_another_waiver_if_it_is_restored_after
     fleet.run_command(&["status"]).assert_failure(8, "had voted");
     fleet.waive_store(1).assert_success();
     fleet.commit_everywhere("booking").await;
+}
+
+#[tokio::test]
+async fn an_accepted_loss_keeps_the_check_that_a_restored_store_awaits() {
+    for has_index in [true, false] {
+        let mut fleet = Fleet::start(2, &[]).await;
+        fleet.back_up().assert_success();
+        fleet.commit_everywhere("later").await;
+        fleet.serve_restored_store(0, "restored-0").await;
+        if !has_index {
+            fleet.cluster.nodes[0].kill().unwrap();
+            fs::remove_dir_all(fleet.get_path("restored-0/index")).unwrap();
+        }
+        for _ in 0..2 {
+            fleet.accept_loss(0).await;
+            assert_writes_are_refused(&fleet, 0).await;
+            fleet.run_command(&["status"]).assert_failure(8, "was not");
+        }
+        fleet.serve_restored_store(1, "restored-1").await;
+        fleet.run_command(&["status"]).assert_success();
+        fleet.accept_loss(0).await;
+        fleet.commit_everywhere("booking").await;
+    }
+}
+
+#[tokio::test]
+async fn a_restored_store_that_has_voted_needs_no_check_after_an_accepted_loss_without_its_index() {
+    let mut fleet = start_restored_fleet(2).await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.commit_everywhere("booking").await;
+    fleet.back_up().assert_success();
+    let path = fleet.get_path("alone");
+    let backup_flag = format!("{}/cut-2/{}", fleet.get_backup_flag(), fleet.get_store_id(0));
+    run_xalog(&["restore", &backup_flag, "--data-directory", path.to_str().unwrap()]).assert_success();
+    fs::remove_dir_all(path.join("index")).unwrap();
+    fleet.cluster.nodes[0].data_directory = path;
+    fleet.accept_loss(0).await;
+    fleet.commit_everywhere("later").await;
+}
+
+#[tokio::test]
+async fn an_accepted_loss_keeps_the_check_of_the_only_store_of_a_cut() {
+    let (mut fleet, added_node) = restore_without_added_store(1).await;
+    fleet.accept_loss(0).await;
+    check_with_endpoint(&fleet, &added_node.process.get_endpoint()).assert_failure(8, "is not in that cut");
 }
 
 #[tokio::test]

@@ -13,4 +13,4 @@ Scripts: fixes16/client-of-reverted-disk-stops-current-disk
 
   A's disk and the request are identical in both. A flag "this client has not written" would be too. The comparison of *p* with the start of *b* therefore proves nothing either.
 - **Runbook:** It now stops the clients first, accepts the loss if a manager's log or a missed client has such a point, and says that commits on the reverted disk are lost. That was run on real processes for a single node and for three and two current disks, with the Python client and with `xalog resolve` as the coordinator. It was not run with a JTA log.
-- **Test:** `a_reader_of_the_reverted_disk_marks_the_current_disk_as_stale` in `crates/xalog/tests/end_to_end/store_identity.rs` asserts the refusal. `after_an_accepted_loss_the_current_disk_refuses_only_the_client_of_the_reverted_disk` covers the runbook's remedy.
+- **Test:** `the_current_disk_serves_after_it_has_refused_a_reader_of_the_reverted_disk` is expected to fail. `a_reader_of_the_reverted_disk_marks_the_current_disk_as_stale` in `crates/xalog/tests/end_to_end/store_identity.rs` asserts the refusal. `after_an_accepted_loss_the_current_disk_refuses_only_the_client_of_the_reverted_disk` covers the runbook's remedy.

@@ -2,7 +2,10 @@ use std::{
     collections::BTreeSet,
     num::NonZeroUsize,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     thread,
 };
 
@@ -123,21 +126,31 @@ pub fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) 
     })
 }
 
-/// Sorts in memory only if there is no writable temporary directory, as in a container with a read-only root.
+/// Sorts in memory only if the temporary directory is not writable, as in a container with a read-only root, or fills up.
 fn verify_files(
     store: &OfflineStore,
     thread_count: usize,
     on_progress: &(dyn Fn(u64) + Sync),
     on_fault: &(dyn Fn(Fault) + Sync),
 ) -> Result<Verification, StoreError> {
-    let Ok(directory) = tempfile::tempdir() else { return store.verify(thread_count, on_progress, on_fault) };
-    store.verify_with_sort_directory(
-        &Environment::from_os(),
-        directory.path(),
-        thread_count,
-        on_progress,
-        on_fault,
-    )
+    let reported_faults = Mutex::new(BTreeSet::new());
+    let on_new_fault = |fault: Fault| {
+        if reported_faults.lock().expect("no holder panics").insert((fault.path.clone(), fault.offset)) {
+            on_fault(fault);
+        }
+    };
+    if let Ok(directory) = tempfile::tempdir() {
+        let (environment, path) = (Environment::from_os(), directory.path());
+        match store.verify_with_sort_directory(&environment, path, thread_count, on_progress, &on_new_fault) {
+            Err(error) if error.is_storage_full() => {
+                eprintln!(
+                    "note: TMPDIR is too small, so the check starts again, and sorts in memory: {error}"
+                );
+            }
+            result => return result,
+        }
+    }
+    store.verify(thread_count, on_progress, &on_new_fault)
 }
 
 /// Lists the faults of a restored store that has `damaged_segments`, and fails if they may affect a row.

@@ -293,3 +293,24 @@ async fn cleaning_a_named_segment_removes_its_dead_damaged_value() {
     node.run_command(&["clean", "--segment", newest_path.to_str().unwrap()])
         .assert_failure(4, "still appending");
 }
+
+#[tokio::test]
+async fn verify_passes_an_intact_store_although_the_temporary_directory_is_full() {
+    let (mut node, directory) = (TestNode::start(), create_directory());
+    let client = node.create_client();
+    try_put(&client, "deleted", "value").await.unwrap();
+    let request =
+        create_execute("deletion", vec![operation::delete("deleted")], xalog_proto::Completion::Commit);
+    client.execute(request).await.unwrap();
+    // A rebuilt index has no tombstone, so the check must sort the key's records.
+    node.process.kill().unwrap();
+    fs::remove_dir_all(node.process.data_directory.join("index")).unwrap();
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    node.run_command(&["checkpoint"]).assert_success();
+    node.process.kill().unwrap();
+    let mut command = node.process.build_command("verify");
+    command.env("LD_PRELOAD", build_preload_library("full_temporary_directory", directory.path()));
+    let result = CommandResult::from(command.env("TMPDIR", directory.path()).output().unwrap());
+    assert!(result.stderr.contains("TMPDIR is too small"), "{result:?}");
+    result.assert_success();
+}

@@ -121,6 +121,18 @@ async fn a_reader_of_the_reverted_disk_marks_the_current_disk_as_stale() {
     assert_refused(try_get(&client, "key").await, ErrorCode::StaleStore);
 }
 
+/// `journal/bugs/client-of-reverted-disk-stops-current-disk.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the current disk is stale")]
+async fn the_current_disk_serves_after_it_has_refused_a_reader_of_the_reverted_disk() {
+    let mut node = TestNode::start();
+    let known_point = Some(get_point_of_reverted_disk(&mut node).await);
+    let result =
+        node.create_client().get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert_refused(result, ErrorCode::StaleStore);
+    assert!(try_get(&node.create_client(), "key").await.is_ok(), "the current disk is stale");
+}
+
 /// "A stale or lost disk" in `docs/runbook.md`.
 #[tokio::test]
 async fn after_an_accepted_loss_the_current_disk_refuses_only_the_client_of_the_reverted_disk() {

@@ -357,3 +357,13 @@ async fn a_log_may_not_be_cut_once_the_cleaner_has_added_or_removed_a_segment_af
     manifest.segments.remove(&SegmentId::from_head_number(0));
     assert!(!may_cut(&with_output) && !may_cut(&manifest));
 }
+
+/// `journal/bugs/missing-segment-restores-nothing.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "nothing is restored")]
+async fn a_backup_that_lacks_its_first_segment_restores_the_rows_of_the_others() {
+    let mut fixture = Fixture::start_with_backup().await;
+    fs::remove_file(find_bytes(&fixture.backup_directory, "segment", "live-value").0).unwrap();
+    assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
+    assert!(fixture.node.process.data_directory.join("log/manifest").exists(), "nothing is restored");
+}

@@ -1,12 +1,9 @@
 # A change of leader in any store after the cut leaves a backup's transactions across applications undecided
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: cuts/leader-change-leaves-backup-undecided
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
+**Found by:** a model tester, on real processes.
 
 **Severity:** `backup` warns and exits with 0, and its restore asks for decisions that the manager has forgotten. Nothing is decided wrongly.
 
@@ -22,6 +19,8 @@ Scripts: cuts/leader-change-leaves-backup-undecided
 
 **Cause:** `LiveStores.clients` use `store.leader_address`, and `query_stores` gives up at the first error.
 
-**Suggested fix (untested):** in `back_up_fleet`, pass `store.endpoint` to `AdminClient::new`, which then follows the leader among the listed members. `adds_only_commits` already checks the store and its history. Also repeat a failed query until the deadline.
+**Fix:** After a failed query, `backup` searches the store's members for the leader of that store ID, and repeats the query until its deadline. `adds_only_commits` checks that leader's history as before.
 
-**Test:** [`reproductions/cuts/leader-change-leaves-backup-undecided`](../../reproductions/cuts/leader-change-leaves-backup-undecided/run), which is expected to fail.
+**Cost:** If a store stays unreachable, a backup with such a transaction waits for `--timeout` before it warns.
+
+**Test:** `backup_commits_a_transaction_of_two_applications_unless_it_has_a_vote_after_the_cut` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` restarts a store during the wait. The script with the transfer of leadership passes too.

@@ -19,7 +19,7 @@ use super::{
     check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
     in_doubt::assess_in_doubt_transactions,
-    later_commits::LiveStores,
+    later_commits::{LeaderClient, LiveStores},
 };
 use crate::{
     commands::backup::{print_backup_warnings, run_with_progress_bar},
@@ -31,6 +31,7 @@ use crate::{
 struct SourceStore<'a> {
     endpoint: &'a str,
     leader_address: String,
+    member_addresses: Vec<String>,
     store_id: String,
 }
 
@@ -55,7 +56,12 @@ async fn identify_stores<'a>(
             let message = format!("{} and {endpoint} both serve store {store_id}", other.endpoint);
             return Err(ExitStatus::DamagedStore.with_message(message));
         }
-        stores.push(SourceStore { endpoint, leader_address, store_id });
+        stores.push(SourceStore {
+            endpoint,
+            leader_address,
+            member_addresses: response.member_addresses,
+            store_id,
+        });
     }
     Ok(stores)
 }
@@ -203,9 +209,14 @@ pub async fn back_up_fleet(
     paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
     let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
-    let clients = stores.iter().map(|store| AdminClient::new(&store.leader_address, transport.0.clone()));
+    let connect_store = |store: &SourceStore| {
+        let options =
+            ClientOptions { expected_store_id: Some(hex::decode(&store.store_id)?), ..transport.0.clone() };
+        let addresses = store.member_addresses.iter().map(String::as_str).chain([store.endpoint]);
+        anyhow::Ok(LeaderClient::new(&store.leader_address, Vec::from_iter(addresses).join("+"), options)?)
+    };
     let live_stores = LiveStores {
-        clients: clients.collect::<Result<_, _>>()?,
+        clients: stores.iter().map(connect_store).collect::<Result<_>>()?,
         inspection_time,
         deadline: inspection_time + time_until_cut + fleet.connection.timeout,
     };

@@ -7,7 +7,8 @@
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use xalog_client::AdminClient;
+use tokio::sync::Mutex;
+use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address};
 use xalog_coordinator::{
     Decision,
     assessment::{Assessment, assess_transaction},
@@ -18,9 +19,35 @@ use super::directory::StoreEntry;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Keeps one connection, and replaces it by one to the store's current leader after a failure.
+pub struct LeaderClient {
+    client: Mutex<AdminClient>,
+    endpoint: String,
+    options: ClientOptions,
+}
+
+impl LeaderClient {
+    pub fn new(leader_address: &str, endpoint: String, options: ClientOptions) -> Result<Self, ClientError> {
+        Ok(Self { client: AdminClient::new(leader_address, options.clone())?.into(), endpoint, options })
+    }
+
+    async fn get_transaction(&self, xid: &Xid) -> Result<GetTransactionResponse, ClientError> {
+        let client = self.client.lock().await.clone();
+        if let Ok(response) = client.get_transaction(xid.clone()).await {
+            return Ok(response);
+        }
+        let client = AdminClient::new(
+            &find_leader_address(&self.endpoint, &self.options).await?,
+            self.options.clone(),
+        )?;
+        *self.client.lock().await = client.clone();
+        client.get_transaction(xid.clone()).await
+    }
+}
+
 pub struct LiveStores {
     /// One for each store of the cut, in its order.
-    pub clients: Vec<AdminClient>,
+    pub clients: Vec<LeaderClient>,
     /// Precedes the cut.
     pub inspection_time: Instant,
     /// For the decisions of all transactions.
@@ -62,8 +89,19 @@ pub fn assess_responses(
 }
 
 impl LiveStores {
-    async fn query_stores(&self, xid: &Xid) -> Option<Vec<GetTransactionResponse>> {
-        try_join_all(self.clients.iter().map(|client| client.get_transaction(xid.clone()))).await.ok()
+    /// Repeats the query until every store answers and `is_final` accepts the responses, or the deadline has passed.
+    async fn poll_stores(
+        &self,
+        xid: &Xid,
+        is_final: impl Fn(&[GetTransactionResponse]) -> bool,
+    ) -> Option<Vec<GetTransactionResponse>> {
+        loop {
+            match try_join_all(self.clients.iter().map(|client| client.get_transaction(xid))).await {
+                Ok(responses) if is_final(&responses) => return Some(responses),
+                _ if Instant::now() >= self.deadline => return None,
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
     }
 
     /// Returns the commit of an undecided transaction with the `responses` of the cut, if the stores prove it now.
@@ -81,14 +119,12 @@ impl LiveStores {
             return None;
         }
         let is_in_doubt = |branch: &TransactionBranch| branch.in_doubt.is_some();
-        while self.query_stores(xid).await?.iter().flat_map(|response| &response.branches).any(is_in_doubt) {
-            if Instant::now() >= self.deadline {
-                return None;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        let is_decided = |responses: &[GetTransactionResponse]| {
+            !responses.iter().flat_map(|response| &response.branches).any(is_in_doubt)
+        };
+        self.poll_stores(xid, is_decided).await?;
         // One store may have answered the previous query before a vote, and another after the commit.
-        let later_responses = self.query_stores(xid).await?;
+        let later_responses = self.poll_stores(xid, |_| true).await?;
         let cut_age = self.inspection_time.elapsed();
         let mut triples = stores.iter().zip(&responses).zip(&later_responses);
         triples.all(|((store, cut), later)| adds_only_commits(store, cut, later, cut_age)).then(|| {

@@ -596,8 +596,8 @@ async fn plan_takes_only_the_own_applications_rollback_outside_a_series_for_a_pr
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_commits_a_transaction_of_two_applications_unless_it_has_a_vote_after_the_cut() {
-    for has_late_vote in [false, true] {
-        let fleet = Fleet::<2>::start_nodes();
+    for (has_late_vote, has_restart) in [(false, false), (true, false), (false, true)] {
+        let mut fleet = Fleet::<2>::start_nodes();
         let (billing, xid) = (fleet.connect_clients("billing"), commit_foreign_sibling(&fleet).await);
         let store_id = billing[0].get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
         let (directory, tls_flags) = write_files(&fleet.deployment.issue_certificate("operator"));
@@ -616,11 +616,23 @@ async fn backup_commits_a_transaction_of_two_applications_unless_it_has_a_vote_a
         let has_copied_file =
             async || fs::read_dir(&index_path).is_ok_and(|mut files| files.next().is_some());
         wait_until("the copy that follows the cut has started", has_copied_file).await;
+        if has_restart {
+            let has_copies = async || {
+                let paths =
+                    fs::read_dir(backup_path.join("cut-1")).unwrap().map(|entry| entry.unwrap().path());
+                paths.filter(|path| path.join("log/manifest").exists()).count() == 2
+            };
+            wait_until("both stores are copied", has_copies).await;
+            fleet.nodes[1].process.kill().unwrap();
+        }
         if has_late_vote {
             prepare_xid(&billing[1], &xid, operation::put("billing/1", ""), &[]).await;
             commit_xid(&billing[1], &xid).await.unwrap();
         }
         commit_xid(&billing[0], &xid).await.unwrap();
+        if has_restart {
+            fleet.nodes[1].process.start().unwrap();
+        }
 
         assert!(backup.wait().unwrap().success());
         let manifest = fs::read_to_string(backup_path.join("fleet.json")).unwrap();

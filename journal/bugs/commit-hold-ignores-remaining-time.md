@@ -1,10 +1,9 @@
 # A snapshot's hold of commits ignores `remaining_time_ms`, and the request commits after its caller's deadline
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: record/commit-hold-ignores-remaining-time
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** other promise (minor).
 
@@ -19,9 +18,11 @@ Scripts: record/commit-hold-ignores-remaining-time
 
 **Cause:** `crates/xalog-engine/src/xa/mod.rs:80` awaits `commit_holds.wait_for_release()` without a deadline. `WaitParameters::for_execute` starts the request's time only afterwards, so later waits get the whole budget again.
 
-**Suggested fix:** bound that wait by `remaining_time_ms`, answer `OVERLOADED` without effect, and count the deadline from the request's arrival.
+**Fix:** The wait ends at `remaining_time_ms`. The request then gets `OVERLOADED`, and its branch is rolled back, like one that exceeds a memory limit. A rollback is never held. A shorter wait is subtracted from the time that later waits get.
 
-**Test:** [`reproductions/record/commit-hold-ignores-remaining-time`](../../reproductions/record/commit-hold-ignores-remaining-time/run), which is expected to fail.
+**Cost:** A hold that outlasts a caller's deadline now fails that transaction, which used to commit late.
+
+**Tests:** `crates/xalog-engine/tests/engine/commit_holds.rs`.
 
 The promises:
 

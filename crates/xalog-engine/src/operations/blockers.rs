@@ -15,6 +15,20 @@ use crate::{
     tuning::MIN_BLOCKER_SAMPLE_INTERVAL,
 };
 
+fn describe_holder(id: &BranchId, client_name: &str) -> String {
+    let holder = if id.is_branch() { format!("branch {id}") } else { "a read".into() };
+    if client_name.is_empty() { holder } else { format!("{holder} of client {client_name}") }
+}
+
+/// Removes the XID and the client of the holder `id` from a result of [`Blocker::into_refusal`].
+pub fn hide_holder(refusal: &mut RequestError, id: &BranchId) {
+    let error = &mut *refusal.error;
+    let client_name = error.holder.as_mut().map(|holder| std::mem::take(&mut holder.client_name));
+    let description = describe_holder(id, &client_name.unwrap_or_default());
+    error.message = error.message.replace(&description, "a branch of another application");
+    error.blocking_xid = None;
+}
+
 impl Blocker {
     /// The caller holds no mutex.
     pub(crate) fn from_holder(branches: &BranchTable, key: &Key, id: BranchId) -> Self {
@@ -27,9 +41,8 @@ impl Blocker {
 
     /// The message is "key K `relation` HOLDER`detail`".
     pub(crate) fn into_refusal(self, relation: &str, detail: &str) -> RequestError {
-        let holder = if self.id.is_branch() { format!("branch {}", self.id) } else { "a read".into() };
-        let client = self.client_name.as_ref().map(|name| format!(" of client {name}")).unwrap_or_default();
-        let message = format!("key {} {relation} {holder}{client}{detail}", describe_key(&self.key));
+        let holder = describe_holder(&self.id, self.client_name.as_deref().unwrap_or_default());
+        let message = format!("key {} {relation} {holder}{detail}", describe_key(&self.key));
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = self.to_xid();
         let client_name = self.client_name.as_deref().unwrap_or_default().into();

@@ -1,6 +1,6 @@
 //! Runs the operations of one request under strict two-phase locking.
 
-mod blockers;
+pub mod blockers;
 mod increment;
 mod lock_wait;
 mod log_order_scan;

@@ -38,7 +38,7 @@ impl KeyHash {
 pub struct UnlocatedKeys(Option<Arc<RwLock<HashSet<KeyHash, FixedState>>>>);
 
 impl UnlocatedKeys {
-    /// Writes outside the row space never name what they replace.
+    /// Writes outside the row space need not name what they replace.
     pub fn may_contain(&self, key: &[u8]) -> bool {
         key[0] != ROW_SPACE
             || self.0.as_ref().is_some_and(|keys| keys.read().contains(&KeyHash::from_key(key)))

@@ -19,7 +19,9 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
-use xalog_proto::{Completion, Request};
+use xalog_proto::{Completion, ErrorCode, ExecuteRequest, Request};
+
+use crate::request_error::RequestError;
 
 #[derive(Clone)]
 struct HoldSignal {
@@ -96,9 +98,32 @@ impl CommitHolds {
     }
 
     /// Ignores holds that start later, so overlapping backups cannot starve a request.
-    pub async fn wait_for_release(&self) {
+    async fn wait_for_release(&self) {
         for signal in self.update_signals(None) {
             let _ = timeout_at(signal.deadline, signal.semaphore.acquire()).await;
         }
+    }
+
+    /// Subtracts the wait from the `remaining_time_ms` of an `Execute`. If that ends first, the request gets a refusal,
+    /// and must neither vote nor commit.
+    pub async fn hold_request(&self, request: &mut Request) -> Result<(), RequestError> {
+        let Request::Execute(ExecuteRequest { remaining_time_ms: Some(time_ms), transaction_age_ms, .. }) =
+            request
+        else {
+            self.wait_for_release().await;
+            return Ok(());
+        };
+        let (start_time, initial_time_ms) = (Instant::now(), *time_ms);
+        let deadline = start_time + Duration::from_millis(initial_time_ms.into());
+        let result = timeout_at(deadline, self.wait_for_release()).await;
+        let elapsed_ms = start_time.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+        *time_ms = initial_time_ms.saturating_sub(elapsed_ms);
+        *transaction_age_ms = transaction_age_ms.saturating_add(elapsed_ms);
+        result.map_err(|_| {
+            let message = format!(
+                "a snapshot or a backup holds commits for longer than remaining_time_ms, which is {initial_time_ms}"
+            );
+            RequestError::new(ErrorCode::Overloaded, message)
+        })
     }
 }

@@ -91,6 +91,7 @@ impl Node {
         self: &Arc<Self>,
         mut request: ExecuteRequest,
         origin: RequestOrigin<'_>,
+        hold_refusal: Option<RequestError>,
     ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let completion = Completion::try_from(request.completion).map_err(|_| {
@@ -109,7 +110,7 @@ impl Node {
         let denial =
             permissions.and_then(|permissions| authorize_operations(permissions, &request.operations).err());
         let (request_charge, denial) = match self.charge_execute(&mut request) {
-            Ok(charge) => (Some(charge), denial),
+            Ok(charge) => (Some(charge), denial.or(hold_refusal)),
             Err(refusal) => (None, denial.or(Some(refusal))),
         };
         if denial.is_some() {

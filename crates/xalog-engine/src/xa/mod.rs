@@ -56,6 +56,7 @@ use crate::{
     admission::request_size::check_request_size,
     format::{branch_id::BranchId, records::Outcome},
     node::Node,
+    operations::blockers::hide_holder,
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
@@ -79,9 +80,10 @@ impl Node {
         if let Some(permissions) = permissions {
             authorize_request(&self.xid_claims, permissions, &mut request)?;
         }
+        let mut hold_refusal = None;
         if self.commit_holds.may_hold_request(&request) {
             let _wait = start_wait(WaitKind::Queue);
-            Box::pin(self.commit_holds.wait_for_release()).await;
+            hold_refusal = Box::pin(self.commit_holds.hold_request(&mut request)).await.err();
         }
         if self.lifetime.is_stopped() {
             return Err(self.lifetime.refuse_stopped());
@@ -96,8 +98,8 @@ impl Node {
             let _wait = start_wait(WaitKind::Queue);
             Box::pin(self.space.wait_for_spare_segment(&self.log, can_clean)).await;
         }
-        match request {
-            Request::Execute(request) => self.execute(request, origin).await,
+        let result = match request {
+            Request::Execute(request) => self.execute(request, origin, hold_refusal).await,
             Request::Prepare(request) => self.prepare(request, permissions).await,
             Request::Commit(request) => self.commit(request, permissions).await,
             Request::Rollback(request) => {
@@ -121,7 +123,26 @@ impl Node {
             Request::CreateSnapshot(request) => Box::pin(self.create_snapshot(request, permissions)).await,
             Request::AdvanceSnapshot(request) => Box::pin(self.advance_snapshot(request, permissions)).await,
             Request::ReleaseSnapshot(request) => Ok(self.release_snapshot(request)),
+        };
+        match result {
+            Err(refusal) if permissions.is_some() && refusal.error.holder.is_some() => {
+                Err(Box::pin(self.hide_foreign_holder(refusal, permissions)).await)
+            }
+            result => result,
         }
+    }
+
+    /// A lock conflict names only a branch that the caller may inspect. The node's own log names every holder.
+    async fn hide_foreign_holder(
+        self: &Arc<Self>,
+        mut refusal: RequestError,
+        permissions: CallerPermissions<'_>,
+    ) -> RequestError {
+        let Ok(id) = BranchId::from_request(refusal.error.blocking_xid.as_ref()) else { return refusal };
+        if self.with_branch(&id, permissions, ReadPriority::Admitted, |_, _| Ok(())).await.is_err() {
+            hide_holder(&mut refusal, &id);
+        }
+        refusal
     }
 
     /// Runs `action` with the XID's shard locked and its state known, if `permissions` extend to the branch. The shard

@@ -2,11 +2,15 @@
 
 use smallvec::SmallVec;
 use xalog_log::{Appended, LargePayload, Log, RecordBuffer, SyncMode};
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     admission::Admission,
-    format::records::{
-        Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
+    format::{
+        keys::ROW_SPACE,
+        records::{
+            Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
+        },
     },
     locks::{LockTable, contention::ContentionPolicy, escrow::CommittedValue},
     space::DiskSpace,
@@ -29,6 +33,14 @@ pub struct Update<'a> {
     /// Those that the decision commits, in key order, which is the order of the counters' mutexes.
     pub increments: SmallVec<[HeldIncrement<'a>; 2]>,
     pub sync_mode: SyncMode,
+}
+
+/// Finds the live bytes that the deletion of a row outside the row space frees. They only guide the cleaner, so a
+/// failed lookup costs no more than space.
+pub fn locate_internal_row(state: &State, key: &[u8], mode: ReadMode) -> Option<ReplacedValue> {
+    let location = ReplacedValue::from_value(state.index.get(key, mode).ok()??.value)?;
+    // No lock keeps the row at its offset.
+    Some(ReplacedValue { offset: None, ..location })
 }
 
 pub fn append_record(
@@ -70,6 +82,11 @@ impl RecordWriter<'_> {
         let Update { mut decision, mut writes, values, large_payload, increments, sync_mode } = update;
         if let Some(decision) = &mut decision {
             decision.owner_number = self.xid_claims.outcome_owners.assign_number(*self, shard, decision);
+        }
+        for LockedKey { key, access } in writes.iter_mut().take_while(|write| write.key[0] != ROW_SPACE) {
+            if let Access::Delete { replaced: replaced @ None } = access {
+                *replaced = locate_internal_row(self.state, key, ReadMode::CachedOnly);
+            }
         }
         // Holders of one counter commit under different shards. Each counter stays locked until its new
         // value is in the index, so that the log, the index and the counter have the commits in one order.

@@ -7,6 +7,11 @@
 //!
 //! A claim can pass to another subject of its application. The rows of the former claimants stay, because other stores
 //! may still have their votes, with labels that this store's rules do not know. The newest row is the claim.
+//!
+//! Release 0.3.0 supports only one row for a series, and gives its votes to the claim that precedes them. So before
+//! format 5, that row stays while such a vote is in doubt, and a *successor row* names the new claimant. Its series ends
+//! with the sequence number of the first row. Release 0.3.0 takes it for the claim of a series that no XID has, and
+//! voids it by replacing or deleting the first row.
 
 use std::{
     collections::BTreeMap,
@@ -37,7 +42,7 @@ use crate::{
     store_view::StoreView,
     xa::{
         outcome_owners::{OWNER_FORMAT_ID, OutcomeOwners, create_owner_id},
-        update::{RecordWriter, Update},
+        update::{RecordWriter, Update, locate_internal_row},
     },
 };
 
@@ -62,6 +67,8 @@ struct Claim {
     /// The oldest is first.
     former_subjects: Vec<Arc<Subject>>,
     sequence: u64,
+    /// Whether `subject` is in a successor row. Then the only former subject has the row at `sequence`.
+    has_successor_row: bool,
     /// Its key in `ClaimTable::queues`.
     queue_position: u64,
     /// Set by each new branch, and cleared when the claim becomes a candidate for eviction.
@@ -69,6 +76,19 @@ struct Claim {
 }
 
 impl Claim {
+    fn new(subject: Arc<Subject>, former_subjects: Vec<Arc<Subject>>, sequence: u64, is_used: bool) -> Self {
+        let is_used = is_used.into();
+        Self { subject, former_subjects, sequence, has_successor_row: false, queue_position: 0, is_used }
+    }
+
+    /// The claimant's row is last.
+    fn list_row_keys(&self, series: &[u8]) -> Vec<Key> {
+        let suffix = self.sequence.to_be_bytes();
+        let last_series = [series, if self.has_successor_row { &suffix } else { &[] }].concat();
+        let former_keys = self.former_subjects.iter().map(|subject| encode_key(series, subject));
+        former_keys.chain([encode_key(&last_series, &self.subject)]).collect()
+    }
+
     /// The claimant is last.
     fn list_subjects(&self) -> Vec<Arc<Subject>> {
         self.former_subjects.iter().chain([&self.subject]).cloned().collect()
@@ -86,23 +106,32 @@ struct ClaimTable {
 
 impl ClaimTable {
     /// The claim goes to the end of its queue. Returns its position there.
-    fn insert_claim(
-        &mut self,
-        series: Key,
-        subject: Arc<Subject>,
-        former_subjects: Vec<Arc<Subject>>,
-        sequence: u64,
-        is_used: bool,
-    ) -> u64 {
+    fn insert_claim(&mut self, series: Key, claim: Claim) -> u64 {
         self.remove_claim(&series);
         let queue_position = self.next_queue_position;
         self.next_queue_position += 1;
-        self.queues.entry(subject.clone()).or_default().insert(queue_position, series.clone());
-        self.claims.insert(
-            series,
-            Claim { subject, former_subjects, sequence, queue_position, is_used: is_used.into() },
-        );
+        self.queues.entry(claim.subject.clone()).or_default().insert(queue_position, series.clone());
+        self.claims.insert(series, Claim { queue_position, ..claim });
         queue_position
+    }
+
+    /// Rows must be restored in the order of the log. A void successor row is evicted like any finished series.
+    fn restore_row(&mut self, row_series: &[u8], subject: Subject, version: u64) {
+        let continued_series = row_series.split_last_chunk().filter(|(series, sequence)| {
+            self.claims.get(*series).is_some_and(|claim| claim.sequence == u64::from_be_bytes(**sequence))
+        });
+        let series = continued_series.map_or(row_series, |(series, _)| series);
+        let earlier_claim = self.claims.get(series);
+        // The former claimants are of the same application, so the claim covers the votes since the first.
+        let sequence = earlier_claim.map_or(version, |claim| claim.sequence);
+        let former_subjects = earlier_claim.map(Claim::list_subjects).unwrap_or_default();
+        let shared_subject = self.queues.get_key_value(&subject).map(|(subject, _)| subject.clone());
+        let claim =
+            Claim::new(shared_subject.unwrap_or_else(|| subject.into()), former_subjects, sequence, false);
+        self.insert_claim(
+            Key::from(series),
+            Claim { has_successor_row: continued_series.is_some(), ..claim },
+        );
     }
 
     fn remove_claim(&mut self, series: &[u8]) -> Option<Claim> {
@@ -140,10 +169,7 @@ impl ClaimTable {
         let candidates = Vec::from_iter(oldest.into_values().take(count).cloned());
         let requeue_claim = |series: Key| {
             let claim = self.remove_claim(&series).expect("each queued series has a claim");
-            (
-                series.clone(),
-                self.insert_claim(series, claim.subject, claim.former_subjects, claim.sequence, false),
-            )
+            (series.clone(), self.insert_claim(series, Claim { is_used: false.into(), ..claim }))
         };
         candidates.into_iter().map(requeue_claim).collect()
     }
@@ -231,10 +257,12 @@ impl ClaimChange {
     }
 }
 
-fn create_deletes(series: &[u8], subjects: &[Arc<Subject>]) -> Vec<LockedKey> {
-    let create_delete =
-        |subject| LockedKey { key: encode_key(series, subject), access: Access::Delete { replaced: None } };
-    subjects.iter().map(Arc::as_ref).map(create_delete).collect()
+fn create_deletes(state: &State, keys: Vec<Key>, mode: ReadMode) -> Vec<LockedKey> {
+    let create_delete = |key: Key| {
+        let replaced = locate_internal_row(state, &key, mode);
+        LockedKey { key, access: Access::Delete { replaced } }
+    };
+    keys.into_iter().map(create_delete).collect()
 }
 
 impl XidClaims {
@@ -246,20 +274,9 @@ impl XidClaims {
         let (mut table, mut outcome_owners) = (ClaimTable::default(), OutcomeOwners::default());
         for (key, entry) in entries {
             let (series, subject) = decode_key(&key)?;
-            if outcome_owners.try_restore_row(&key, series, &subject) {
-                continue;
+            if !outcome_owners.try_restore_row(&key, series, &subject) {
+                table.restore_row(series, subject, entry.version);
             }
-            // The former claimants are of the same application, so the claim covers the votes since the first.
-            let sequence = table.claims.get(series).map_or(entry.version, |claim| claim.sequence);
-            let shared_subject = table.queues.get_key_value(&subject).map(|(subject, _)| subject.clone());
-            let former_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
-            table.insert_claim(
-                Key::from(series),
-                shared_subject.unwrap_or_else(|| subject.into()),
-                former_subjects,
-                sequence,
-                false,
-            );
         }
         let mut ownerless_votes = BTreeMap::new();
         for shard in state.branches.lock_each_shard() {
@@ -321,6 +338,7 @@ impl XidClaims {
         let subject = get_logged_owner(writer.log, permissions);
         let has_labels = writer.log.get_active_format() >= MIN_LABEL_FORMAT;
         let covers_ownerless_vote = || self.has_ownerless_vote(series);
+        let needs_successor_row = || !has_labels && covers_ownerless_vote();
         // Returns the result if the claim stays as it is.
         let check_claim = |table: &ClaimTable| {
             let claim = table.claims.get(series)?;
@@ -329,14 +347,10 @@ impl XidClaims {
                 claim.is_used.store(true, Ordering::Relaxed);
             }
             if claim.subject == *subject {
-                return Some(true);
+                // An ordinary row replaces a successor row when it can, because a leader of 0.3.0 reads only that.
+                return (!claim.has_successor_row || needs_successor_row()).then_some(true);
             }
-            match permissions.find_ownership(&claim.subject) {
-                Ownership::Foreign => Some(false),
-                // A new row would be the only one, and would follow those votes.
-                Ownership::Own if covers_ownerless_vote() && !has_labels => Some(true),
-                Ownership::Own | Ownership::Ownerless => None,
-            }
+            (permissions.find_ownership(&claim.subject) == Ownership::Foreign).then_some(false)
         };
         if let Some(result) = check_claim(&self.read_table()) {
             return Ok(result);
@@ -351,16 +365,18 @@ impl XidClaims {
             .get(series)
             .filter(|claim| permissions.find_ownership(&claim.subject) == Ownership::Own);
         let earlier_sequence = own_claim.map(|claim| claim.sequence);
-        let mut deleted_subjects = table.claims.get(series).map(Claim::list_subjects).unwrap_or_default();
-        deleted_subjects.retain(|other| other != subject);
-        // Earlier releases delete only one row of a series.
-        let keeps_rows = own_claim.is_some() && has_labels;
-        let kept_count = if keeps_rows { MAX_FORMER_CLAIMANT_COUNT } else { 0 };
-        let mut former_subjects =
-            deleted_subjects.split_off(deleted_subjects.len().saturating_sub(kept_count));
-        // After a restart, only the oldest row shows that the claim precedes those votes.
-        if keeps_rows && covers_ownerless_vote() && !deleted_subjects.is_empty() {
-            std::mem::swap(&mut deleted_subjects[0], &mut former_subjects[0]);
+        let has_successor_row = own_claim.is_some() && needs_successor_row();
+        let mut former_subjects = own_claim.map(Claim::list_subjects).unwrap_or_default();
+        former_subjects.pop_if(|_| own_claim.is_some_and(|claim| claim.has_successor_row));
+        if has_labels {
+            former_subjects.retain(|other| other != subject);
+            // After a restart, only the oldest row shows that the claim precedes those votes.
+            let first_index = usize::from(covers_ownerless_vote());
+            if former_subjects.len() > MAX_FORMER_CLAIMANT_COUNT {
+                former_subjects.remove(first_index);
+            }
+        } else {
+            former_subjects.truncate(has_successor_row.into());
         }
         if !table.claims.contains_key(series)
             && table.find_full_queues(permissions, MAX_CLAIM_COUNT).is_some()
@@ -371,16 +387,20 @@ impl XidClaims {
             );
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
-        let put =
-            LockedKey { key: encode_key(series, subject), access: Access::Put { length: 0, replaced: None } };
-        let writes = create_deletes(series, &deleted_subjects).into_iter().chain([put]).collect();
+        let claim = Claim::new(subject.clone(), former_subjects, earlier_sequence.unwrap_or_default(), true);
+        let claim = Claim { has_successor_row, ..claim };
+        let mut keys = claim.list_row_keys(series);
+        let mut old_keys =
+            table.claims.get(series).map(|claim| claim.list_row_keys(series)).unwrap_or_default();
+        old_keys.retain(|key| !keys.contains(key));
+        let mut writes = create_deletes(writer.state, old_keys, ReadMode::CachedOnly);
+        writes.extend(
+            keys.pop().map(|key| LockedKey { key, access: Access::Put { length: 0, replaced: None } }),
+        );
         let sequence = writer.log_update(shard, Update { writes, values: vec![&[]], ..Update::default() });
         table.insert_claim(
             Key::from(series),
-            subject.clone(),
-            former_subjects,
-            earlier_sequence.unwrap_or(sequence),
-            true,
+            Claim { sequence: earlier_sequence.unwrap_or(sequence), ..claim },
         );
         Ok(true)
     }
@@ -446,10 +466,14 @@ impl Node {
             (self.clone(), self.xid_claims.write_table().take_candidates(permissions));
         let find_finished = move || {
             candidates.retain(|(series, _)| is_finished_series(node.get_store_view(), series));
-            candidates
+            let add_deletes = |(series, queue_position): (Key, u64)| {
+                let keys = node.xid_claims.read_table().claims.get(&series)?.list_row_keys(&series);
+                Some((series, queue_position, create_deletes(&node.state, keys, ReadMode::Blocking)))
+            };
+            Vec::from_iter(candidates.into_iter().filter_map(add_deletes))
         };
-        for (series, queue_position) in self.environment.run_blocking(find_finished).await.unwrap_or_default()
-        {
+        let finished = self.environment.run_blocking(find_finished).await.unwrap_or_default();
+        for (series, queue_position, writes) in finished {
             if self.space.check_last_segment(&self.log).is_err() {
                 return;
             }
@@ -459,11 +483,7 @@ impl Node {
                 claim.queue_position == queue_position && !claim.is_used.load(Ordering::Relaxed)
             };
             if table.claims.get(&series).is_some_and(is_idle) {
-                let writes = table
-                    .remove_claim(&series)
-                    .iter()
-                    .flat_map(|claim| create_deletes(&series, &claim.list_subjects()))
-                    .collect();
+                table.remove_claim(&series);
                 self.get_writer().log_update(shard, Update { writes, ..Update::default() });
             }
         }

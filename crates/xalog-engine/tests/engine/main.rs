@@ -6,6 +6,7 @@ mod checkpoint_copy;
 mod checkpoint_interval;
 mod cold_cleaning;
 mod cold_reads;
+mod commit_holds;
 mod contention;
 mod counters;
 mod decisions_during_repair;

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use xalog_access::{Permissions, RuleSet, Subject};
 use xalog_engine::{EngineOptions, RequestOrigin};
 use xalog_proto::{
-    BranchState, CommitRequest, Completion, ErrorCode, ExecuteRequest, GetBranchRequest, ORDERED_FORMAT_ID,
-    ReleaseOutcomesRequest, Request, Response, Xid,
+    BranchState, CommitRequest, Completion, ErrorCode, ExecuteRequest, GetBranchRequest, GetStoreInfoRequest,
+    ORDERED_FORMAT_ID, ReadRequest, ReleaseOutcomesRequest, Request, Response, Xid,
 };
 
 use crate::support::*;
@@ -22,17 +22,25 @@ async fn send_request(node: &TestNode, name: &str, request: Request) -> Option<E
 }
 
 async fn send_under_rules(node: &TestNode, rules: &[u8], name: &str, request: Request) -> Option<ErrorCode> {
+    if let Response::Error(error) = fetch_response(node, rules, name, request).await {
+        Some(error.code())
+    } else {
+        None
+    }
+}
+
+async fn fetch_response(node: &TestNode, rules: &[u8], name: &str, request: Request) -> Response {
     let (rules, subject) = (RuleSet::parse(rules).unwrap(), Subject::from_attributes([("CN", name)]));
     let permissions = Arc::new(Permissions::new(rules.into(), subject.into()));
     let origin = RequestOrigin {
         client: &name.into(),
-        client_name: None,
+        client_name: Some(&format!("client-{name}").into()),
         presence: None,
         permissions: Some(&permissions),
     };
     let reply = node.engine.handle_from(request, origin).await;
     node.engine.wait_until_sendable(&reply).await.unwrap();
-    if let Response::Error(error) = reply.response { Some(error.code()) } else { None }
+    reply.response
 }
 
 async fn commit_row(node: &TestNode, name: &str, xid: Option<Xid>) {
@@ -289,10 +297,122 @@ async fn claim_passes_to_a_new_subject_in_format_4_after_the_decision_of_a_vote_
     assert_eq!(replace_subject_in_format_4(true).await, Some(ErrorCode::PermissionDenied));
 }
 
-/// An open bug: see `journal/bugs/upgraded-vote-delays-handover.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the series has lost its owner")]
 async fn claim_passes_to_a_new_subject_in_format_4_beside_a_vote_without_an_owner() {
     let refusal = replace_subject_in_format_4(false).await;
     assert_eq!(refusal, Some(ErrorCode::PermissionDenied), "the series has lost its owner");
+}
+
+#[tokio::test(start_paused = true)]
+async fn vote_without_an_owner_stays_with_its_application_in_format_4_after_handovers_and_restarts() {
+    let format_rules = |names: &[&str]| {
+        let subjects = Vec::from_iter(names.iter().map(|name| format!("{{ CN = '{name}' }}"))).join(", ");
+        format!(
+            "application = [{{ name = 'a', subjects = [{subjects}], write = [''] }}, \
+             {{ name = 'b', subjects = [{{ CN = 'b' }}], write = [''] }}]"
+        )
+    };
+    let mut node = crate::format::open_fixture(4);
+    let owner = node.create_owner(1);
+    let create_request = |index: u64, completion: Completion| {
+        let operations = vec![put(&format!("series/{index}"), "value")];
+        let (xid, completion) = (owner.create_xid(index), completion.into());
+        Request::Execute(ExecuteRequest { xid, operations, completion, ..Default::default() })
+    };
+    assert_eq!(send_request(&node, "a", create_request(0, Completion::Commit)).await, None);
+    let reply = node.engine.handle_request(create_request(1, Completion::Prepare), &Arc::default()).await;
+    node.engine.wait_until_sendable(&reply).await.unwrap();
+    node = node.lose_power().await;
+
+    let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
+    for (index, names) in (2..).zip(["a", "a2", "a", "a3", "a4", "a5"].windows(2)) {
+        if names[1] == "a5" {
+            assert_eq!(
+                send_under_rules(&node, format_rules(names).as_bytes(), "a5", decision.clone()).await,
+                None
+            );
+        }
+        let request = create_request(index, Completion::Commit);
+        assert_eq!(send_under_rules(&node, format_rules(names).as_bytes(), names[1], request).await, None);
+        for step in 0..3 {
+            node = match step {
+                0 => node,
+                1 => node.lose_power().await,
+                _ => node.rebuild().await,
+            };
+            for request in [decision.clone(), create_request(100, Completion::Commit)] {
+                let refusal =
+                    send_under_rules(&node, format_rules(&names[1..]).as_bytes(), "b", request).await;
+                assert_eq!(refusal, Some(ErrorCode::PermissionDenied), "{names:?} in step {step}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_claims_do_not_count_as_live() {
+    let node = TestNode::create(get_small_options());
+    let start_time_ms = node.create_owner(0).start_time_ms;
+    let mut live_bytes = Vec::new();
+    for random_bits in 0..24_000 {
+        let owner = Owner { start_time_ms, random_bits };
+        commit_row(&node, "a", owner.create_xid(0)).await;
+        node.release_xids(owner.create_xid(0), owner.create_xid(1)).await.unwrap();
+        if random_bits % 12_000 == 11_999 {
+            node.engine.write_checkpoint().await.unwrap();
+            live_bytes.push(node.engine.get_status().live_bytes);
+        }
+    }
+    assert!(live_bytes[1] < live_bytes[0] + 10_000, "the live bytes have grown: {live_bytes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_conflict_names_only_a_holder_of_the_callers_application() {
+    let node = TestNode::create(get_small_options());
+    for completion in [Completion::Unspecified, Completion::Prepare] {
+        let key = completion.as_str_name();
+        let create_request = |xid| {
+            let (operations, completion) = (vec![put(key, "value")], completion.into());
+            let lock_timeout_ms = Some(0);
+            Request::Execute(ExecuteRequest {
+                xid,
+                operations,
+                completion,
+                lock_timeout_ms,
+                ..Default::default()
+            })
+        };
+        let holder_xid = to_xid(&format!("holder-{key}"));
+        assert_eq!(send_request(&node, "a", create_request(holder_xid.clone())).await, None);
+        for (name, is_named) in [("a", true), ("b", false)] {
+            let read = ReadRequest { operations: vec![get(key)], lock_timeout_ms: Some(0) };
+            let reads = (completion == Completion::Prepare).then_some(Request::Read(read));
+            for request in reads.into_iter().chain([create_request(to_xid(&format!("{name}-{key}")))]) {
+                let Response::Error(error) = fetch_response(&node, RULES, name, request).await else {
+                    panic!()
+                };
+                assert!(error.code() == ErrorCode::LockConflict && error.message.contains(key), "{error:?}");
+                assert_eq!(error.blocking_xid, holder_xid.clone().filter(|_| is_named));
+                let text = format!("{error:?}");
+                assert_eq!(["holder-", "client-a"].map(|part| text.contains(part)), [is_named; 2], "{text}");
+            }
+        }
+    }
+}
+
+/// The node gets the same request over the same state as from an application that invents the point.
+#[tokio::test(start_paused = true)]
+async fn point_of_one_application_keeps_an_old_disk_from_serving_another() {
+    let [current_node, old_node] = [4; 2].map(crate::format::open_fixture);
+    commit_row(&current_node, "a", to_xid("lost")).await;
+    let known_point = Some(current_node.get_store_info(None).await.unwrap());
+    let request = Request::GetStoreInfo(GetStoreInfoRequest { known_point, ..Default::default() });
+    assert_eq!(send_request(&old_node, "b", request).await, Some(ErrorCode::StaleStore));
+    let read = Request::Read(ReadRequest { operations: vec![get("key")], lock_timeout_ms: None });
+    let refusal = send_request(&old_node, "a", read).await;
+    assert_eq!(
+        refusal,
+        Some(ErrorCode::StaleStore),
+        "the old disk has answered without an acknowledged write"
+    );
 }

@@ -1,8 +1,11 @@
+import socket
 import subprocess
 from dataclasses import replace
 
+import grpc
 import pytest
 import trustme
+from conftest import FaultProxy
 
 import xalog
 
@@ -64,7 +67,7 @@ def test_pem_files_may_be_saved_by_windows(node, connect, files, encoding):
 
 
 def test_the_certificate_must_have_the_name_in_the_endpoint(node, connect, files):
-    with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname verification|peer name"):
+    with pytest.raises(xalog.UnavailableError, match="Hostname mismatch"):
         connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=files).get(b"a")
 
 
@@ -94,9 +97,6 @@ def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, se
     assert connect(node.endpoint, tls=files).get(b"a") is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/python-accepts-common-name.md"
-)
 @pytest.mark.parametrize(
     ("root_options", "trusted_names"),
     [
@@ -201,3 +201,42 @@ def test_ca_file_with_an_unreadable_certificate_is_refused(node, files):
             files.ca.write_text(text)
             with pytest.raises(ValueError, match=r"tls\.ca "):
                 xalog.Client(node.endpoint, tls=files)
+
+
+def test_connection_is_refused_unless_it_has_the_certificate_that_was_checked(
+    node, start_node, connect, files, authority, tmp_path, cleanup, monkeypatch
+):
+    other_files = write_tls_files(tmp_path / "other", authority)
+    other_node = start_node(
+        "--tls-certificate", other_files.certificate, "--tls-key", other_files.key, "--tls-ca", other_files.ca
+    )
+    proxy = FaultProxy(node)
+    cleanup.callback(proxy.close)
+    assert connect(proxy.endpoint, tls=files).get(b"a") is None
+    open_channel = grpc.secure_channel
+
+    def open_channel_to_other_node(*arguments):
+        proxy.node_address = ("127.0.0.1", int(other_node.endpoint.split(":")[1]))
+        return open_channel(*arguments)
+
+    monkeypatch.setattr(grpc, "secure_channel", open_channel_to_other_node)
+    with pytest.raises(xalog.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        connect(proxy.endpoint, tls=files).get(b"a")
+
+
+def test_search_and_feed_use_tls_beside_a_member_that_never_answers(node, connect, files, cleanup):
+    store_id = connect(node.endpoint, tls=files).get_store_id()
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    client = connect(f"127.0.0.1:{listener.getsockname()[1]}+{node.endpoint}", tls=files, store_id=store_id)
+    with client.subscribe() as feed:
+        with client.begin_transaction() as transaction:
+            transaction.put(b"a", b"1")
+        assert next(iter(feed)).changes[0].key == b"a"
+
+
+def test_second_ip_address_is_used_if_the_first_never_answers(node, connect, files, cleanup, monkeypatch):
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    ports = [listener.getsockname()[1], int(node.endpoint.split(":")[1])]
+    entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: entries)
+    assert connect(node.endpoint, tls=files).get(b"a") is None

@@ -160,7 +160,11 @@ class ChangeFeed:
     def _read_from_member(self, timeout: float) -> None:
         try:
             subscription = self._subscription or Subscription(
-                self._connection, self._address, self._store_id or self._connection.store_id, self._request
+                self._connection,
+                self._address,
+                self._store_id or self._connection.store_id,
+                self._request,
+                timeout,
             )
             self._subscription = subscription
             response = subscription.read_response(timeout)

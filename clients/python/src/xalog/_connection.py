@@ -15,6 +15,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 
+import grpc
+
 from xalog._errors import ConnectError, create_unavailable
 from xalog._members import PROBE_TIMEOUT, LeaderSearch, MemberSet
 from xalog._stream import TIMEOUT_ERROR, Stream
@@ -157,6 +159,13 @@ class _Worker:
         connection = self.connection
         return LeaderSearch(connection.members, connection.channels, connection.store_id)
 
+    def _open_only_channel(self) -> grpc.Channel:
+        address = self.connection.members.configured_addresses[0]
+        channel = self.connection.channels.open_channel(address, self._timeout, self._should_continue)
+        if not channel:
+            raise ConnectError(TIMEOUT_ERROR)
+        return channel
+
     def _open_stream(self) -> _AcceptedStream:
         connection, members, timeout = self.connection, self.connection.members, self._timeout
         deadline = time.monotonic() + timeout
@@ -174,7 +183,7 @@ class _Worker:
                 channel = self._start_search().find_leader(min_incarnation, self._should_continue)
                 timeout = PROBE_TIMEOUT
             else:
-                channel = connection.channels.open_channel(members.configured_addresses[0])
+                channel = self._open_only_channel()
             stream = self._stream = Stream(channel, connection.channels.build_metadata())
             if not self._should_continue():
                 raise ConnectError(CLOSED_ERROR)

@@ -8,13 +8,13 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 
 import grpc
 
 from xalog._errors import ConnectError, create_unavailable, extract_error
-from xalog._transport import ChannelFactory
+from xalog._transport import ChannelFactory, ChannelOpening
 from xalog.v1 import xalog_pb2 as proto
 
 _SEARCH_TIMEOUT = 3.0
@@ -82,6 +82,9 @@ class _Probe:
     """The requests to one member. The latest result sets either response or error."""
 
     address: str
+    # As with oldest_attempt, the first stays open when a later one starts.
+    openings: list[ChannelOpening] = field(default_factory=list)
+    opening_start_time: float = 0.0
     channel: grpc.Channel | None = None
     call: grpc.Future[bytes] | None = None
     # The oldest unanswered probe stays open, because the member may be distant.
@@ -104,6 +107,10 @@ class _Probe:
             self.channel = None
         self.call = None
 
+    def close_openings(self, retained_count: int = 0) -> None:
+        while len(self.openings) > retained_count:
+            self.openings.pop().close_sockets()
+
     def close_oldest_attempt(self) -> None:
         if self.oldest_attempt:
             self.oldest_attempt[0].close()
@@ -123,6 +130,7 @@ class _Probe:
         elif call is not self.call:
             return False
         self.close_oldest_attempt()
+        self.close_openings()
         self.call = None
         return True
 
@@ -160,6 +168,7 @@ class LeaderSearch:
                         self._leader_store_id = probe.response.point.store_id
                         del self._probes[probe.address]
                         probe.close_oldest_attempt()
+                        probe.close_openings()
                         return probe.channel
                 if refusal := self._find_final_refusal():
                     raise ConnectError(refusal)
@@ -168,6 +177,7 @@ class LeaderSearch:
             for probe in self._probes.values():
                 probe.close_channel()
                 probe.close_oldest_attempt()
+                probe.close_openings()
 
     def find_store_id(self, should_continue: Callable[[], bool]) -> bytes:
         """The store that find_leader accepts, or without a leader that of most configured addresses."""
@@ -187,23 +197,48 @@ class LeaderSearch:
     def _send_if_due(self, probe: _Probe) -> None:
         if not self._channels.hosts.poll_first_lookup(probe.address):
             self._deadline = time.monotonic() + _SEARCH_TIMEOUT
-        elif probe.next_send_time <= time.monotonic():
-            if probe.call:
-                probe.abandon_call()
-                probe.response, probe.error = None, create_unavailable("no response")
-            try:
-                probe.channel = probe.channel or self._channels.open_channel(probe.address)
-            except ConnectError as failure:
-                probe.response, probe.error = None, failure.error
-                self._schedule_probe(probe)
-                return
+            return
+        try:
+            if probe.next_send_time <= time.monotonic():
+                self._start_attempt(probe)
+            self._poll_openings(probe)
+        except ConnectError as failure:
+            probe.close_openings()
+            probe.response, probe.error = None, failure.error
+            self._schedule_probe(probe)
+
+    def _start_attempt(self, probe: _Probe) -> None:
+        if probe.call or probe.openings:
+            probe.abandon_call()
+            probe.close_openings(retained_count=1)
+            probe.response, probe.error = None, create_unavailable("no response")
+        if probe.channel:
+            self._send_request(probe, probe.channel)
+        else:
+            if not probe.openings:
+                probe.opening_start_time = time.monotonic()
+            probe.openings.append(self._channels.start_opening(probe.address))
             probe.next_send_time = time.monotonic() + PROBE_TIMEOUT
-            send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = probe.channel.unary_unary(
-                "/xalog.v1.ResourceManager/GetStoreInfo"
-            )
-            request = proto.GetStoreInfoRequest(expected_store_id=self._store_id)
-            probe.call = send.future(request.SerializeToString())
-            probe.call.add_done_callback(lambda call: self._results.put((probe, call)))
+
+    def _poll_openings(self, probe: _Probe) -> None:
+        for opening in probe.openings:
+            if channel := opening.poll_channel(0):
+                # The check of a distant member's certificate takes no time from its request.
+                duration = time.monotonic() - probe.opening_start_time
+                self._deadline = max(self._deadline, self._start_time + _SEARCH_TIMEOUT + duration)
+                probe.channel = channel
+                probe.close_openings()
+                self._send_request(probe, channel)
+                return
+
+    def _send_request(self, probe: _Probe, channel: grpc.Channel) -> None:
+        probe.next_send_time = time.monotonic() + PROBE_TIMEOUT
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(
+            "/xalog.v1.ResourceManager/GetStoreInfo"
+        )
+        request = proto.GetStoreInfoRequest(expected_store_id=self._store_id)
+        probe.call = send.future(request.SerializeToString())
+        probe.call.add_done_callback(lambda call: self._results.put((probe, call)))
 
     def _schedule_probe(self, probe: _Probe) -> None:
         now = time.monotonic()

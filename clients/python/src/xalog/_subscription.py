@@ -62,11 +62,23 @@ def _stop_thread(channel: grpc.Channel, credits: SimpleQueue[int | None]) -> Non
     _thread.start_new_thread(channel.close, ())
 
 
+def _create_timeout_error(timeout: float) -> ResponseTimeoutError:
+    return ResponseTimeoutError(create_unavailable(f"no response arrived within {timeout:.1f} s"))
+
+
 class Subscription:
     def __init__(
-        self, connection: Connection, address: str, store_id: bytes, request: feed_pb2.SubscribeRequest
+        self,
+        connection: Connection,
+        address: str,
+        store_id: bytes,
+        request: feed_pb2.SubscribeRequest,
+        timeout: float,
     ) -> None:
-        self._channel = connection.channels.open_channel(address)
+        channel = connection.channels.open_channel(address, timeout)
+        if not channel:
+            raise _create_timeout_error(timeout)
+        self._channel = channel
         subscribe: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(
             "/xalog.v1.ChangeFeed/Subscribe"
         )
@@ -114,7 +126,7 @@ class Subscription:
         if not has_response:
             if self._error is not None:
                 raise ConnectError(self._error)
-            raise ResponseTimeoutError(create_unavailable(f"no response arrived within {timeout:.1f} s"))
+            raise _create_timeout_error(timeout)
         return merged
 
     def close(self) -> None:

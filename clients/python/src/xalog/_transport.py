@@ -6,6 +6,8 @@ import logging
 import os
 import socket
 import sys
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -13,11 +15,13 @@ from pathlib import Path
 
 import grpc
 
+from xalog._certificate_check import CertificateCheck, VerifiedNode
 from xalog._hosts import HostCache
 from xalog._pem import decode_pem
 
 _LOGGER = logging.getLogger("xalog")
 _MAX_CLIENT_NAME_LENGTH = 120
+_CANCELLATION_CHECK_INTERVAL = 0.02
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     # By default a new channel would share the reconnection backoff of others.
@@ -71,6 +75,34 @@ def _get_program_name() -> str:
     return (path.parent.name if path.name == "__main__.py" else path.name) or "python"
 
 
+@dataclass(frozen=True)
+class _InsecureOpening:
+    open_channel: Callable[[], grpc.Channel]
+
+    def poll_channel(self, _timeout: float) -> grpc.Channel | None:
+        return self.open_channel()
+
+    def close_sockets(self) -> None:
+        pass
+
+
+@dataclass(frozen=True)
+class _SecureOpening:
+    check: CertificateCheck
+    open_channel: Callable[[VerifiedNode], grpc.Channel]
+
+    def poll_channel(self, timeout: float) -> grpc.Channel | None:
+        node = self.check.poll_result(timeout)
+        return self.open_channel(node) if node else None
+
+    def close_sockets(self) -> None:
+        self.check.close_sockets()
+
+
+ChannelOpening = _InsecureOpening | _SecureOpening
+"""Is polled until it returns a channel or raises ConnectError, and is then closed."""
+
+
 class ChannelFactory:
     def __init__(self, tls: TlsFiles | None, application_name: str | None = None) -> None:
         if not isinstance(application_name, str | None):
@@ -91,13 +123,13 @@ class ChannelFactory:
         truncated_name = name.encode(errors="replace")[:_MAX_CLIENT_NAME_LENGTH].decode(errors="ignore")
         return (("xalog-client-name-bin", truncated_name.encode()),)
 
-    def open_channel(self, address: str) -> grpc.Channel:
+    def start_opening(self, address: str) -> ChannelOpening:
         """Raises ConnectError if the host has no IP address."""
         _keep_grpc_initialized(os.getpid())
         target = self.hosts.resolve_target(address)
         options = [*_CHANNEL_OPTIONS, ("grpc.default_authority", address)]
         if not self._tls:
-            return grpc.insecure_channel(target, options)
+            return _InsecureOpening(lambda: grpc.insecure_channel(target, options))
         # A renewal may be writing a file, or the application may have deleted its temporary ones.
         with suppress(OSError, ValueError):
             self._identity = _read_identity(self._tls)
@@ -111,7 +143,25 @@ class ChannelFactory:
                 self._authority_error = str(error)
                 _LOGGER.warning("the previous TLS authorities stay in use: %s", error)
         # The certificate must have the host's name, and not its IP address.
-        options.append(("grpc.ssl_target_name_override", address.rpartition(":")[0].strip("[]")))
-        return grpc.secure_channel(
-            target, grpc.ssl_channel_credentials(self._authorities, *self._identity), options
-        )
+        host, identity = address.rpartition(":")[0].strip("[]"), self._identity
+        options.append(("grpc.ssl_target_name_override", host))
+
+        def open_secure_channel(node: VerifiedNode) -> grpc.Channel:
+            credentials = grpc.ssl_channel_credentials(node.certificate_pem, *identity)
+            return grpc.secure_channel(node.target, credentials, options)
+
+        return _SecureOpening(CertificateCheck(self._authorities, host, target), open_secure_channel)
+
+    def open_channel(
+        self, address: str, timeout: float, should_continue: Callable[[], bool] = lambda: True
+    ) -> grpc.Channel | None:
+        """Returns None if the node has not answered in time. Raises ConnectError."""
+        opening = self.start_opening(address)
+        deadline = time.monotonic() + timeout
+        try:
+            while not (channel := opening.poll_channel(_CANCELLATION_CHECK_INTERVAL)):
+                if time.monotonic() >= deadline or not should_continue():
+                    break
+            return channel
+        finally:
+            opening.close_sockets()

@@ -366,15 +366,18 @@ fn a_voter_with_a_later_promise_is_no_witness() {
     cluster.split_network(&[2]);
     (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
     cluster.restart_node(1);
-    cluster.run_ticks(FAILOVER_TICKS);
-    let event = Event::HeartbeatAnswered {
-        address: "2".into(),
-        serial_number: cluster.get_machine(0).get_serial_number(),
-        reply: Ok(cluster.get_machine(2).create_heartbeat()),
-        is_refused: false,
-        round_trip: Duration::ZERO,
-    };
-    cluster.step_machine(0, event).unwrap();
+    // The claims in the first reply start the readmission again.
+    for _ in 0..2 {
+        cluster.run_ticks(FAILOVER_TICKS);
+        let event = Event::HeartbeatAnswered {
+            address: "2".into(),
+            serial_number: cluster.get_machine(0).get_serial_number(),
+            reply: Ok(cluster.get_machine(2).create_heartbeat()),
+            is_refused: false,
+            round_trip: Duration::ZERO,
+        };
+        cluster.step_machine(0, event).unwrap();
+    }
     assert_no_commit(&mut cluster);
     assert!(!cluster.get_machine(1).is_admitted);
 }

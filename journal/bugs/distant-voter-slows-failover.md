@@ -4,7 +4,7 @@ Status: open
 Rank: 4
 Scripts: core/distant-voter-slows-failover
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** other promise.
 
@@ -19,7 +19,9 @@ Scripts: core/distant-voter-slows-failover
 
 **Cause,** by reading: every step is serial, and the new leader has no data connection yet. After the vote and its confirmation, with one heartbeat in flight at a time, `Session::run` (`crates/xalog-replication/src/session.rs`) opens a gRPC connection with TLS, fetches the status and a space report, opens the connection for appends with TLS, fetches the status again, and only then sends the first batch.
 
-**Suggested fix:** open both connections concurrently, at the start of the campaign, and drop the first status call. State the remaining cost in round trips in the manual.
+**Tried:** opening the connection for appends concurrently with the session's handshake. A kill then took 1.7 to 2.0 s instead of 2.0 to 2.3, in two runs of three kills each, with debug builds on a loaded machine. The script still failed, and that connection would idle during a catch-up, so it was not kept.
+
+**Left to try:** open both connections at the start of the campaign, and drop the first status call. State the remaining cost in round trips in the manual.
 
 **Test:** [`reproductions/core/distant-voter-slows-failover`](../../reproductions/core/distant-voter-slows-failover/run), which is expected to fail.
 

@@ -39,6 +39,8 @@ const UPTIME_BOUND_COUNT: usize = SAVES_PER_RETENTION as usize / 2 + 2;
 const MAX_SAVE_INTERVAL_MS: u64 = 600_000;
 const MIN_SAVE_INTERVAL_MS: u64 = 1000;
 const SAVES_PER_RETENTION: u64 = 16;
+/// A restart of an upgraded store loses at most this fraction of its uptime.
+const UPGRADE_SAVE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy)]
 struct ClockState {
@@ -113,6 +115,8 @@ pub(crate) struct RetentionClock {
     outage_us: AtomicU64,
     /// The time of this start, if nothing shows when release 0.1.0 last served the store. It recorded no horizon.
     upgrade_horizon: u32,
+    /// Release 0.1.0 may have served the store, so only the saved uptime proves a retained age after a restart.
+    may_be_upgraded: bool,
     /// No outcome that was younger than this at `start_time` had expired.
     start_retained_age_ms: u64,
     /// `state` has changed by more than its uptime since the last save.
@@ -144,6 +148,7 @@ impl RetentionClock {
         let has_horizon = later_release_properties.iter().any(|&name| manifest.properties.contains_key(name));
         let clock = Self {
             upgrade_horizon: if has_horizon { 0 } else { to_timestamp(get_wall_time_ms(&*scheduler) + 1000) },
+            may_be_upgraded: !manifest.properties.contains_key(CREATION_VERSION_PROPERTY),
             start_retained_age_ms,
             needs_save: false.into(),
             scheduler,
@@ -330,7 +335,12 @@ impl RetentionClock {
             *saved_state = ClockState { uptime_ms: saved_state.uptime_ms, ..state };
         }
         self.publish_state(state);
-        let is_due = state.uptime_ms - saved_state.uptime_ms >= self.get_save_interval_ms();
+        let mut interval_ms = self.get_save_interval_ms();
+        if self.may_be_upgraded {
+            interval_ms =
+                interval_ms.min((saved_state.uptime_ms / UPGRADE_SAVE_DIVISOR).max(MIN_SAVE_INTERVAL_MS));
+        }
+        let is_due = state.uptime_ms - saved_state.uptime_ms >= interval_ms;
         (self.needs_save.swap(false, Ordering::Relaxed) || is_due).then(|| {
             *saved_state = state;
             state

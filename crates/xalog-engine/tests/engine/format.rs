@@ -388,9 +388,7 @@ async fn a_slow_clock_at_an_upgrade_does_not_prove_the_rollback_of_an_earlier_br
     assert!(lookup.outcome_horizon_unix_s * 1000 > upgrade_time_unix_ms, "{lookup:?}");
 }
 
-/// An open bug: see `journal/bugs/young-upgraded-group-leaves-orphans.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restart has moved the horizon")]
 async fn a_restart_soon_after_an_upgrade_still_proves_the_rollback_of_a_later_branch() {
     let node = open_fixture(1);
     tokio::time::sleep(Duration::from_secs(60)).await;
